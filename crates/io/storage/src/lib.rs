@@ -45,4 +45,4 @@ pub use geometry::{Geometry, Shape};
 pub use journal::{Batch, Journal};
 pub use owner::Owner;
 pub use recovery::{Fold, Recovered, recover, recover_as};
-pub use store::{Hole, PendingRead, Store};
+pub use store::{Hole, PendingRead, Store, Usage};

@@ -20,6 +20,7 @@ mod replica;
 mod resync;
 mod shared;
 mod shutdown;
+mod traffic;
 mod view;
 
 use std::collections::BTreeMap;
@@ -31,6 +32,7 @@ use self::replica::Replica;
 pub use self::resync::{Diverged, KeptStep, StagingStep};
 use self::shared::{Cx, Shared};
 use self::shutdown::Shutdown;
+use self::traffic::TrafficCounter;
 use crate::connections::{Change, Heard};
 use crate::machine::{GROUPS_PER_POLL, Rejection};
 use crate::mutants::{self, Mutant};
@@ -38,6 +40,7 @@ use crate::types::ids::{GroupId, Lsn, Peer, VolumeId};
 use crate::types::layout::{Layout, ResyncLimit};
 use crate::types::status::{Changes, ReplicaState, ReplicaStatus, ResyncState};
 use crate::types::time::{Instant, LEASE};
+use crate::types::traffic::TrafficSample;
 use crate::types::validate::Invalid;
 use crate::util::tables::{Map, Set};
 use crate::wire::message::{CutOffIn, GroupMessage, Reply, ResyncMessage, Route};
@@ -55,6 +58,7 @@ pub struct Node {
     shared: Shared,
     /// The groups whose status may have changed.
     changed: Set<GroupId>,
+    traffic: TrafficCounter,
     /// Set once the node is shutting down.
     shutdown: Option<Shutdown>,
     last_tick: Instant,
@@ -69,6 +73,7 @@ impl Node {
             replicas: Map::default(),
             shared,
             changed: Set::default(),
+            traffic: TrafficCounter::new(now),
             shutdown: None,
             last_tick: now,
         };
@@ -94,6 +99,11 @@ impl Node {
             changes.note(group, status);
         }
         changes
+    }
+
+    /// The gateways' requests since the last call, by volume.
+    pub fn take_traffic(&mut self, now: Instant) -> TrafficSample {
+        self.traffic.take(now)
     }
 
     fn status_of(&self, now: Instant, group: GroupId) -> Option<ReplicaStatus> {
@@ -195,6 +205,9 @@ impl Node {
         if matches!(&message, GroupMessage::Resync(_, message) if matches!(**message, ResyncMessage::Chunk { .. }))
         {
             self.shared.connections.send(peer, group, GroupMessage::Receipt);
+        }
+        if let (Peer::Gateway(_), GroupMessage::Request(_, request)) = (peer, &message) {
+            self.traffic.count(&self.durable_state, group, request);
         }
         let known = self.replicas.contains_key(&group);
         match (peer, message) {

@@ -17,4 +17,5 @@ pub mod status;
 pub mod store;
 pub mod summed;
 pub mod time;
+pub mod traffic;
 pub mod validate;

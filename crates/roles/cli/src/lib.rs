@@ -15,6 +15,7 @@ mod size;
 mod status;
 mod target;
 mod text_block;
+mod top;
 mod volume;
 mod wait;
 

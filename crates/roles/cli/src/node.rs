@@ -117,13 +117,23 @@ pub(crate) fn rebalance(client: &Client, format: Format) -> anyhow::Result<()> {
 }
 
 fn list(nodes: &Nodes) -> String {
-    let header =
-        ["NODE", "SITE", "RACK", "HOST", "STATE", "COPIES", "PROVISIONED", "FREE", "CAPACITY"];
+    let header = [
+        "NODE",
+        "SITE",
+        "RACK",
+        "HOST",
+        "STATE",
+        "COPIES",
+        "PROVISIONED",
+        "FREE",
+        "CAPACITY",
+        "LOAD",
+    ];
     let note = if nodes.rebalancing { "\n\nRebalancing is under way." } else { "" };
     table(header, nodes.nodes.iter().map(row)) + note
 }
 
-fn row(node: &NodeView) -> [String; 9] {
+fn row(node: &NodeView) -> [String; 10] {
     let or_dash = |text: Option<String>| text.unwrap_or_else(|| "-".to_owned());
     let presence = match node.presence {
         Liveness::Up => "up",
@@ -150,5 +160,6 @@ fn row(node: &NodeView) -> [String; 9] {
         size::show(node.provisioned_bytes),
         or_dash(node.free_bytes.map(size::show)),
         or_dash(node.capacity_bytes.map(size::show)),
+        or_dash(node.load.map(|load| format!("{load}{}", if node.hot { ", hot" } else { "" }))),
     ]
 }

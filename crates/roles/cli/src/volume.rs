@@ -15,7 +15,7 @@ use twinsite_protocol::types::fence::Access;
 use crate::confirm::Confirmation;
 use crate::output::{Format, count, some_of, table};
 use crate::progress::{self, BAR};
-use crate::{group, import, size};
+use crate::{group, import, size, top};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -45,6 +45,12 @@ enum Command {
         /// List only the volumes of this group.
         #[arg(long)]
         group: Option<Name>,
+    },
+    /// List the volumes that are in use, busiest first, with their traffic of the last few seconds.
+    Top {
+        /// List at most this many. The default is 20, or all with --json.
+        #[arg(long, short = 'n')]
+        limit: Option<usize>,
     },
     /// Make a volume larger. Hosts see the new size when they next connect.
     #[command(alias = "resize")]
@@ -146,6 +152,7 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
                 format!("Created volume {name}, of {}, in group {group}.", size::show(size))
             })
         }
+        Command::Top { limit } => top::run(client, limit, format),
         Command::List { group } => {
             let volumes = client.volumes(group.as_ref())?;
             format.print(&json!({"volumes": volumes}), |_| list(&volumes))

@@ -396,3 +396,47 @@ fn an_ex_survivor_that_has_been_replaced_keeps_its_whole_image_for_export() {
     std::fs::File::open(list.with_extension("raw")).unwrap().read_exact(&mut kept).unwrap();
     assert!(kept == diverged);
 }
+
+#[test]
+fn a_hot_node_is_relieved_under_load_unless_the_operator_has_turned_that_off() {
+    // All the groups are created on one node of site a, and a fourth volume stays idle.
+    let mut scene = Scene::start("--nodes-per-site 3", 0, 1);
+    let spare = ["a-node-1", "a-node-2"];
+    spare.iter().for_each(|node| drop(scene.lab.admin(&format!("node drain {node}")).succeeds()));
+    for index in 0..3 {
+        scene.lab.admin(&format!("group create g{index} --prefer a")).succeeds();
+        scene.add_volume(&format!("v{index}"), &format!("g{index}"), "64MiB");
+    }
+    scene.lab.admin("volume create idle --group g0 --size 64MiB").succeeds();
+    scene.wait_for_writes();
+    eventually("the three volumes in use are listed", || {
+        let top = scene.lab.report("volume top");
+        let volumes = top["volumes"].as_array().unwrap();
+        let rate = |volume: &Value, key: &str| volume[key].as_f64().unwrap();
+        let requests = |volume: &Value| rate(volume, "writes_per_s") + rate(volume, "reads_per_s");
+        assert!(volumes.is_sorted_by(|one, next| requests(one) >= requests(next) - 1e-6), "{top}");
+        assert!(volumes.iter().all(|volume| volume["name"] != "idle"), "{top}");
+        // Each host reads once for each write.
+        let is_even =
+            |it| (0.8..1.25).contains(&(rate(it, "writes_per_s") / rate(it, "reads_per_s")));
+        volumes.len() == 3 && volumes.iter().all(is_even)
+    });
+
+    scene.lab.admin("load-balancing on --threshold 1").succeeds();
+    scene.lab.admin("load-balancing off").succeeds();
+    scene.lab.control("kill manager").succeeds();
+    scene.lab.control("start manager").succeeds();
+    scene.wait_until_settled();
+    assert_eq!(scene.lab.report("load-balancing show")["enabled"], false);
+    spare.iter().for_each(|node| drop(scene.lab.admin(&format!("node undrain {node}")).succeeds()));
+    eventually("the node is hot", || scene.node("a-node-0").unwrap()["hot"] == true);
+    assert_eq!(scene.copies_on("a-node-0"), 3);
+
+    scene.lab.admin("load-balancing on").succeeds();
+    eventually("each node has one group", || spare.iter().all(|node| scene.copies_on(node) == 1));
+    scene.wait_until_settled();
+    assert_eq!(scene.copies_on("a-node-0"), 1);
+    assert!(scene.lab.admin("events --all").succeeds().contains("because a-node-0 is hot"));
+    scene.expect_no_errors();
+    scene.expect_identical_copies();
+}

@@ -164,3 +164,32 @@ fn a_node_is_needed_for_what_only_a_later_lane_holds() {
     lab.control("kill a-node-0").succeeds();
     lab.admin("node check a-node-0").succeeds();
 }
+
+#[test]
+fn busy_groups_move_to_the_lanes_that_their_nodes_have_gained_even_if_one_dies_meanwhile() {
+    let (lab, groups) = (Lab::up("--lanes 1"), ["g", "h", "i"]);
+    groups.iter().for_each(|group| lab.add_volume(group, group, "b", "64MiB"));
+    for node in ["a-node-0", "b-node-0"] {
+        lab.control(&format!("kill {node}")).succeeds();
+        let file = lab.path(&format!("lab/config/{node}.toml"));
+        let settings = std::fs::read_to_string(&file).unwrap();
+        std::fs::write(&file, settings.replace("lanes = 1", "lanes = 4")).unwrap();
+        lab.control(&format!("start {node}")).succeeds();
+        lab.wait_in_sync();
+    }
+    let hosts = Vec::from_iter(groups.map(|volume| Load::start(&lab, "b", volume)));
+    lab.admin("load-balancing on --threshold 1").succeeds();
+    eventually("a move begins", || {
+        lab.admin("events").succeeds().contains("moves within a-node-0")
+    });
+    lab.control("kill a-node-0").succeeds();
+    hosts.iter().for_each(Load::wait_for_writes);
+    lab.control("start a-node-0").succeeds();
+    eventually("each group has a lane of its own", || {
+        BTreeSet::from(groups.map(|group| lanes_of(&lab, group))).len() == groups.len()
+    });
+    lab.admin("load-balancing off").succeeds();
+    lab.wait_in_sync();
+    assert_eq!(fields(&lab.group("g")["copies"], &["in_sync"]), json!([[true], [true]]));
+    finish(&lab, hosts);
+}

@@ -7,6 +7,7 @@ mod nodes;
 mod promotion;
 mod request;
 mod resync;
+mod traffic;
 mod view;
 
 pub use access::{Access, AccessError};
@@ -16,4 +17,5 @@ pub use nodes::*;
 pub use promotion::*;
 pub use request::*;
 pub use resync::*;
+pub use traffic::*;
 pub use view::*;

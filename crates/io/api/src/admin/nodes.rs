@@ -36,6 +36,11 @@ pub struct NodeView {
     /// The size of the node's file system, as last reported.
     pub capacity_bytes: Option<u64>,
     pub free_bytes: Option<u64>,
+    /// The traffic of the copies that the node is meant to hold, where 1 is the work of one write of
+    /// 4 KiB a second. It is null for a node that is not in service, or does not report.
+    pub load: Option<u64>,
+    /// Whether the load is above the threshold of load balancing, and well above the site's mean.
+    pub hot: bool,
 }
 
 /// The state that the operator has set for a node.

@@ -35,7 +35,7 @@ pub use removals::{KnownRemovals, Removal, Removals, SavedRemovals, SignedRemova
 pub use roles::{LaneStatus, NodeStatus, WitnessSync, gateway, node, witness};
 pub use tracker::Update;
 pub use wire::GatewayStatus;
-pub use wire::{DiskUse, NodeOrder, WitnessOrder};
+pub use wire::{DiskUse, LaneTraffic, NodeOrder, WitnessOrder};
 
 /// A cut link drops packets silently, so this timeout also bounds how soon a process reconnects
 /// after a heal.

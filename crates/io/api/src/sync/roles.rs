@@ -14,7 +14,7 @@ use super::wire::{
     self, GatewayOrder, GatewayReport, GatewayStatus, LaneReport, NodeOrder, NodeReport, Notice,
     WitnessOrder, WitnessReport,
 };
-use super::{Directory, DiskUse, DivergedStatus, OrderId};
+use super::{Directory, DiskUse, DivergedStatus, LaneTraffic, OrderId};
 
 /// The most notices that a witness queues while the manager is unreachable. It is enough for a few
 /// stampedes.
@@ -33,6 +33,7 @@ pub struct NodeStatus {
 pub struct LaneStatus {
     pub copies: Update<ReplicaStatus>,
     pub diverged: Vec<DivergedStatus>,
+    pub traffic: LaneTraffic,
 }
 
 /// Starts a node's sync thread.
@@ -157,6 +158,7 @@ impl Role for Node {
         let lanes = self.lanes.iter_mut().zip(lanes).map(|(tracker, status)| LaneReport {
             copies: tracker.copies.changes(status.copies, full),
             diverged: tracker.diverged.changes(status.diverged, full),
+            traffic: status.traffic,
         });
         Some(NodeReport { lanes: lanes.collect(), disk })
     }

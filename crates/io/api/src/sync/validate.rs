@@ -56,8 +56,9 @@ impl ValidateBody for NodeReport {
         // invalid one, which must not silence the node's other groups.
         let NodeReport { lanes, disk: _ } = self;
         require((1..=u8::MAX.into()).contains(&lanes.len()), "no node has that many lanes")?;
-        let diverged =
-            lanes.iter().flat_map(|LaneReport { copies: _, diverged }| &diverged.changed);
+        let diverged = lanes
+            .iter()
+            .flat_map(|LaneReport { copies: _, diverged, traffic: _ }| &diverged.changed);
         for DivergedStatus { group: _, key: _, sets, revision: _, trouble } in diverged {
             let paths = sets
                 .iter()

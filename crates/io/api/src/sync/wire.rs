@@ -15,6 +15,7 @@ use twinsite_protocol::types::layout::{Layout, ResyncLimit};
 pub use twinsite_protocol::types::status::Changes;
 use twinsite_protocol::types::status::{Arbitration, GroupStatus, ReplicaStatus};
 use twinsite_protocol::types::store::KeptId;
+use twinsite_protocol::types::traffic::TrafficSample;
 use twinsite_protocol::witness::{Promotion, PromotionRefused, Recollection};
 
 use super::{
@@ -106,6 +107,15 @@ pub struct NodeReport {
 pub struct LaneReport {
     pub copies: Changes<ReplicaStatus>,
     pub diverged: Changes<DivergedStatus>,
+    pub traffic: LaneTraffic,
+}
+
+/// The requests that a lane has taken since its previous report. If a report is lost, so are they.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LaneTraffic {
+    pub sample: TrafficSample,
+    /// An estimate of the data in the lane's copy of each group in the sample.
+    pub used_bytes: Vec<(GroupId, u64)>,
 }
 
 /// The space in the file system that holds a node's folder.

@@ -46,7 +46,7 @@ use crate::geometry::Geometry;
 use crate::journal::Journal;
 use crate::quarantine;
 use crate::recovery::{Recovered, recover};
-use crate::store::{FrozenStore, Store};
+use crate::store::{FrozenStore, Store, Usage};
 
 /// How long a lazy record, which needs no prompt sync, may wait for an urgent record to share a
 /// batch with.
@@ -136,6 +136,12 @@ impl Engine {
                 }
             }
         }
+    }
+
+    /// Returns a function by which any thread can get the store's current [`Usage`].
+    pub fn usage_reader(&self) -> Arc<dyn Fn() -> Usage + Send + Sync> {
+        let store = self.store.clone();
+        Arc::new(move || lock(&store).usage())
     }
 
     fn start(

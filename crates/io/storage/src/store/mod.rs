@@ -34,6 +34,7 @@ mod root;
 mod scale;
 mod stacks;
 mod steps;
+mod usage;
 mod worn;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -52,6 +53,7 @@ use self::patches::Patches;
 pub use self::query::PendingRead;
 pub(crate) use self::root::Root;
 use self::stacks::{LayerId, Stacks};
+pub use self::usage::Usage;
 use crate::chain::Chain;
 use crate::disk::{Disk, DiskError, Patience, with_shared_wait};
 use crate::parts::FiledParts;

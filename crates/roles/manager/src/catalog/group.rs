@@ -241,10 +241,9 @@ impl Group {
         !self.vacating.is_empty()
     }
 
-    /// Moves one placement to the same lane of node `to`.
     pub(crate) fn replace_placement(&mut self, from: Placement, to: NodeId) {
         self.placements.retain(|placement| *placement != from);
-        self.placements.push(Placement { node: to.with_lane(from.node.lane()), ..from });
+        self.placements.push(Placement { node: to, ..from });
         self.placements.sort();
     }
 

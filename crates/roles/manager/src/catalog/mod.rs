@@ -23,7 +23,7 @@ pub(crate) use last_known::{Finding, Fork, LastKnown};
 pub(crate) use node::Node;
 use serde::{Deserialize, Serialize};
 use twinsite_api::Name;
-use twinsite_api::admin::{Event, ResyncControl};
+use twinsite_api::admin::{Event, LoadBalancing, ResyncControl};
 use twinsite_protocol::types::ids::{GroupId, NodeId, Site};
 
 /// How long a command waits for one commit. The embedded catalog undoes a commit that took longer.
@@ -58,6 +58,7 @@ pub(crate) enum Record {
     Node(Node),
     /// The site of each gateway that has been heard, and that some volume is attached to.
     Gateways(BTreeMap<Name, Site>),
+    LoadBalancing(LoadBalancing),
 }
 
 /// Why a group is disregarded.
@@ -80,6 +81,7 @@ pub(crate) enum Key {
     ResyncControl,
     Node(NodeId),
     Gateways,
+    LoadBalancing,
 }
 
 /// One change to the catalog.
@@ -100,6 +102,7 @@ impl Record {
             Record::ResyncControl(_) => Key::ResyncControl,
             Record::Node(node) => Key::Node(node.id),
             Record::Gateways(_) => Key::Gateways,
+            Record::LoadBalancing(_) => Key::LoadBalancing,
         }
     }
 }
@@ -113,6 +116,7 @@ impl std::fmt::Display for Key {
             Key::ResyncControl => f.write_str("resync"),
             Key::Node(node) => write!(f, "node/{:08x}", node.0),
             Key::Gateways => f.write_str("gateways"),
+            Key::LoadBalancing => f.write_str("load-balancing"),
         }
     }
 }

@@ -419,7 +419,8 @@ fn a_commit_that_took_too_long_is_undone() {
 fn the_format_is_pinned() {
     use serde_json::json;
     use twinsite_api::admin::GroupOptions;
-    type Parts = (Volume, GroupOptions, Disregard, LastKnown, Event, ResyncControl, Node);
+    type Parts =
+        (Volume, GroupOptions, Disregard, LastKnown, Event, ResyncControl, Node, LoadBalancing);
     twinsite_formats::pin_json::<Parts>("catalog");
 
     // These two have a flattened field, so no schema describes them.

@@ -17,7 +17,8 @@ use crate::error::Error;
 use crate::manager::{Manager, joined};
 use crate::ops::backup::{self, Backup};
 use crate::ops::{
-    adoption, diverged, groups, hosts, import, inspect, nodes, recovery, resync, verify, volumes,
+    adoption, diverged, groups, hosts, import, inspect, nodes, recovery, resync, traffic, verify,
+    volumes,
 };
 
 // Handlers receive the extractors' rejections, so that those get the same JSON body as other
@@ -63,7 +64,10 @@ pub(super) fn routes_that_need_reports() -> ApiRouter<Manager> {
         post_with "/nodes/{node}/check" check_node: "Wait until no data depends on a stopped node's disk",
         post_with "/nodes/{node}/drain" drain_node: "Begin to move all copies off a node",
         post_with "/nodes/{node}/undrain" undrain_node: "Let a drained node take copies again",
-        post_with "/rebalance" rebalance: "Begin to even out the nodes' loads",
+        post_with "/rebalance" rebalance: "Begin to even out the data that the nodes hold",
+        get_with "/load-balancing" load_balancing: "Whether copies move off hot nodes",
+        post_with "/load-balancing" set_load_balancing: "Turn load balancing on or off, or set its threshold",
+        get_with "/top-volumes" top_volumes: "The traffic of the volumes that are in use, busiest first",
         get_with "/resync" resyncs: "How every resync is going",
         post_with "/resync" control_resync: "Pause, resume or cap all resyncs",
         get_with "/volumes" volumes: "List the volumes",
@@ -201,6 +205,21 @@ async fn remove_node(
     options: Result<Query<RemoveNode>, QueryRejection>,
 ) -> Answer<Nodes> {
     run_detached(nodes::remove(manager, name?.0, options?.0)).await
+}
+
+async fn load_balancing(State(manager): State<Manager>) -> Json<LoadBalancing> {
+    Json(manager.state().load_balancing)
+}
+
+async fn set_load_balancing(
+    Acting(manager): Acting,
+    body: Body<SetLoadBalancing>,
+) -> Answer<LoadBalancing> {
+    run_detached(traffic::set_load_balancing(manager, body?.0)).await
+}
+
+async fn top_volumes(State(manager): State<Manager>) -> Json<TopVolumes> {
+    Json(traffic::top_volumes(&manager.state()))
 }
 
 async fn rebalance(Acting(manager): Acting) -> Json<Nodes> {

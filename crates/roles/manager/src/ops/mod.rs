@@ -14,6 +14,7 @@ pub(crate) mod mover;
 pub(crate) mod nodes;
 pub(crate) mod recovery;
 pub(crate) mod resync;
+pub(crate) mod traffic;
 pub(crate) mod verify;
 pub(crate) mod volumes;
 

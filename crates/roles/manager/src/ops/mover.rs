@@ -1,4 +1,4 @@
-//! The background task that moves copies off nodes that are lost, draining or overloaded.
+//! The background task that moves copies off nodes that are lost, draining, overfull or hot.
 
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use crate::catalog::{Edit, Group};
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::placement::moves::{Move, MoveReason};
-use crate::rules::relocation;
+use crate::rules::{balancing, relocation};
 use crate::state::State;
 
 const PERIOD: Duration = Duration::from_millis(500);
@@ -23,6 +23,7 @@ pub(crate) async fn run(manager: Manager, repair_after: Duration) {
     loop {
         manager.state().detect_lost_nodes(repair_after);
         let began = manager.now();
+        manager.state().review_traffic();
         match manager.edit(|state| Ok(plan(state))).await {
             Ok(planned) if planned.moves.is_empty() && !planned.is_balanced => {}
             Ok(planned) => manager.update(|state| record_moves(state, planned)),
@@ -44,7 +45,11 @@ struct MovePlan {
 
 fn plan(state: &State) -> (Vec<Edit>, MovePlan) {
     let (mut edits, mut moves) = (Vec::new(), Vec::new());
-    for (group, steps) in relocation::moves(state) {
+    let mut planned = relocation::moves(state);
+    if planned.is_empty() {
+        planned = balancing::moves(state);
+    }
+    for (group, steps) in planned {
         let bundles = group.bundles();
         moves.extend(
             steps.into_iter().map(|it| (group.name.clone(), bundles.of(it.from.shard), it)),
@@ -58,6 +63,7 @@ fn plan(state: &State) -> (Vec<Edit>, MovePlan) {
 
 fn record_moves(state: &mut State, planned: MovePlan) {
     for (group, bundle, Move { from, to, reason }) in planned.moves {
+        let whither = if to.shares_disk_with(from.node) { "within" } else { "to" };
         let (from, to) = (state.fleet.name(from.node), state.fleet.name(to));
         let why = match reason {
             MoveReason::Repair => "is lost",
@@ -66,8 +72,11 @@ fn record_moves(state: &mut State, planned: MovePlan) {
             MoveReason::SharedHost => "is on the same machine as the site's other copy",
             MoveReason::LostBlocks => "would not get the blocks that the members have lost",
             MoveReason::Balance => "is a worse place for it",
+            MoveReason::HotNode => "is hot",
+            MoveReason::HotLane => "uses its cores unevenly",
         };
-        let message = format!("a copy of shard {bundle} moves to {to}, because {from} {why}");
+        let message =
+            format!("a copy of shard {bundle} moves {whither} {to}, because {from} {why}");
         state.record_as(EventKind::Placement, Some(&group), message);
     }
     if planned.is_balanced {

@@ -25,7 +25,7 @@ struct Holding {
 }
 
 pub(crate) fn list(state: &State) -> Nodes {
-    let holdings = holdings(state);
+    let (holdings, loads) = (holdings(state), state.loads());
     let view = |node: &Node| {
         let holding = holdings.get(&node.id).copied().unwrap_or_default();
         let disk = state.reports.disk(node.id);
@@ -42,6 +42,8 @@ pub(crate) fn list(state: &State) -> Nodes {
             provisioned_bytes: holding.provisioned_bytes,
             capacity_bytes: disk.map(|disk| disk.capacity_bytes),
             free_bytes: disk.map(|disk| disk.free_bytes),
+            load: loads.of_node(node.id).map(|load| load.round() as u64),
+            hot: state.hot_nodes.hot_for(state.now, node.id).is_some(),
         }
     };
     let shown = |node: &&Node| node.duty != AdminState::Removed || holdings.contains_key(&node.id);

@@ -38,11 +38,12 @@ pub(crate) fn placer(state: &State) -> Placer {
             host: node.host.as_deref(),
             lanes: state.reports.lanes(node.id),
             capacity_bytes: disk.capacity_bytes,
+            free_bytes: disk.free_bytes,
             short_of_room: disk.free_bytes < disk.capacity_bytes / FREE_PARTS_MIN,
             open: state.is_open(node.id),
         }
     });
-    let mut placer = Placer::new(infos.collect());
+    let mut placer = Placer::new(infos.collect(), state.loads());
     for group in state.wanted.groups() {
         let config = state.config(group.id);
         let has_been_in =
@@ -152,21 +153,32 @@ pub(crate) fn moves(state: &State) -> Vec<(Group, Vec<Move>)> {
 
 /// Gives the placements on node `from` to node `to`. A copy that has been a member may have data, and is
 /// kept.
-fn start_move(group: &mut Group, config: &Config, from: NodeId, to: NodeId) {
+pub(super) fn start_move(group: &mut Group, config: &Config, from: NodeId, to: NodeId) {
     for from in Vec::from_iter(group.placements_on(from)) {
-        group.replace_placement(from, to);
-        group.vacating.extend(config.absent.iter().filter(|it| **it == from));
-        group.vacating = vacating(&group.placements, &group.vacating, config);
-        group.cancelled.retain(|it| it.node != from.node);
-        group.cancelled.extend((!group.has_holder(from.node)).then_some(from));
+        move_placement(group, config, from, lane_for(group, from, to));
     }
+}
+
+pub(super) fn move_placement(group: &mut Group, config: &Config, from: Placement, to: NodeId) {
+    group.replace_placement(from, to);
+    group.vacating.extend(config.absent.iter().filter(|it| **it == from));
+    group.vacating = vacating(&group.placements, &group.vacating, config);
+    group.cancelled.retain(|it| it.node != from.node);
+    group.cancelled.extend((!group.has_holder(from.node)).then_some(from));
+}
+
+/// The lane of node `to` that would take the placement: one that is vacating its shard, or else the
+/// same lane as it has now.
+fn lane_for(group: &Group, from: Placement, to: NodeId) -> NodeId {
+    let mut olds = group.vacating.iter().filter(|old| old.node.shares_disk_with(to));
+    olds.find(|old| old.shard == from.shard).map_or(to.with_lane(from.node.lane()), |old| old.node)
 }
 
 /// Whether node `to` can take back all the placements on node `from`: each lane must be vacating that
 /// very shard, or have dropped its copy.
 fn has_lanes_for(state: &State, group: &Group, from: NodeId, to: NodeId) -> bool {
     group.placements_on(from).all(|placement| {
-        let node = to.with_lane(placement.node.lane());
+        let node = lane_for(group, placement, to);
         group.vacating.contains(&Placement { node, ..placement })
             || !group.has_holder(node) && state.reports.former(group).all(|it| it != node)
     })
@@ -256,7 +268,7 @@ pub(crate) fn relocate_lost_shard(
         .iter()
         .find_map(|it| placer.relocate(&group, *it, MoveReason::Repair, &former))?;
     let config = state.config(group.id)?;
-    group.replace_placement(step.from, step.to);
+    group.replace_placement(step.from, lane_for(&group, step.from, step.to));
     group.vacating = vacating(&group.placements, &group.vacating, config);
     start_move(&mut group, config, step.from.node, step.to);
     Some(group)

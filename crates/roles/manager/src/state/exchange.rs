@@ -98,7 +98,8 @@ impl Role for Nodes {
             state.reports.forget_diverged(call.id);
         }
         let (mut changed, mut routine) = (Vec::new(), 0);
-        for (node, LaneReport { copies, diverged }) in ids().zip(lanes) {
+        for (node, LaneReport { copies, diverged, traffic }) in ids().zip(lanes) {
+            state.hear_traffic(node, traffic);
             let report_cache = &mut state.reports.nodes[&call.id];
             routine +=
                 copies.changed.iter().filter(|it| report_cache.differs_only_in_scrub(it)).count();
@@ -396,7 +397,7 @@ impl State {
     }
 
     /// Takes out of one lane's report what it cannot prove, and what is unfit to keep or show.
-    fn drop_invalid(&self, node: NodeId, LaneReport { copies, diverged }: &mut LaneReport) {
+    fn drop_invalid(&self, node: NodeId, LaneReport { copies, diverged, .. }: &mut LaneReport) {
         // Accept a status only if it carries the group's key, which a node learns by being given a
         // placement. This proof works even if the catalog predates the placement or has lost the
         // group.

@@ -16,6 +16,7 @@ mod reconfig_debounce;
 mod report_cache;
 mod reports;
 mod resync;
+mod traffic;
 mod traffic_history;
 mod wanted;
 
@@ -32,7 +33,9 @@ pub(crate) use reports::{Certificate, Reports};
 pub(crate) use resync::{is_moving, reading};
 pub(crate) use traffic_history::Point;
 use twinsite_api::Name;
-use twinsite_api::admin::{AdminState, Event, EventKind, ProcessFault, ResyncControl};
+use twinsite_api::admin::{
+    AdminState, Event, EventKind, LoadBalancing, ProcessFault, ResyncControl,
+};
 use twinsite_api::sync::Removals;
 use twinsite_api::sync::wire::RunId;
 use twinsite_protocol::types::ids::{GroupId, NodeId, Peer, Site};
@@ -43,6 +46,7 @@ use twinsite_settings::NodeEntry;
 use crate::catalog::{Disregard, Edit, Group, Key, LastKnown, Record};
 use crate::clock;
 use crate::rules::health::GroupHealth;
+use crate::rules::placement::load::HotSpots;
 
 /// The catalog's contents, the latest reports, the pending orders, and what is derived from them.
 pub(crate) struct State {
@@ -78,6 +82,10 @@ pub(crate) struct State {
     pub metrics: metrics::Measurements,
     /// True from `twinsite rebalance` until no move would improve the balance.
     pub rebalancing: bool,
+    pub traffic: traffic::Traffic,
+    pub hot_nodes: HotSpots,
+    pub hot_lanes: HotSpots,
+    pub load_balancing: LoadBalancing,
     pub directories: directories::Directories,
 }
 
@@ -105,6 +113,10 @@ impl State {
             reconfig_debounce: Default::default(),
             metrics: Default::default(),
             rebalancing: false,
+            traffic: Default::default(),
+            hot_nodes: HotSpots::default(),
+            hot_lanes: HotSpots::default(),
+            load_balancing: LoadBalancing::default(),
             directories: Default::default(),
         };
         let mut withdrawn = Vec::new();
@@ -164,6 +176,8 @@ impl State {
             }
             Edit::Put(Record::Event(number, _)) => self.history.mark_saved(number),
             Edit::Put(Record::ResyncControl(control)) => self.set_resync_control(control),
+            Edit::Put(Record::LoadBalancing(settings)) => self.load_balancing = settings,
+            Edit::Remove(Key::LoadBalancing) => self.load_balancing = LoadBalancing::default(),
             Edit::Put(Record::Node(node)) => {
                 node.removal().into_iter().for_each(|it| self.removals.insert(node.id, it));
                 if node.duty == AdminState::Removed {

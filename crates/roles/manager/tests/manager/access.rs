@@ -77,7 +77,10 @@ fn a_node_is_not_believed_about_a_group_that_it_has_no_placement_in() {
     let (before, (apply_orders, orders)) = (lab.group(), mpsc::channel());
     let status = move || {
         let (copies, diverged) = (vec![forged.clone()].into(), vec![diverged.clone()]);
-        Some(NodeStatus { lanes: vec![LaneStatus { copies, diverged }], disk: Some(disk) })
+        Some(NodeStatus {
+            lanes: vec![LaneStatus { copies, diverged, traffic: Default::default() }],
+            disk: Some(disk),
+        })
     };
     let contact = lab.contact(Role::Node(Site::BOTH[unplanned.0 as usize % 2], unplanned));
     let _liar = sync::node(&contact, unplanned, status, move |_, it| drop(apply_orders.send(it)));

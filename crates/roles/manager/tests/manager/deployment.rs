@@ -130,7 +130,11 @@ impl Deployment {
         let status = move || {
             let copies = seen.lock().unwrap().node_status(id).into();
             Some(NodeStatus {
-                lanes: vec![LaneStatus { copies, diverged: Vec::new() }],
+                lanes: vec![LaneStatus {
+                    copies,
+                    diverged: Vec::new(),
+                    traffic: Default::default(),
+                }],
                 disk: None,
             })
         };

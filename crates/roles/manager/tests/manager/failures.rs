@@ -659,8 +659,10 @@ fn a_replaced_survivor_that_the_catalog_has_forgotten_is_kept_and_awaited() {
     expect_to_be_kept(&lab, "cannot know what");
 
     let copies = vec![old_copy].into();
-    let status =
-        NodeStatus { lanes: vec![LaneStatus { copies, diverged: Vec::new() }], disk: None };
+    let status = NodeStatus {
+        lanes: vec![LaneStatus { copies, diverged: Vec::new(), traffic: Default::default() }],
+        disk: None,
+    };
     let contact = lab.contact(Role::Node(A, survivor));
     lab.nodes
         .insert(survivor, sync::node(&contact, survivor, move || Some(status.clone()), |_, _| ()));
@@ -879,7 +881,11 @@ fn move_to_a_node_that_falls_silent(lab: &mut Deployment) -> Name {
     let is_silent = has_layout.clone();
     let status = move || {
         let empty = NodeStatus {
-            lanes: vec![LaneStatus { copies: Vec::new().into(), diverged: Vec::new() }],
+            lanes: vec![LaneStatus {
+                copies: Vec::new().into(),
+                diverged: Vec::new(),
+                traffic: Default::default(),
+            }],
             disk: None,
         };
         (!is_silent.load(SeqCst)).then_some(empty)

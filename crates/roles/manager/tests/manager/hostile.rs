@@ -101,6 +101,7 @@ fn node_report(copies: Vec<ReplicaStatus>, diverged: Vec<DivergedStatus>) -> Nod
         lanes: vec![LaneReport {
             copies: Changes { changed: copies, gone: Vec::new() },
             diverged: Changes { changed: diverged, gone: Vec::new() },
+            traffic: Default::default(),
         }],
         disk: Some(DiskUse::default()),
     }

@@ -263,7 +263,11 @@ fn diverged_data_is_neither_complete_nor_discarded_while_a_former_copy_is_being_
     let status = move || {
         let copies = Vec::from_iter(still_holds.load(SeqCst).then(|| copy.clone())).into();
         Some(NodeStatus {
-            lanes: vec![LaneStatus { copies, diverged: diverged.clone() }],
+            lanes: vec![LaneStatus {
+                copies,
+                diverged: diverged.clone(),
+                traffic: Default::default(),
+            }],
             disk: None,
         })
     };
@@ -314,8 +318,10 @@ fn a_discard_that_a_node_may_have_carried_out_is_not_to_be_repeated_blindly() {
     let is_silent = has_order.clone();
     let status = move || {
         let (copies, diverged) = (vec![copy.clone()].into(), diverged.clone());
-        (!is_silent.load(SeqCst))
-            .then_some(NodeStatus { lanes: vec![LaneStatus { copies, diverged }], disk: None })
+        (!is_silent.load(SeqCst)).then_some(NodeStatus {
+            lanes: vec![LaneStatus { copies, diverged, traffic: Default::default() }],
+            disk: None,
+        })
     };
     lab.nodes.remove(&former);
     let _node =
@@ -342,7 +348,10 @@ fn what_a_node_saves_in_the_room_that_a_discard_has_made_is_not_discarded_too() 
         let status = move || {
             reports.fetch_add(seen.load(SeqCst), SeqCst);
             let (copies, diverged) = (vec![copy.clone()].into(), diverged.clone());
-            Some(NodeStatus { lanes: vec![LaneStatus { copies, diverged }], disk: None })
+            Some(NodeStatus {
+                lanes: vec![LaneStatus { copies, diverged, traffic: Default::default() }],
+                disk: None,
+            })
         };
         sync::node(&contact, former, status, move |_, orders| {
             let ordered = orders.iter().filter(|it| matches!(it, NodeOrder::DiscardDiverged(_, 7)));
@@ -386,7 +395,11 @@ fn report_diverged(lab: &mut Deployment, salvaged_at: Option<Index>) -> NodeId {
     let diverged = vec![DivergedStatus { group, key: copy.key, sets, revision: 7, trouble: None }];
     let status = move || {
         Some(NodeStatus {
-            lanes: vec![LaneStatus { copies: Vec::new().into(), diverged: diverged.clone() }],
+            lanes: vec![LaneStatus {
+                copies: Vec::new().into(),
+                diverged: diverged.clone(),
+                traffic: Default::default(),
+            }],
             disk: None,
         })
     };
@@ -424,7 +437,11 @@ fn a_new_manager_knows_of_the_diverged_data_of_a_node_that_it_has_not_heard() {
     // It returns on an empty disk.
     let empty = || {
         Some(NodeStatus {
-            lanes: vec![LaneStatus { copies: Vec::new().into(), diverged: Vec::new() }],
+            lanes: vec![LaneStatus {
+                copies: Vec::new().into(),
+                diverged: Vec::new(),
+                traffic: Default::default(),
+            }],
             disk: None,
         })
     };
@@ -451,7 +468,10 @@ fn keep_unsaved(lab: &mut Deployment, is_former: bool) -> NodeId {
         let unsaved = Some(Unsaved { bytes: 512, below: KeptId(3) });
         let unsaved = unsaved.filter(|_| !has_given_up.load(SeqCst));
         let copies = vec![ReplicaStatus { unsaved, ..copy.clone() }].into();
-        Some(NodeStatus { lanes: vec![LaneStatus { copies, diverged: Vec::new() }], disk: None })
+        Some(NodeStatus {
+            lanes: vec![LaneStatus { copies, diverged: Vec::new(), traffic: Default::default() }],
+            disk: None,
+        })
     };
     lab.nodes.remove(&keeper);
     let contact = lab.contact(Role::Node(member.site, keeper));
@@ -565,7 +585,11 @@ fn a_replaced_copy_is_named_and_kept_while_the_members_have_lost_blocks() {
     (copy.placement.node, copy.state) = (former, ReplicaState::Out);
     let status = move || {
         Some(NodeStatus {
-            lanes: vec![LaneStatus { copies: vec![copy.clone()].into(), diverged: Vec::new() }],
+            lanes: vec![LaneStatus {
+                copies: vec![copy.clone()].into(),
+                diverged: Vec::new(),
+                traffic: Default::default(),
+            }],
             disk: None,
         })
     };

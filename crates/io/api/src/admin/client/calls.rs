@@ -106,6 +106,18 @@ impl Client {
         self.post_empty(&format!("nodes/{node}/check"), Some(CHANGE_TIMEOUT))
     }
 
+    pub fn load_balancing(&self) -> Result<LoadBalancing, Error> {
+        self.get("load-balancing")
+    }
+
+    pub fn set_load_balancing(&self, request: SetLoadBalancing) -> Result<LoadBalancing, Error> {
+        self.post("load-balancing", &request, Some(CHANGE_TIMEOUT))
+    }
+
+    pub fn top_volumes(&self) -> Result<TopVolumes, Error> {
+        self.get("top-volumes")
+    }
+
     /// Starts to rebalance the nodes. It returns before the copies have moved.
     pub fn rebalance(&self) -> Result<Nodes, Error> {
         self.post_empty("rebalance", Some(CHANGE_TIMEOUT))

@@ -15,9 +15,14 @@ impl GroupHealth<'_> {
         let mut nodes = Map::<_, Vec<_>>::default();
         for placement in self.group.holders() {
             let lanes = nodes.entry(placement.node.disk()).or_default();
-            // A shard that is still being added has no data that the node could lack.
-            if lanes.is_empty() || self.is_active(placement.shard) {
-                lanes.push(*placement);
+            match lanes.iter().position(|it| it.shard == placement.shard) {
+                // While a shard changes its lane, the old one stands for it until the new one is in.
+                Some(new) if self.is_in_service(lanes[new]) => {}
+                Some(new) if self.is_member(placement.node) => lanes[new] = *placement,
+                Some(_) => {}
+                // A shard that is still being added has no data that the node could lack.
+                None if !lanes.is_empty() && !self.is_active(placement.shard) => {}
+                None => lanes.push(*placement),
             }
         }
         nodes.values().map(|lanes| self.copy_view(lanes, bundles)).collect()

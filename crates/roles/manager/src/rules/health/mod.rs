@@ -358,8 +358,11 @@ impl<'a> GroupHealth<'a> {
             format!("{} {}", self.fleet.name(placement.node), self.describe_condition(placement))
         };
         let creating = (!self.group.founded).then(|| "it is being created".to_owned());
-        let leaving = self.fleet.names(self.group.vacating.iter().map(|placement| placement.node));
-        let leaving = leaving.iter().map(|node| format!("{node} is being replaced"));
+        let leaving = BTreeSet::from_iter(self.group.vacating.iter().map(|it| it.node.disk()));
+        let leaving = leaving.into_iter().map(|node| match self.group.is_placed_on(node) {
+            true => format!("{} moves its copy to another core", self.fleet.name(node)),
+            false => format!("{} is being replaced", self.fleet.name(node)),
+        });
         let preference = (!self.has_wanted_preference())
             .then(|| format!("its preference for site {} is not in force yet", self.group.prefer));
         let crossed = (self.config().is_some_and(Config::is_crossed))

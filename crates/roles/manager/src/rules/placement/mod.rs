@@ -6,14 +6,18 @@
 //! partner, so few partners are cheaper. But a lost node is rebuilt from its partners, so more of
 //! them repair faster. The ranking therefore aims at a fixed number of partners.
 //!
-//! A shard's *weight* estimates its load in bytes: see [`shape`].
+//! A shard's *weight* estimates its size in bytes: see [`shape`]. Placement evens out weight, but keeps
+//! copies off nodes that their traffic would make hot: see [`load`]. [`relief`] moves copies off the
+//! nodes and lanes that become hot anyway.
 //!
 //! The placer deals in whole nodes. A shard has the same lane on each of its nodes, and keeps it when
 //! it moves, so that a lane talks to only one lane of each partner.
 
 pub(crate) mod lanes;
+pub(crate) mod load;
 pub(crate) mod moves;
 mod rank;
+pub(crate) mod relief;
 pub(crate) mod shape;
 #[cfg(test)]
 mod tests;
@@ -23,11 +27,12 @@ use std::collections::HashMap;
 use twinsite_protocol::types::ids::{Lane, NodeId, ShardIndex, Site};
 use twinsite_protocol::types::layout::Placement;
 
+use self::load::Loads;
 use self::moves::MoveReason;
 use self::rank::Rank;
 use crate::catalog::Group;
 
-/// A node is overloaded only above this multiple of its site's mean load. The slack lets new shards
+/// A node is overweight only above this multiple of its site's mean weight. The slack lets new shards
 /// go to nodes that are partners already.
 const SLACK: f64 = 1.08;
 /// The most copies, and the most weight, that may be moving to one node at a time. A single move
@@ -44,6 +49,7 @@ pub(crate) struct NodeInfo<'a> {
     pub host: Option<&'a str>,
     pub lanes: u8,
     pub capacity_bytes: u64,
+    pub free_bytes: u64,
     pub short_of_room: bool,
     /// Whether the node may be given new placements.
     pub open: bool,
@@ -56,6 +62,7 @@ pub(crate) struct Placer {
     /// The number of groups that each pair of nodes shares, as a matrix in row-major order.
     shared: Vec<u32>,
     sites: [OpenNodes; 2],
+    loads: Loads,
 }
 
 /// One node's failure domains and capacity, and the load that it has been given.
@@ -65,6 +72,7 @@ struct NodeLoad {
     rack: Option<usize>,
     host: Option<usize>,
     capacity: f64,
+    free_bytes: u64,
     short_of_room: bool,
     open: bool,
     weight: f64,
@@ -74,6 +82,8 @@ struct NodeLoad {
     starts: Vec<u32>,
     incoming_moves: u32,
     incoming_weight: f64,
+    /// Whether a copy is being moved off the node.
+    is_vacating: bool,
 }
 
 /// The nodes of one site that may be given placements, with their total capacity and weight.
@@ -88,6 +98,7 @@ struct OpenNodes {
 struct PlacementRequest<'a> {
     site: Site,
     weight: f64,
+    load: f64,
     /// The nodes that hold the shard's other copies.
     peers: &'a [usize],
     copies_per_site: u8,
@@ -96,7 +107,7 @@ struct PlacementRequest<'a> {
 }
 
 impl Placer {
-    pub(crate) fn new(mut infos: Vec<NodeInfo>) -> Placer {
+    pub(crate) fn new(mut infos: Vec<NodeInfo>, loads: Loads) -> Placer {
         infos.sort_by_key(|info| info.node);
         let mut labels = HashMap::new();
         let mut number = |label| {
@@ -107,6 +118,7 @@ impl Placer {
             nodes: Vec::new(),
             shared: vec![0; infos.len() * infos.len()],
             sites: Default::default(),
+            loads,
         };
         for (index, info) in infos.into_iter().enumerate() {
             let capacity = info.capacity_bytes.max(1) as f64;
@@ -120,6 +132,7 @@ impl Placer {
                 rack: info.rack.map(&mut number),
                 host: info.host.map(&mut number),
                 capacity,
+                free_bytes: info.free_bytes,
                 short_of_room: info.short_of_room,
                 open: info.open,
                 weight: 0.0,
@@ -127,6 +140,7 @@ impl Placer {
                 starts: vec![0; info.lanes.into()],
                 incoming_moves: 0,
                 incoming_weight: 0.0,
+                is_vacating: false,
             });
         }
         placer
@@ -145,6 +159,16 @@ impl Placer {
             self.add_start(node, first.node.lane());
             if group.placements_on(first.node).any(&is_incoming) {
                 self.add_incoming(node, weight);
+            }
+        }
+        // A move whose destination has failed copies nothing, and must not hold up others.
+        for old in &group.vacating {
+            let is_open =
+                |it: &Placement| self.index(it.node).is_some_and(|it| self.nodes[it].open);
+            let mut new =
+                group.placements.iter().filter(|it| (it.shard, it.site) == (old.shard, old.site));
+            if let (Some(node), true) = (self.index(old.node), new.all(is_open)) {
+                self.nodes[node].is_vacating = true;
             }
         }
     }
@@ -188,6 +212,7 @@ impl Placer {
             let request = PlacementRequest {
                 site,
                 weight,
+                load: 0.0,
                 peers: &replica_set,
                 copies_per_site,
                 reason: None,
@@ -226,7 +251,11 @@ impl Placer {
         usage.weight * site.capacity / (site.weight.max(1.0) * usage.capacity)
     }
 
-    fn is_overloaded(&self, node: usize) -> bool {
+    fn load(&self, node: usize) -> f64 {
+        self.loads.of_node(self.nodes[node].node).unwrap_or_default()
+    }
+
+    fn is_overweight(&self, node: usize) -> bool {
         self.share(node) > SLACK
     }
 
@@ -287,6 +316,10 @@ impl Placer {
 }
 
 impl NodeLoad {
+    fn has_a_move(&self) -> bool {
+        self.incoming_moves > 0 || self.is_vacating
+    }
+
     fn is_busy(&self) -> bool {
         self.incoming_moves >= INCOMING_MOVES_MAX || self.incoming_weight >= INCOMING_WEIGHT_MAX
     }

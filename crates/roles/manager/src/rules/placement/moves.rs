@@ -20,6 +20,10 @@ pub(crate) enum MoveReason {
     LostBlocks,
     /// The operator asked for rebalancing. The copy moves only if another node ranks better.
     Balance,
+    /// The copy's node is hot.
+    HotNode,
+    /// The copy's lane is hot, so it moves to another lane of the same node.
+    HotLane,
 }
 
 /// The decision to move a placement, and those on the other lanes of its node, to another node in the
@@ -58,9 +62,11 @@ impl Placer {
         let taken: Vec<_> = holders.filter_map(|node| self.index(node)).collect();
         let weight = shape::Weights::of(group).on(from.node);
         let copies_per_site = group.options.copies_per_site;
+        let load = self.loads.of_copy(group, from.node).load_at(from.site);
         let request = PlacementRequest {
             site: from.site,
             weight,
+            load,
             peers: &peers,
             copies_per_site,
             reason: Some(reason),
@@ -81,6 +87,7 @@ impl Placer {
         let new = new.map(|(node, _)| node);
         new.or(old).inspect(|node| self.add_placement(*node, &peers, weight));
         self.add_incoming(new?, weight);
+        self.loads.shift(from.node, self.nodes[new?].node, load);
         Some(Move { from, to: self.nodes[new?].node, reason })
     }
 
@@ -93,7 +100,7 @@ impl Placer {
     }
 
     fn is_misplaced(&self, node: usize, peers: &[usize]) -> bool {
-        self.is_overloaded(node)
+        self.is_overweight(node)
             || self.has_idle_neighbour(node)
             || self.shared_domain(node, peers) != SharedFailureDomain::Apart
     }

@@ -8,7 +8,7 @@ use super::{NodeLoad, PlacementRequest, Placer};
 pub(super) const PARTNERS_MAX: usize = 32;
 /// The number of partners that a node aims for, per other copy in a shard.
 pub(super) const SCATTER_WIDTH: usize = 4;
-/// Rebalancing moves a copy only if the new node's load would be lower than the old one's by this
+/// Rebalancing moves a copy only if the new node's fullness would be lower than the old one's by this
 /// factor.
 const GAIN_MIN: f64 = 1.02;
 
@@ -20,15 +20,18 @@ pub(super) struct Rank {
     short_of_room: bool,
     partners_over_max: usize,
     pub busy: bool,
-    /// The node's load if it is overloaded, and otherwise zero.
-    overload: f64,
+    /// By how much the node's load would exceed the level at which a hot node is left alone.
+    excess_load: f64,
+    /// The node's fullness if it is overweight, and otherwise zero.
+    overweight: f64,
     /// True during rebalancing for a node that is not idle, so that idle nodes win whatever
     /// partners they gain.
     is_not_idle: bool,
     /// The new partners beyond the scatter width, plus the missed chances to gain one while below
     /// it.
     off_scatter: usize,
-    load: f64,
+    /// The node's weight for each byte of capacity, with the new copy.
+    fullness: f64,
 }
 
 /// The smallest failure domain that a copy would share with another copy of its shard.
@@ -45,11 +48,13 @@ impl Rank {
     }
 
     /// Whether a move from `old` to this node is worthwhile. Each such move either separates two
-    /// copies or lowers the higher load of the two nodes, so rebalancing terminates.
+    /// copies or lowers the higher fullness of the two nodes, so rebalancing terminates. None makes
+    /// a node hot, so none is undone because of load.
     pub(super) fn improves_on(&self, old: &Rank) -> bool {
         let levels = self.shared_domain == old.shared_domain
             && self.partners_over_max == 0
-            && self.load * GAIN_MIN < old.load;
+            && self.excess_load == 0.0
+            && self.fullness * GAIN_MIN < old.fullness;
         self.short_of_room <= old.short_of_room
             && (self.shared_domain < old.shared_domain || levels)
     }
@@ -58,18 +63,20 @@ impl Rank {
 impl Placer {
     pub(super) fn rank(&self, node: usize, request: &PlacementRequest) -> Rank {
         let usage = &self.nodes[node];
-        let load = (usage.weight + request.weight) / usage.capacity;
+        let fullness = (usage.weight + request.weight) / usage.capacity;
         let scatter = SCATTER_WIDTH * (2 * usize::from(request.copies_per_site) - 1);
         Rank {
             shared_domain: self.shared_domain(node, request.peers),
             short_of_room: usage.short_of_room,
             partners_over_max: self.partners_over(PARTNERS_MAX, node, request.peers),
             busy: request.reason.is_some() && usage.is_busy(),
-            overload: if self.is_overloaded(node) { load } else { 0.0 },
+            excess_load: (self.load(node) + request.load - self.loads.target(request.site))
+                .max(0.0),
+            overweight: if self.is_overweight(node) { fullness } else { 0.0 },
             is_not_idle: request.reason == Some(MoveReason::Balance) && !self.is_idle(node),
             off_scatter: self.partners_over(scatter, node, request.peers)
                 + self.repeats_under(scatter, node, request.peers),
-            load,
+            fullness,
         }
     }
 

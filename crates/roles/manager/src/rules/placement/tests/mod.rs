@@ -1,3 +1,5 @@
+mod hot_spots;
+
 use std::collections::BTreeSet;
 use std::time::Instant;
 
@@ -17,12 +19,14 @@ const RACKS: [&str; 5] = ["r0", "r1", "r2", "r3", "r4"];
 struct Cluster {
     infos: Vec<NodeInfo<'static>>,
     groups: Vec<Group>,
+    loads: Loads,
 }
 
 impl Cluster {
     /// Even ids are in site a.
     fn new(nodes_per_site: u32) -> Cluster {
-        let mut cluster = Cluster { infos: Vec::new(), groups: Vec::new() };
+        let mut cluster =
+            Cluster { infos: Vec::new(), groups: Vec::new(), loads: Loads::default() };
         cluster.add_nodes(nodes_per_site);
         cluster
     }
@@ -36,13 +40,14 @@ impl Cluster {
             host: None,
             lanes: 1,
             capacity_bytes: 100 * TIB,
+            free_bytes: 50 * TIB,
             short_of_room: false,
             open: true,
         }));
     }
 
     fn placer(&self) -> Placer {
-        let mut placer = Placer::new(self.infos.clone());
+        let mut placer = Placer::new(self.infos.clone(), self.loads.clone());
         self.groups.iter().for_each(|group| placer.count(group, |_| false));
         placer
     }

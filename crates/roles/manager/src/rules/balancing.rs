@@ -1,0 +1,65 @@
+//! Plans the moves that even out traffic. They yield to every other move, and to the resyncs that
+//! bring copies back in sync.
+
+use twinsite_protocol::types::ids::NodeId;
+
+use super::health::GroupHealth;
+use super::placement::load::HotSpots;
+use super::placement::moves::{Move, MoveReason};
+use super::placement::relief::Candidate;
+use super::{relocation, revisions};
+use crate::catalog::Group;
+use crate::state::State;
+
+/// Returns the next revision of each affected group, with its moves.
+pub(crate) fn moves(state: &State) -> Vec<(Group, Vec<Move>)> {
+    let is_catching_up = |id: &_| state.wanted.get(*id).is_some_and(|group| !group.is_moving());
+    if !state.load_balancing.enabled
+        || state.hot_nodes.is_empty() && state.hot_lanes.is_empty()
+        || state.rebalancing
+        || state.resync_control.paused
+        || state.meters.keys().any(is_catching_up)
+    {
+        return Vec::new();
+    }
+    let mut placer = relocation::placer(state);
+    let off_nodes = placer.relieve(candidates(state, &state.hot_nodes, NodeId::disk));
+    let mut moves = Vec::from_iter(off_nodes.into_iter().map(|(id, step)| (id, vec![step])));
+    if moves.is_empty() {
+        moves.extend(placer.relieve_a_lane(&candidates(state, &state.hot_lanes, |lane| lane)));
+    }
+    let revise = |(id, steps): (_, Vec<Move>)| {
+        let (mut group, config) = (revisions::raised(state.wanted.get(id)?), state.config(id)?);
+        for &Move { from, to, reason } in &steps {
+            match reason {
+                MoveReason::HotLane => relocation::move_placement(&mut group, config, from, to),
+                _ => relocation::start_move(&mut group, config, from.node, to),
+            }
+        }
+        Some((group, steps))
+    };
+    moves.into_iter().filter_map(revise).collect()
+}
+
+/// The copies that may move, of those for which `spot_of` their lane is among the `hot` ones.
+fn candidates<'a>(
+    state: &'a State,
+    hot: &HotSpots,
+    spot_of: fn(NodeId) -> NodeId,
+) -> Vec<Candidate<'a>> {
+    let mut candidates = Vec::new();
+    for group in state.wanted.groups().filter(|group| !group.is_moving() && !group.resync_paused) {
+        for placement in group.first_placements() {
+            let Some(hot_for) = hot.hot_for(state.now, spot_of(placement.node)) else { continue };
+            let health = GroupHealth::of(state, group);
+            if health.is_fully_in_sync()
+                && health.witness_decides()
+                && revisions::is_current(state, group)
+            {
+                let former = state.reports.former(group).collect();
+                candidates.push(Candidate { group, placement, hot_for, former });
+            }
+        }
+    }
+    candidates
+}
