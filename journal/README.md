@@ -97,7 +97,8 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [counting-on-the-write-path](counting-on-the-write-path.md): metrics that share no memory.
 - [openapi-from-the-routes](openapi-from-the-routes.md): a document that cannot drift.
 - [unheard-nodes](unheard-nodes.md): a node that has not been heard is never spare.
-- [load-balancing](load-balancing.md): **An attempt that did not ship.** Moving copies off hot nodes.
+- [load-balancing](load-balancing.md): Moving copies off hot nodes and lanes.
+- [groups-on-lanes](groups-on-lanes.md): How groups are placed on lanes, while operators see only nodes.
 
 ## Being sure
 - [simulator-checks](simulator-checks.md): judging a run in milliseconds, and what a million seeds found.

@@ -7,6 +7,7 @@ mod doctor;
 mod events;
 mod group;
 mod import;
+mod load_balancing;
 pub mod node;
 mod output;
 mod progress;
@@ -39,11 +40,13 @@ pub enum Command {
     Volume(volume::Args),
     /// Watch and steer the copying that brings a site back in sync.
     Resync(resync::Args),
-    /// Move copies, online, until the nodes are evenly loaded and a site's copies are apart.
+    /// Move copies, online, until the nodes are evenly filled and a site's copies are apart.
     Rebalance {
         #[command(flatten)]
         format: Format,
     },
+    /// Control the automatic moves of copies off nodes that have too much traffic.
+    LoadBalancing(load_balancing::Args),
     /// Back up, restore and recover the catalog: the list of groups and volumes.
     #[command(subcommand)]
     Catalog(catalog::Command),
@@ -64,6 +67,7 @@ pub fn run(target: &Target, command: Command) -> anyhow::Result<()> {
         Command::Resync(args) => resync::run(&client, args),
         Command::Catalog(command) => catalog::run(&client, command),
         Command::Wait(condition) => wait::run(&client, condition),
+        Command::LoadBalancing(args) => load_balancing::run(&client, args),
         Command::Rebalance { format } => node::rebalance(&client, format),
         Command::Events(args) => events::run(&client, args),
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use twinsite_protocol::types::extent::BLOCK;
-use twinsite_protocol::types::ids::VolumeId;
+use twinsite_protocol::types::store::ImageId;
 
 use super::leaf::Leaf;
 use super::stacks::LayerId;
@@ -26,7 +26,7 @@ impl Store {
 impl Usage {
     /// An estimate of the volume's bytes of data, without the writes since the last checkpoint. It
     /// includes overwritten blocks that have not been freed yet.
-    pub fn estimate_bytes(&self, volume: VolumeId) -> u64 {
+    pub fn estimate_bytes(&self, volume: ImageId) -> u64 {
         self.0.stacks.image(volume).iter().map(|layer| self.blocks_in(*layer) * BLOCK).sum()
     }
 

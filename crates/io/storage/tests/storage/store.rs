@@ -638,8 +638,8 @@ fn the_estimate_of_a_volumes_data_follows_writes_and_trims() {
     let mut estimate_after = |ops: Vec<Op>| {
         rig.run(ops);
         rig.tidy_up();
-        assert_eq!(rig.store.usage().estimate_bytes(VolumeId(1)), 0);
-        rig.store.usage().estimate_bytes(VolumeId(0)) / BLOCK
+        assert_eq!(rig.store.usage().estimate_bytes(image_id(1)), 0);
+        rig.store.usage().estimate_bytes(image_id(0)) / BLOCK
     };
     let run = |n: u64| write(n * 200 * per_block..(n * 200 + 100) * per_block, Sector::Data(1));
     let written = estimate_after((0..blocks / 100).map(run).collect());

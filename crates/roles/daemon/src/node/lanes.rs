@@ -52,7 +52,11 @@ impl Lanes {
         let diverged_data = DivergedHandle::start(settings, lane, &self.manager, move |id| {
             for_saves.order(NodeInput::DivergedSaved(id))
         })?;
-        self.running.push(LaneHandle { sender, diverged_data: diverged_data.clone() });
+        self.running.push(LaneHandle {
+            sender,
+            diverged_data: diverged_data.clone(),
+            usage: engine.usage_reader(),
+        });
         let environment = NodeEnvironment {
             engine: ManuallyDrop::new(engine),
             records: Vec::new(),

@@ -20,6 +20,7 @@ mod lanes;
 mod orders;
 mod shutdown;
 mod space;
+mod traffic;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -28,14 +29,13 @@ use std::path::PathBuf;
 use std::task::{Context, Poll};
 
 use tokio::sync::mpsc;
-use twinsite_api::sync::{Contact, Update};
+use twinsite_api::sync::Contact;
 use twinsite_busy_poll::BusyPoll;
 use twinsite_identity::{Credential, Role};
 use twinsite_net::{Compression, Environment, Network, Options, Port, Revocations, clock};
 use twinsite_protocol::node::{Node, NodeInput, NodeOutput, Record};
 use twinsite_protocol::types::extent::BLOCK;
 use twinsite_protocol::types::ids::{Lsn, Peer};
-use twinsite_protocol::types::status::ReplicaStatus;
 use twinsite_protocol::types::store::StoreOp;
 use twinsite_protocol::types::time::Instant;
 use twinsite_protocol::wire::message::Message;
@@ -146,7 +146,7 @@ struct NodeEnvironment {
     diverged_data: DivergedHandle,
     shutdown: Shutdown,
     busy_poll: BusyPoll,
-    mailbox: Mailbox<NodeInput, Update<ReplicaStatus>>,
+    mailbox: Mailbox<NodeInput, orders::News>,
 }
 
 impl Environment<Node> for NodeEnvironment {
@@ -168,7 +168,9 @@ impl Environment<Node> for NodeEnvironment {
             inputs.push(completion?);
         }
         self.shutdown.poll(node, inputs);
-        self.mailbox.poll(cx, inputs, || Update::Since(node.take_changes(clock::now())));
+        self.mailbox.poll(cx, inputs, || {
+            (node.take_changes(clock::now()), node.take_traffic(clock::now()))
+        });
         Ok(())
     }
 

@@ -4,17 +4,23 @@ use std::sync::{Arc, Mutex};
 
 use twinsite_api::sync::{self, LaneStatus, NodeOrder, NodeStatus, SyncThread, Update};
 use twinsite_protocol::node::NodeInput;
-use twinsite_protocol::types::status::ReplicaStatus;
+use twinsite_protocol::types::status::{Changes, ReplicaStatus};
+use twinsite_protocol::types::traffic::TrafficSample;
+use twinsite_storage::Usage;
 
 use super::diverged::DivergedHandle;
 use super::lanes::Lanes;
 use super::space::Space;
 use crate::mailbox::MailboxSender;
 
+/// What has happened in a lane since it was last asked.
+pub(super) type News = (Changes<ReplicaStatus>, TrafficSample);
+
 /// How another thread reaches a lane. Its methods block.
 pub(super) struct LaneHandle {
-    pub sender: MailboxSender<NodeInput, Update<ReplicaStatus>>,
+    pub sender: MailboxSender<NodeInput, News>,
     pub diverged_data: DivergedHandle,
+    pub usage: Arc<dyn Fn() -> Usage + Send + Sync>,
 }
 
 pub(super) fn follow_manager(lanes: Lanes, space: Space) -> SyncThread {
@@ -36,11 +42,17 @@ pub(super) fn follow_manager(lanes: Lanes, space: Space) -> SyncThread {
 
 impl LaneHandle {
     fn status(&self) -> Option<LaneStatus> {
-        Some(LaneStatus { copies: self.sender.status()?, diverged: self.diverged_data.status() })
+        let (copies, sample) = self.sender.status()?;
+        let traffic = super::traffic::with_sizes(sample, &copies.changed, &(self.usage)());
+        Some(LaneStatus {
+            copies: Update::Since(copies),
+            diverged: self.diverged_data.status(),
+            traffic,
+        })
     }
 
     fn apply(&self, order: NodeOrder) {
-        let LaneHandle { sender, diverged_data } = self;
+        let LaneHandle { sender, diverged_data, .. } = self;
         match order {
             NodeOrder::Layout(layout) => sender.order(NodeInput::Layout(layout)),
             NodeOrder::DeleteGroup(group, volumes) => {

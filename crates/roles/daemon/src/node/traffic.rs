@@ -2,6 +2,7 @@
 
 use twinsite_api::sync::LaneTraffic;
 use twinsite_protocol::types::status::ReplicaStatus;
+use twinsite_protocol::types::store::ImageId;
 use twinsite_protocol::types::traffic::TrafficSample;
 use twinsite_protocol::util::tables::Set;
 use twinsite_storage::Usage;
@@ -15,7 +16,13 @@ pub(super) fn with_sizes(
 ) -> LaneTraffic {
     let active: Set<_> = sample.volumes.iter().map(|(group, ..)| *group).collect();
     let size = |copy: &ReplicaStatus| {
-        (copy.group, copy.volumes.iter().map(|(volume, _)| usage.estimate_bytes(*volume)).sum())
+        (
+            copy.group,
+            copy.volumes
+                .iter()
+                .map(|&(volume, _)| usage.estimate_bytes(ImageId { group: copy.group, volume }))
+                .sum(),
+        )
     };
     let used_bytes = changed.iter().filter(|copy| active.contains(&copy.group)).map(size).collect();
     LaneTraffic { sample, used_bytes }

@@ -12,7 +12,7 @@ use crate::catalog::Bundles;
 impl GroupHealth<'_> {
     /// One view for each node, of the copies on all its lanes.
     pub(super) fn copy_views(&self, bundles: &Bundles) -> Vec<CopyView> {
-        let mut nodes = Map::<_, Vec<_>>::default();
+        let mut nodes = Map::<_, Vec<Placement>>::default();
         for placement in self.group.holders() {
             let lanes = nodes.entry(placement.node.disk()).or_default();
             match lanes.iter().position(|it| it.shard == placement.shard) {

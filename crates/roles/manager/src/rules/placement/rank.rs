@@ -93,7 +93,7 @@ impl Placer {
 
     /// Counts the new partners that `node` and `peers` would gain beyond `limit` each, if they
     /// shared a shard.
-    fn partners_over(&self, limit: usize, node: usize, peers: &[usize]) -> usize {
+    pub(super) fn partners_over(&self, limit: usize, node: usize, peers: &[usize]) -> usize {
         let (mut mine, mut over) = (self.nodes[node].partners, 0);
         for &peer in peers.iter().filter(|peer| self.shared[self.pair(**peer, node)] == 0) {
             over += usize::from(mine >= limit) + usize::from(self.nodes[peer].partners >= limit);
