@@ -39,8 +39,14 @@ pub(crate) async fn await_first_reports(manager: &Manager) {
 }
 
 pub(crate) fn status(state: &State) -> Status {
-    let listed = state.wanted.groups().map(|group| health::view(state, group));
-    let groups = listed.chain(unlisted::groups(state).iter().map(|it| it.view(state))).collect();
+    let unlisted_groups = unlisted::groups(state);
+    let mut catalog_is_incomplete = !unlisted_groups.is_empty();
+    let listed = state.wanted.groups().map(|group| {
+        let unlisted = unlisted::volumes(state, group).len();
+        catalog_is_incomplete |= unlisted > 0;
+        health::view_with_unlisted(state, group, unlisted)
+    });
+    let groups = listed.chain(unlisted_groups.iter().map(|it| it.view(state))).collect();
     let is_full = |node| {
         state.reports.hears(node, state.now)
             && state.reports.disk(node).is_some_and(|disk| disk.refuses_writes)
@@ -56,7 +62,7 @@ pub(crate) fn status(state: &State) -> Status {
         resync: state.resync_control,
         full_nodes,
         faults: crate::rules::faults::of(state),
-        catalog_is_incomplete: unlisted::require_none(state).is_err(),
+        catalog_is_incomplete,
         awaited_node: names::may_hide_a_group(state).map(|node| state.fleet.name(node)),
         attached_at_one_site,
         served_at_one_site,

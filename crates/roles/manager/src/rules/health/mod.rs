@@ -49,6 +49,11 @@ pub(crate) struct GroupHealth<'a> {
 }
 
 pub(crate) fn view(state: &State, group: &Group) -> GroupView {
+    view_with_unlisted(state, group, unlisted::volumes(state, group).len())
+}
+
+/// For a caller that has already counted the group's unlisted volumes, which is slow.
+pub(crate) fn view_with_unlisted(state: &State, group: &Group, unlisted: usize) -> GroupView {
     let health = GroupHealth::of(state, group);
     let mut view = health.view();
     if group.shards().any(|shard| health.has_lost_blocks(shard)) {
@@ -65,7 +70,7 @@ pub(crate) fn view(state: &State, group: &Group) -> GroupView {
     if view.state == GroupState::Unavailable && state.is_held_nowhere(group) {
         view.warnings.push(warnings::held_nowhere(&group.name));
     }
-    match unlisted::volumes(state, group).len() {
+    match unlisted {
         0 => {}
         count => view.warnings.push(warnings::unlisted_volumes(count)),
     }
