@@ -8,6 +8,7 @@ use twox_hash::XxHash3_64;
 
 use super::acknowledged::Commit;
 use super::job::{Jobs, Part};
+use super::timelines::Timelines;
 use super::{Command, ShardId};
 use crate::connections::Connections;
 use crate::log::reservations::Reservation;
@@ -22,6 +23,7 @@ use crate::types::ids::{
 use crate::types::layout::Placement;
 use crate::types::outcome::{Failure, Outcome};
 use crate::types::position::{Fingerprint, Index, Origin, RequestId};
+use crate::types::stages::NodeTimes;
 use crate::types::summed::{Summed, Sums};
 use crate::types::time::{Instant, LEASE, REQUEST_LIFE, with_drift};
 use crate::types::validate::PART_MAX;
@@ -66,6 +68,9 @@ const RECALL_ALL_AFTER: Duration = Duration::from_secs(5);
 /// is as many as a year of the heaviest load takes.
 const IDS_SKIPPED: u64 = 1 << 44;
 
+/// One request in so many is timed by stage. A prime does not fall in step with a host's pattern.
+const TIMED_ONE_IN: u64 = 17;
+
 /// The state that all of a gateway's shards share.
 pub(super) struct Context {
     pub(super) id: GatewayId,
@@ -76,6 +81,7 @@ pub(super) struct Context {
     pub(super) connections: Connections,
     pub(super) windows: BTreeMap<(NodeId, Class), Window>,
     pub(super) removed: BTreeSet<NodeId>,
+    pub(super) timelines: Timelines,
 }
 
 impl Context {
@@ -292,20 +298,17 @@ impl Shard {
         self.commits.iter().map(|(node, point)| (*point, node)).max()
     }
 
-    pub(super) fn note_commit(&mut self, point: LogPoint, node: NodeId) {
-        let furthest = self.commits.get_or_insert_with(node, || point);
+    pub(super) fn note_commit(&mut self, context: &Context, point: LogPoint, node: NodeId) {
+        let furthest = self.commits.get_or_insert_with(node, LogPoint::default);
+        if point.timeline > furthest.timeline {
+            context.timelines.note(self.group, node, point.timeline);
+        }
         *furthest = point.max(*furthest);
     }
 
     fn forget_commits_of(&mut self, removed: &BTreeSet<NodeId>) {
-        let nodes = Vec::from_iter(self.commits.keys().filter(|node| removed.contains(node)));
+        let nodes = Vec::from_iter(self.commits.keys().filter(|it| removed.contains(&it.disk())));
         nodes.into_iter().for_each(|node| self.commits.remove(node));
-    }
-
-    /// The newest timeline in which a write has been acknowledged by a node that has not been removed.
-    pub(super) fn timeline(&self, context: &Context) -> Timeline {
-        let commits = self.commits.iter().filter(|(node, _)| !context.removed.contains(node));
-        commits.map(|(_, point)| point.timeline).max().unwrap_or_default()
     }
 
     pub(super) fn is_busy(&self) -> bool {
@@ -654,7 +657,7 @@ impl Shard {
         jobs: &mut Jobs,
         from: NodeId,
         id: RequestId,
-        (reply, peer_wait): (Reply, Duration),
+        (reply, times): (Reply, NodeTimes),
     ) -> Option<Commit> {
         let has_better_target =
             |shard: &Shard| shard.target(&context.connections).is_some_and(|node| node != from);
@@ -686,7 +689,7 @@ impl Shard {
         }
         let (_, sent) = pending.in_flight.take_if(|(to, _)| *to == from)?;
         let took = now.since(sent);
-        let peer_wait = peer_wait.min(took);
+        let peer_wait = times.peer_wait.min(took);
         context.window(from, pending.class()).complete(pending.cost(), took - peer_wait);
         jobs.note_peer_wait(pending.part.tag, peer_wait);
         match reply {
@@ -696,14 +699,15 @@ impl Shard {
             }
             Reply::Committed(point) => {
                 self.forget_commits_of(&context.removed);
-                self.note_commit(point, from);
+                self.note_commit(context, point, from);
                 return Some(Commit {
                     shard: (self.group, self.index),
                     request: id,
                     timeline: point.timeline,
                     arrived: now,
                     leased_until: context.connections.leased_until(Peer::Node(from)),
-                    peer_wait,
+                    took,
+                    times: NodeTimes { peer_wait, ..times },
                 });
             }
             // The log refuses every duplicate of this write too, so there is no need to wait for
@@ -777,16 +781,23 @@ impl Shard {
         now: Instant,
         jobs: &mut Jobs,
         commit: Commit,
-        newest: Option<Timeline>,
+        newest: Timeline,
     ) {
         let id = commit.request;
         let Some(pending) = self.pending.get(&id).filter(|it| it.failure.is_none()) else { return };
-        if Some(commit.timeline) < newest {
+        if commit.timeline < newest {
             self.fail(now, jobs, id, Failure::Unavailable);
         } else if now >= commit.leased_until {
             self.requeue(id);
         } else {
-            jobs.note_peer_wait(pending.part.tag, commit.peer_wait + now.since(commit.arrived));
+            let save = now.since(commit.arrived);
+            jobs.note_peer_wait(pending.part.tag, commit.times.peer_wait + save);
+            if id.0.is_multiple_of(TIMED_ONE_IN)
+                && matches!(pending.part.command, Command::Write(..))
+            {
+                let queued = commit.arrived.since(pending.arrived).saturating_sub(commit.took);
+                jobs.report_times(commit.times.of_write(queued, commit.took, save));
+            }
             jobs.commit_part(pending.part.tag, commit.timeline);
             self.pending.remove(&id);
         }
