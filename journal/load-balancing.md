@@ -1,6 +1,6 @@
 # Moving copies off hot nodes
 
-*This describes `64be1f4`, [an attempt that did not ship](refused-write-path-work.md).*
+*This was built in `64be1f4`, [which did not ship](refused-write-path-work.md), and [ported to lanes](#the-port-to-lanes).*
 
 **Problem.** Placement knew sizes and nothing of traffic. In the `peak` profile the busiest group of each site makes about 48,000 writes a second, and the mean node of twelve has a load of 36,000.
 On separate machines 0.2 carried 363,000 of 400,000 writes a second, with a p99 of 11 s, while most nodes had room. A replay of that skew shows why. With copies placed by size, the busiest

@@ -44,6 +44,8 @@ pub enum NodeInput {
     Shutdown,
     /// The node's resync limit, from the manager. The node journals it.
     ResyncLimit(ResyncLimit),
+    /// The best bid of the node's other lanes has changed.
+    RivalResync(Option<super::ResyncBid>),
     /// How many more bytes staging may take. Until it is told, the node assumes plenty.
     FreeSpace(u64),
     /// Whether the disk is nearly full. While it is, hosts may read and trim but not write. Mirrors

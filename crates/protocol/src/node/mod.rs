@@ -29,7 +29,7 @@ use std::time::Duration;
 pub use self::durable_state::{DurableState, Record, Step};
 pub use self::interface::{GiveUpId, NodeInput, NodeOptions, NodeOutput, OrderRefused};
 use self::replica::Replica;
-pub use self::resync::{Diverged, KeptStep, StagingStep};
+pub use self::resync::{Diverged, KeptStep, ResyncBid, StagingStep};
 use self::shared::{Cx, Shared};
 use self::shutdown::Shutdown;
 use self::traffic::TrafficCounter;
@@ -104,6 +104,11 @@ impl Node {
     /// The gateways' requests since the last call, by volume.
     pub fn take_traffic(&mut self, now: Instant) -> TrafficSample {
         self.traffic.take(now)
+    }
+
+    /// What the node's other lanes must be told, as [`NodeInput::RivalResync`].
+    pub fn resync_bid(&self) -> Option<ResyncBid> {
+        self.shared.resync.bid()
     }
 
     fn status_of(&self, now: Instant, group: GroupId) -> Option<ReplicaStatus> {
@@ -333,7 +338,8 @@ impl Node {
             }
             // A node with a stalled disk goes silent, since its peers already handle that failure.
             NodeInput::DiskStalled(stalled) => self.shared.connections.withdraw(now, stalled),
-            NodeInput::ResyncLimit(limit) => self.limit_resync(limit),
+            NodeInput::ResyncLimit(limit) => self.limit_resync(now, limit),
+            NodeInput::RivalResync(bid) => self.shared.resync.set_rival(bid),
             NodeInput::Shutdown => self.shutdown = Some(Shutdown::of(self.durable_state.groups())),
             NodeInput::FreeSpace(bytes) => self.shared.space.staging.free = bytes,
             NodeInput::NearlyFull(is) => {
@@ -417,11 +423,11 @@ impl Node {
         }
     }
 
-    fn limit_resync(&mut self, limit: ResyncLimit) {
+    fn limit_resync(&mut self, now: Instant, limit: ResyncLimit) {
         let before = self.durable_state.resync_limit;
         if limit != before {
             self.record(Record::ResyncLimit(limit));
-            self.shared.resync.set_limit(limit);
+            self.shared.resync.set_limit(now, limit);
         }
         if limit.paused != before.paused {
             self.replicas.keys().for_each(|group| self.shared.touched.push(*group));

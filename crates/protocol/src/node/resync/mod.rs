@@ -65,6 +65,7 @@ pub(super) use self::joiner::Joiner;
 pub(super) use self::kept::Kept;
 pub use self::kept::KeptStep;
 pub(super) use self::reservations::SpaceReservations;
+pub use self::scheduler::ResyncBid;
 pub(super) use self::scheduler::Scheduler;
 pub(super) use self::source::SourceQuery;
 pub(super) use self::sources::Sources;

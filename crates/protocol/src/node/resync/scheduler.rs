@@ -3,6 +3,9 @@
 //! Three limits apply. The operator's rate cap is a token bucket. A window bounds the bytes that
 //! have been read and not yet staged, and so adapts to the disks. The throttle of each [`Path`]
 //! adapts to the link.
+//!
+//! Each lane of a node has a queue of its own, but they share the disk and the link. So they tell each
+//! other their [`ResyncBid`]s, and none reads for a group while another has a better one waiting.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,6 +26,9 @@ const CAP_BURST: Duration = Duration::from_millis(50);
 /// If the rate cap has delayed nothing for this long, it is not what limits the resyncs.
 const SLACK_AFTER: Duration = Duration::from_secs(1);
 
+/// After a pause the lanes only bid for this long, since they hear of its end one after another.
+const BIDDING: Duration = Duration::from_millis(200);
+
 /// How long foreground traffic counts as active after the last mirrored write.
 const FOREGROUND_HOLD: Duration = Duration::from_secs(5);
 
@@ -35,6 +41,20 @@ pub(super) enum Rank {
     /// Ordered by the operator's priority, and then by the bytes left to copy per million bytes of
     /// volume: first for the whole group, then for this joiner.
     Live(Reverse<i32>, u64, u64),
+}
+
+/// The first resync that waits for its turn in a lane. The lowest bid is the best.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ResyncBid {
+    rank: (Reverse<i32>, u64),
+    group: GroupId,
+}
+
+impl ResyncBid {
+    fn beats(self, rank: Rank, group: GroupId) -> bool {
+        matches!(rank, Rank::Live(priority, share, _) if self.rank < (priority, share))
+            && self.group != group
+    }
 }
 
 /// The queue and the limits of all the resyncs for which a node is the source.
@@ -53,6 +73,10 @@ pub(in crate::node) struct Scheduler {
     queue: BTreeSet<(Rank, GroupId)>,
     ranks: BTreeMap<GroupId, Rank>,
     paths: BTreeMap<NodeId, Path>,
+    has_other_lanes: bool,
+    /// The best bid of the node's other lanes.
+    rival: Option<ResyncBid>,
+    bidding_until: Instant,
 }
 
 impl Scheduler {
@@ -69,11 +93,28 @@ impl Scheduler {
             queue: BTreeSet::new(),
             ranks: BTreeMap::new(),
             paths: BTreeMap::new(),
+            has_other_lanes: false,
+            rival: None,
+            bidding_until: now,
         }
     }
 
-    pub(in crate::node) fn set_limit(&mut self, limit: ResyncLimit) {
+    pub(in crate::node) fn set_limit(&mut self, now: Instant, limit: ResyncLimit) {
+        if self.has_other_lanes && self.limit.paused && !limit.paused {
+            self.bidding_until = now + BIDDING;
+        }
         self.limit = limit;
+    }
+
+    pub(in crate::node) fn bid(&self) -> Option<ResyncBid> {
+        self.queue.iter().find_map(|&(rank, group)| match rank {
+            Rank::Frozen => None,
+            Rank::Live(priority, share, _) => Some(ResyncBid { rank: (priority, share), group }),
+        })
+    }
+
+    pub(in crate::node) fn set_rival(&mut self, rival: Option<ResyncBid>) {
+        (self.has_other_lanes, self.rival) = (true, rival);
     }
 
     pub(super) fn enqueue(&mut self, group: GroupId, rank: Rank) {
@@ -86,16 +127,16 @@ impl Scheduler {
     /// Dequeues the group with the lowest rank, if the limits let it read now.
     pub(in crate::node) fn next_turn(&mut self, now: Instant) -> Option<GroupId> {
         let (rank, group) = *self.queue.first()?;
-        self.may_read(now, rank).then(|| {
+        self.may_read(now, rank, group).then(|| {
             self.queue.pop_first();
             self.ranks.remove(&group);
             group
         })
     }
 
-    /// Whether the window and the rate cap allow another read. A frozen shard ignores the cap, and
-    /// may use the window's reserve.
-    pub(super) fn may_read(&mut self, now: Instant, rank: Rank) -> bool {
+    /// Whether the window, the rate cap and the other lanes allow another read. A frozen shard heeds
+    /// only the window, and may use the window's reserve.
+    pub(super) fn may_read(&mut self, now: Instant, rank: Rank, group: GroupId) -> bool {
         let (allowed, as_of) = &mut self.tokens;
         *allowed = self.limit.bytes_per_second.map_or(i64::MAX / 2, |rate| {
             let bytes_in = |span: Duration| (rate as f64 * span.as_secs_f64()).ceil() as i64;
@@ -106,7 +147,8 @@ impl Scheduler {
             self.last_held_by_cap = Some(now);
         }
         let frozen = rank == Rank::Frozen;
-        self.window.has_room_for(frozen) && (*allowed > 0 || frozen)
+        let yields = now < self.bidding_until || self.rival.is_some_and(|it| it.beats(rank, group));
+        self.window.has_room_for(frozen) && (*allowed > 0 && !yields || frozen)
     }
 
     pub(super) fn is_held_by_cap(&self, now: Instant) -> bool {

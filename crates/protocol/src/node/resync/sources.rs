@@ -206,7 +206,7 @@ impl Sources {
         loop {
             let ranked = self.running.values_mut().filter_map(|it| Some((it.rank(cx)?, it)));
             let Some((rank, source)) = ranked.min_by_key(|(rank, _)| *rank) else { return };
-            if !cx.shared.resync.may_read(cx.now, rank) {
+            if !cx.shared.resync.may_read(cx.now, rank, cx.group) {
                 return cx.shared.resync.enqueue(cx.group, rank);
             }
             source.take_turn(cx);

@@ -2,6 +2,7 @@
 
 use std::mem::ManuallyDrop;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::vec;
 
 use anyhow::Context;
@@ -13,6 +14,7 @@ use twinsite_protocol::node::{Node, NodeInput, NodeOptions};
 use twinsite_protocol::types::ids::Lane;
 use twinsite_settings::{LANES_MAX, NodeSettings};
 
+use super::bids::{Bidder, Bids};
 use super::diverged::DivergedHandle;
 use super::engines::{Engines, Storage};
 use super::orders::LaneHandle;
@@ -36,6 +38,7 @@ pub(super) struct Lanes {
     pub monitor: Monitor,
     pub space: SpaceWatcher,
     pub handover: Handover,
+    pub bids: Arc<Bids>,
     pub main_runtime: Handle,
     /// The first failure ends the process.
     pub fail: mpsc::Sender<anyhow::Error>,
@@ -68,6 +71,7 @@ impl Lanes {
             diverged_data,
             mailbox,
             shutdown: self.handover.add_lane(),
+            bidder: Bidder::new(self.bids.clone(), lane),
             busy_poll: process::busy_poll(settings.poll),
         };
         let witnesses = settings.witnesses.iter().map(|witness| witness.id).collect();

@@ -13,6 +13,7 @@
 //!
 //! The state machine decides when a write is committed and may be acknowledged.
 
+mod bids;
 mod disk_probe;
 mod diverged;
 mod engines;
@@ -89,6 +90,7 @@ async fn serve(
         seed: rand::random(),
         main_runtime: tokio::runtime::Handle::current(),
         running: Vec::new(),
+        bids: Default::default(),
         settings,
         settings_file,
         engines,
@@ -145,6 +147,7 @@ struct NodeEnvironment {
     written: SpaceUse,
     diverged_data: DivergedHandle,
     shutdown: Shutdown,
+    bidder: bids::Bidder,
     busy_poll: BusyPoll,
     mailbox: Mailbox<NodeInput, orders::News>,
 }
@@ -168,6 +171,7 @@ impl Environment<Node> for NodeEnvironment {
             inputs.push(completion?);
         }
         self.shutdown.poll(node, inputs);
+        inputs.extend(self.bidder.poll(cx, node.resync_bid()));
         self.mailbox.poll(cx, inputs, || {
             (node.take_changes(clock::now()), node.take_traffic(clock::now()))
         });
