@@ -20,6 +20,7 @@ mod replica;
 mod resync;
 mod shared;
 mod shutdown;
+mod traffic;
 mod view;
 
 use std::collections::BTreeMap;
@@ -28,9 +29,10 @@ use std::time::Duration;
 pub use self::durable_state::{DurableState, Record, Step};
 pub use self::interface::{GiveUpId, NodeInput, NodeOptions, NodeOutput, OrderRefused};
 use self::replica::Replica;
-pub use self::resync::{Diverged, KeptStep, StagingStep};
+pub use self::resync::{Diverged, KeptStep, ResyncBid, StagingStep};
 use self::shared::{Cx, Shared};
 use self::shutdown::Shutdown;
+use self::traffic::TrafficCounter;
 use crate::connections::{Change, Heard};
 use crate::machine::{GROUPS_PER_POLL, Rejection};
 use crate::mutants::{self, Mutant};
@@ -38,6 +40,7 @@ use crate::types::ids::{GroupId, Lsn, Peer, VolumeId};
 use crate::types::layout::{Layout, ResyncLimit};
 use crate::types::status::{Changes, ReplicaState, ReplicaStatus, ResyncState};
 use crate::types::time::{Instant, LEASE};
+use crate::types::traffic::TrafficSample;
 use crate::types::validate::Invalid;
 use crate::util::tables::{Map, Set};
 use crate::wire::message::{CutOffIn, GroupMessage, Reply, ResyncMessage, Route};
@@ -55,6 +58,7 @@ pub struct Node {
     shared: Shared,
     /// The groups whose status may have changed.
     changed: Set<GroupId>,
+    traffic: TrafficCounter,
     /// Set once the node is shutting down.
     shutdown: Option<Shutdown>,
     last_tick: Instant,
@@ -69,6 +73,7 @@ impl Node {
             replicas: Map::default(),
             shared,
             changed: Set::default(),
+            traffic: TrafficCounter::new(now),
             shutdown: None,
             last_tick: now,
         };
@@ -94,6 +99,16 @@ impl Node {
             changes.note(group, status);
         }
         changes
+    }
+
+    /// The gateways' requests since the last call, by volume.
+    pub fn take_traffic(&mut self, now: Instant) -> TrafficSample {
+        self.traffic.take(now)
+    }
+
+    /// What the node's other lanes must be told, as [`NodeInput::RivalResync`].
+    pub fn resync_bid(&self) -> Option<ResyncBid> {
+        self.shared.resync.bid()
     }
 
     fn status_of(&self, now: Instant, group: GroupId) -> Option<ReplicaStatus> {
@@ -200,6 +215,9 @@ impl Node {
         if matches!(&message, GroupMessage::Resync(_, message) if matches!(**message, ResyncMessage::Chunk { .. }))
         {
             self.shared.connections.send(peer, group, GroupMessage::Receipt);
+        }
+        if let (Peer::Gateway(_), GroupMessage::Request(_, request)) = (peer, &message) {
+            self.traffic.count(&self.durable_state, group, request);
         }
         let known = self.replicas.contains_key(&group);
         match (peer, message) {
@@ -320,7 +338,8 @@ impl Node {
             }
             // A node with a stalled disk goes silent, since its peers already handle that failure.
             NodeInput::DiskStalled(stalled) => self.shared.connections.withdraw(now, stalled),
-            NodeInput::ResyncLimit(limit) => self.limit_resync(limit),
+            NodeInput::ResyncLimit(limit) => self.limit_resync(now, limit),
+            NodeInput::RivalResync(bid) => self.shared.resync.set_rival(bid),
             NodeInput::Shutdown => self.shutdown = Some(Shutdown::of(self.durable_state.groups())),
             NodeInput::FreeSpace(bytes) => self.shared.space.staging.free = bytes,
             NodeInput::NearlyFull(is) => {
@@ -404,11 +423,11 @@ impl Node {
         }
     }
 
-    fn limit_resync(&mut self, limit: ResyncLimit) {
+    fn limit_resync(&mut self, now: Instant, limit: ResyncLimit) {
         let before = self.durable_state.resync_limit;
         if limit != before {
             self.record(Record::ResyncLimit(limit));
-            self.shared.resync.set_limit(limit);
+            self.shared.resync.set_limit(now, limit);
         }
         if limit.paused != before.paused {
             self.replicas.keys().for_each(|group| self.shared.touched.push(*group));

@@ -49,6 +49,11 @@ pub(crate) struct GroupHealth<'a> {
 }
 
 pub(crate) fn view(state: &State, group: &Group) -> GroupView {
+    view_with_unlisted(state, group, unlisted::volumes(state, group).len())
+}
+
+/// For a caller that has already counted the group's unlisted volumes, which is slow.
+pub(crate) fn view_with_unlisted(state: &State, group: &Group, unlisted: usize) -> GroupView {
     let health = GroupHealth::of(state, group);
     let mut view = health.view();
     if group.shards().any(|shard| health.has_lost_blocks(shard)) {
@@ -65,7 +70,7 @@ pub(crate) fn view(state: &State, group: &Group) -> GroupView {
     if view.state == GroupState::Unavailable && state.is_held_nowhere(group) {
         view.warnings.push(warnings::held_nowhere(&group.name));
     }
-    match unlisted::volumes(state, group).len() {
+    match unlisted {
         0 => {}
         count => view.warnings.push(warnings::unlisted_volumes(count)),
     }
@@ -358,8 +363,11 @@ impl<'a> GroupHealth<'a> {
             format!("{} {}", self.fleet.name(placement.node), self.describe_condition(placement))
         };
         let creating = (!self.group.founded).then(|| "it is being created".to_owned());
-        let leaving = self.fleet.names(self.group.vacating.iter().map(|placement| placement.node));
-        let leaving = leaving.iter().map(|node| format!("{node} is being replaced"));
+        let leaving = BTreeSet::from_iter(self.group.vacating.iter().map(|it| it.node.disk()));
+        let leaving = leaving.into_iter().map(|node| match self.group.is_placed_on(node) {
+            true => format!("{} moves its copy to another core", self.fleet.name(node)),
+            false => format!("{} is being replaced", self.fleet.name(node)),
+        });
         let preference = (!self.has_wanted_preference())
             .then(|| format!("its preference for site {} is not in force yet", self.group.prefer));
         let crossed = (self.config().is_some_and(Config::is_crossed))
