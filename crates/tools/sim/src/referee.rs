@@ -50,7 +50,10 @@ impl Referee {
         // Only then may a write that a promotion gave up be acknowledged afterwards. It stands for an
         // answer in the host's own socket: see `journal/bugs/new-acknowledged-after-a-promotion.md`.
         let spans_promotion = evidence.spans_promotion(&request)
-            && world.was_held_up_since(Peer::Gateway(request.gateway), request.issued);
+            && world.was_held_up_since(
+                world.lane_with(request.gateway, request.connection),
+                request.issued,
+            );
         evidence.history.answer(
             tag,
             result.as_ref().map(drop).map_err(|failure| *failure),

@@ -9,7 +9,7 @@ use twinsite_protocol::types::ids::{GatewayId, Lane, NodeId, Peer, Site, Witness
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Topology {
     pub(crate) nodes: u32,
-    /// Of each node. Every lane is a peer of its own.
+    /// Of each node and gateway. Every lane is a peer of its own.
     pub(crate) lanes: u8,
     pub(crate) gateways: u32,
     pub(crate) witnesses: u8,
@@ -28,8 +28,8 @@ impl Topology {
     /// The peers that run in one process with `peer`.
     pub(crate) fn process_of(self, peer: Peer) -> Vec<Peer> {
         match peer {
-            Peer::Node(node) => self.lanes_of(node).map(Peer::Node).collect(),
-            _ => vec![peer],
+            Peer::Witness(_) => vec![peer],
+            _ => (0..self.lanes).map(|lane| peer.with_lane(Lane(lane))).collect(),
         }
     }
 
@@ -47,7 +47,8 @@ impl Topology {
 
     pub(crate) fn peers(self) -> impl Iterator<Item = Peer> {
         let nodes = self.nodes().map(Peer::Node);
-        nodes.chain(self.gateways().map(Peer::Gateway)).chain(self.witnesses().map(Peer::Witness))
+        let gateways = self.gateways().flat_map(move |it| self.process_of(Peer::Gateway(it)));
+        nodes.chain(gateways).chain(self.witnesses().map(Peer::Witness))
     }
 
     /// The processes of a data site, or of the witnesses' site.
@@ -64,8 +65,10 @@ impl Topology {
         let lanes = u32::from(self.lanes);
         (match peer {
             Peer::Node(node) => node.number() * lanes + u32::from(node.lane().0),
-            Peer::Gateway(gateway) => self.nodes * lanes + gateway.number(),
-            Peer::Witness(witness) => self.nodes * lanes + self.gateways + u32::from(witness.0),
+            Peer::Gateway(gateway) => {
+                (self.nodes + gateway.number()) * lanes + u32::from(gateway.lane().0)
+            }
+            Peer::Witness(witness) => (self.nodes + self.gateways) * lanes + u32::from(witness.0),
         }) as usize
     }
 }
@@ -96,14 +99,6 @@ impl<T> IndexMut<NodeId> for ByNode<T> {
     }
 }
 
-/// The peer that stands for the whole process.
-pub(crate) fn first_lane(peer: Peer) -> Peer {
-    match peer {
-        Peer::Node(node) => Peer::Node(node.disk()),
-        _ => peer,
-    }
-}
-
 pub(crate) fn site_of(peer: Peer) -> Option<Site> {
     match peer {
         Peer::Node(node) => Some(Site::BOTH[node.number() as usize % 2]),
@@ -130,7 +125,8 @@ impl fmt::Display for Name {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.0 {
             Peer::Node(node) => write!(f, "n{node}")?,
-            Peer::Gateway(gateway) => write!(f, "g{}", gateway.0)?,
+            Peer::Gateway(id) if id == id.process() => write!(f, "g{}", id.number())?,
+            Peer::Gateway(id) => write!(f, "g{}.{}", id.number(), id.lane().0)?,
             Peer::Witness(witness) => write!(f, "w{}", witness.0)?,
         }
         site_of(self.0).map_or(Ok(()), |site| site.fmt(f))

@@ -142,12 +142,12 @@ impl Manager {
                 self.has_node_restarted |= !world.now.is_zero();
                 self.brief_soon(world, evidence, node)
             }
-            Peer::Gateway(gateway) => direct(world, evidence, gateway),
+            Peer::Gateway(id) if id == id.process() => direct(world, evidence, id),
             Peer::Witness(witness) if evidence.scenario.recalls => {
                 self.agenda
                     .add(world.now + world.rng.spread(ms(1)..=ms(400)), Task::Recall(witness));
             }
-            Peer::Witness(_) => {}
+            Peer::Gateway(_) | Peer::Witness(_) => {}
         }
     }
 

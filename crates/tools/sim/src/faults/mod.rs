@@ -25,7 +25,7 @@ use crate::evidence::Evidence;
 use crate::rng::Rng;
 use crate::scenario::{Fault, Scenario, Weather};
 use crate::script::{Action, Outage};
-use crate::topology::{Name, first_lane, site_of};
+use crate::topology::{Name, site_of};
 use crate::trace::trace;
 use crate::world::{Death, DiskHealth, Input, Obstacle, Route, World};
 
@@ -300,7 +300,7 @@ impl Nemesis {
             Peer::Node(node) => {
                 self.struck_lanes(world, node).into_iter().map(Peer::Node).collect()
             }
-            _ => vec![peer],
+            _ => world.topology.process_of(peer),
         }
     }
 
@@ -386,7 +386,7 @@ impl Nemesis {
         until: Time,
     ) {
         let mut peers = Vec::from_iter(peers);
-        peers.dedup_by_key(|peer| first_lane(*peer));
+        peers.dedup_by_key(|peer| peer.process());
         for peer in peers {
             world.stop(peer, death);
             self.agenda.add(until + world.rng.spread(ms(1)..=ms(1000)), Step::Start(peer));
@@ -435,7 +435,7 @@ fn freeze(world: &mut World, evidence: &mut Evidence, peer: Peer) {
 impl Blow {
     /// The process aimed at if it fits, and otherwise any that does.
     fn victim(self, world: &mut World, fits: fn(Peer) -> bool) -> Peer {
-        let processes = world.topology.peers().filter(|peer| *peer == first_lane(*peer));
+        let processes = world.topology.peers().filter(|peer| *peer == peer.process());
         let mut any = world.rng.pick(processes.filter(|peer| fits(*peer)));
         if let Some(process) = any.filter(|_| world.topology.lanes > 1) {
             any = world.rng.pick(world.topology.process_of(process));

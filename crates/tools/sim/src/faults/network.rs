@@ -7,7 +7,7 @@ use crate::actors::sockets;
 use crate::agenda::{Time, ms};
 use crate::evidence::Evidence;
 use crate::scenario::Fault;
-use crate::topology::{Name, Topology, first_lane};
+use crate::topology::{Name, Topology};
 use crate::trace::trace;
 use crate::world::{Obstacle, Route, World};
 
@@ -22,9 +22,8 @@ impl Nemesis {
             Fault::PairCut => (some_ways(self.pair(world, blow), world), Obstacle::Cut),
             Fault::Blip => {
                 let from = Peer::Node(blow.node(world));
-                let others = topology
-                    .peers()
-                    .filter(|to| first_lane(*to) != first_lane(from) && is_node(*to));
+                let others =
+                    topology.peers().filter(|to| to.process() != from.process() && is_node(*to));
                 let route = world.rng.pick(others).map(|to| Route { from, to });
                 let routes = route.map(|it| self.struck_routes(world, it));
                 (some_ways(routes.unwrap_or_default(), world), Obstacle::Cut)
@@ -57,9 +56,8 @@ impl Nemesis {
 
     fn pair(&self, world: &mut World, blow: Blow) -> Vec<Route> {
         let from = blow.victim(world, |_| true);
-        let others = world.topology.peers().filter(|to| *to == first_lane(*to));
-        let partners =
-            others.filter(|to| *to != first_lane(from) && (is_node(from) || is_node(*to)));
+        let others = world.topology.peers().filter(|to| *to == to.process());
+        let partners = others.filter(|to| *to != from.process() && (is_node(from) || is_node(*to)));
         let route = world.rng.pick(partners).map(|to| Route { from, to });
         route.map(|it| self.struck_routes(world, it)).unwrap_or_default()
     }

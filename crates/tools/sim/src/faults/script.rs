@@ -10,7 +10,7 @@ use super::{Nemesis, Step, freeze, network};
 use crate::coverage::Mark;
 use crate::evidence::Evidence;
 use crate::script::{Action, Disk, Outage};
-use crate::topology::{Topology, first_lane};
+use crate::topology::Topology;
 use crate::trace::trace;
 use crate::world::{Death, DiskHealth, Input, Obstacle, Route, World};
 
@@ -129,8 +129,8 @@ impl Nemesis {
     /// Whether an outage that has not ended keeps the process from starting.
     pub(super) fn is_kept_down(&self, peer: Peer) -> bool {
         self.outages.iter().any(|(outage, _)| match *outage {
-            Outage::Stopped(stopped, _) => first_lane(stopped) == first_lane(peer),
-            Outage::Departed(node) => Peer::Node(node.disk()) == first_lane(peer),
+            Outage::Stopped(stopped, _) => stopped.process() == peer.process(),
+            Outage::Departed(node) => Peer::Node(node.disk()) == peer.process(),
             _ => false,
         })
     }

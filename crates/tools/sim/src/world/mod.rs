@@ -6,6 +6,7 @@ mod cabinet;
 mod clock;
 mod drive;
 mod engine;
+mod gateway;
 mod journal_watch;
 mod network;
 mod process;
@@ -17,7 +18,7 @@ mod wire;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use twinsite_protocol::gateway::{ConnectionId, HostEffect, PointChanges, Saved};
+use twinsite_protocol::gateway::{ConnectionId, HostEffect, Saved};
 use twinsite_protocol::node::Diverged;
 use twinsite_protocol::types::config::{Config, Seal, TailLimit};
 use twinsite_protocol::types::extent::Piece;
@@ -65,6 +66,7 @@ pub(crate) struct World {
     tail_limits: Vec<(GroupId, TailLimit)>,
     cabinets: Vec<cabinet::Cabinet>,
     gateway_folders: BTreeMap<GatewayId, Saved>,
+    gateway_runs: BTreeMap<GatewayId, gateway::Run>,
 }
 
 /// Something that can be seen from outside a machine.
@@ -137,7 +139,7 @@ enum Happening {
     Poll(Peer, u32),
     Disk(NodeId, u32, engine::Worker),
     Save(WitnessId, u32),
-    SavePoints(GatewayId, u32, PointChanges),
+    SavePoints(GatewayId, u32),
     Handshake(Route),
     Arrival(Route, Channel),
 }
@@ -169,6 +171,7 @@ impl World {
             has_harmed_a_disk: false,
             tail_limits: Vec::new(),
             gateway_folders: BTreeMap::new(),
+            gateway_runs: BTreeMap::new(),
             cabinets: topology.witnesses().map(|_| Default::default()).collect(),
             rng,
         }
@@ -202,10 +205,8 @@ impl World {
             {
                 self.save(witness);
             }
-            Some(Happening::SavePoints(id, run, changes))
-                if self.process(Peer::Gateway(id)).run == run =>
-            {
-                self.save_points(id, changes);
+            Some(Happening::SavePoints(id, run)) if self.process(Peer::Gateway(id)).run == run => {
+                self.save_points(id);
             }
             Some(Happening::Handshake(route)) => self.handshake(route),
             Some(Happening::Arrival(route, channel)) => self.arrive(route, channel),

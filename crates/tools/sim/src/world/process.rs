@@ -2,9 +2,9 @@
 
 use std::collections::VecDeque;
 
-use twinsite_protocol::gateway::{Gateway, GatewayInput, GatewayOutput, PointChanges};
+use twinsite_protocol::gateway::{GatewayInput, GatewayOutput};
 use twinsite_protocol::types::config::TailLimit;
-use twinsite_protocol::types::ids::{GatewayId, GroupId, NodeId, Peer, WitnessId};
+use twinsite_protocol::types::ids::{GroupId, NodeId, Peer, WitnessId};
 use twinsite_protocol::types::status::ReplicaStatus;
 use twinsite_protocol::types::time::{TICK, WallTime};
 use twinsite_protocol::wire::message::{
@@ -19,7 +19,7 @@ use super::server::Server;
 use super::{Happening, Notice, Route, World};
 use crate::agenda::{Time, ms, us};
 use crate::coverage::Mark;
-use crate::topology::{Name, site_of_gateway};
+use crate::topology::Name;
 use crate::trace::trace;
 
 /// A process that only exchanges heartbeats is still asked for its status this often.
@@ -49,7 +49,7 @@ pub(super) struct Process {
     inbox: VecDeque<Event<Input>>,
     batch: Batch,
     /// The node whose commit has made a gateway save its points, where that can be told.
-    saves_for: Option<NodeId>,
+    pub(super) saves_for: Option<NodeId>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -122,8 +122,7 @@ impl World {
             return;
         }
         let Peer::Node(node) = peer else {
-            self.boot(peer, None);
-            return;
+            return lanes.into_iter().for_each(|lane| _ = self.boot(lane, None));
         };
         if lanes.iter().any(|lane| self.disk_health(*lane).is_stuck()) {
             return self.notices.push_back(Notice::Aborted(node));
@@ -145,14 +144,7 @@ impl World {
             Peer::Node(id) => Program::Node(Box::new(self.boot_node(id, seed, now))),
             Peer::Witness(id) => Program::Witness(Box::new(self.boot_witness(id, seed, now))),
             Peer::Gateway(id) => {
-                // No promise may depend on a gateway's folder, so it is often empty.
-                if self.rng.chance(0.5) {
-                    self.gateway_folders.remove(&id);
-                }
-                let saved = self.gateway_folders.get(&id).cloned().unwrap_or_default();
-                let gateway =
-                    Gateway::new(id, site_of_gateway(id), seed, now, saved, Default::default());
-                Program::Gateway(Box::new(Server::new(gateway)))
+                Program::Gateway(Box::new(Server::new(self.boot_gateway(id, seed, now))))
             }
         };
         let run = self.process(peer).run + 1;
@@ -223,7 +215,10 @@ impl World {
 
     /// Gives a process an input from outside. A dead one misses it.
     pub(crate) fn tell(&mut self, peer: Peer, input: Input) {
-        self.deliver(peer, Event::Local(input));
+        match peer {
+            Peer::Gateway(id) => self.tell_gateway(id, input),
+            _ => self.deliver(peer, Event::Local(input)),
+        }
     }
 
     pub(super) fn tick(&mut self, peer: Peer) {
@@ -297,16 +292,16 @@ impl World {
         }
         let cause = if batch.ends_save { self.process(peer).saves_for } else { batch.last_sender };
         for effect in effects {
-            if let Effect::Local(Output::Gateway(GatewayOutput::SavePoints(_))) = effect {
-                self.process(peer).saves_for = batch.last_sender.filter(|_| batch.events == 1);
+            match (effect, peer) {
+                (
+                    Effect::Local(Output::Gateway(GatewayOutput::SavePoints(changes))),
+                    Peer::Gateway(id),
+                ) => {
+                    self.begin_save(id, changes, batch.last_sender.filter(|_| batch.events == 1));
+                }
+                (effect, _) => self.carry_out(peer, effect, cause.filter(|_| batch.events == 1)),
             }
-            self.carry_out(peer, effect, cause.filter(|_| batch.events == 1));
         }
-    }
-
-    pub(super) fn save_points(&mut self, gateway: GatewayId, changes: PointChanges) {
-        self.gateway_folders.entry(gateway).or_default().change_points(changes);
-        self.tell(Peer::Gateway(gateway), Input::Gateway(GatewayInput::PointsSaved));
     }
 
     pub(super) fn note_tail_limit(&mut self, group: GroupId, limit: TailLimit) {
@@ -337,7 +332,7 @@ impl World {
                     && let Message::Group(group, GroupMessage::Reply(_, reply, _)) = &message
                     && matches!(reply, Reply::Done(_) | Reply::Committed(_))
                 {
-                    self.notices.push_back(Notice::Served(node, gateway, *group));
+                    self.notices.push_back(Notice::Served(node, gateway.process(), *group));
                 }
                 if let Message::Group(group, GroupMessage::PeerStatus { peer_status, .. }) =
                     &message
@@ -365,13 +360,8 @@ impl World {
                     self.notices.push_back(Notice::Host { connection, effect, from: cause });
                 }
                 GatewayOutput::Timed(_) => {}
-                GatewayOutput::SaveCuts(cuts) => {
-                    self.gateway_folders.entry(id).or_default().cuts = cuts
-                }
-                GatewayOutput::SavePoints(changes) => {
-                    let (delay, run) = (self.rng.spread(us(50)..=ms(2)), self.process(from).run);
-                    self.after(delay, Happening::SavePoints(id, run, changes));
-                }
+                GatewayOutput::SaveCuts(cuts) => self.save_cuts(id, cuts),
+                GatewayOutput::SavePoints(_) => unreachable!("the save has begun already"),
             },
             (Effect::Local(_), _) => unreachable!("an output came from a process of another role"),
         }
