@@ -8,6 +8,7 @@ mod inbox;
 mod listings;
 mod machine;
 mod requests;
+mod rounds;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{HashMap, HashSet};
@@ -206,8 +207,14 @@ impl<'a> Environment<&'a SharedMachine> for &NbdBackend {
     }
 
     fn should_busy_poll(&mut self) -> bool {
-        self.hosts.borrow().running.len() < BUSY_POLL_DEPTH_MAX
-            && self.busy_poll.borrow_mut().should_poll()
+        let Hosts { table, running, rounds } = &mut *self.hosts.borrow_mut();
+        if table.flush()
+            || running.len() < BUSY_POLL_DEPTH_MAX && self.busy_poll.borrow_mut().should_poll()
+        {
+            return true;
+        }
+        // The runtime has no timer this fine.
+        rounds.due().inspect(|due| std::thread::sleep(due.since(clock::now()))).is_some()
     }
 }
 

@@ -13,6 +13,7 @@ use twinsite_protocol::types::time::Instant;
 
 use super::NbdBackend;
 use super::handle::{Connection, ExportHandle};
+use super::rounds::Rounds;
 use crate::gateway::translate;
 
 /// The connections whose handshakes are complete.
@@ -20,6 +21,7 @@ pub(super) struct Hosts {
     pub(super) table: Table<ExportHandle>,
     /// The state machine's admission bounds their number.
     pub(super) running: FxHashMap<Tag, Running>,
+    pub(super) rounds: Rounds,
 }
 
 /// A request that has been submitted to the state machine. Only the state machine knows when a
@@ -33,7 +35,11 @@ pub(super) struct Running {
 
 impl Hosts {
     pub(super) fn new(budgets: Budgets) -> Hosts {
-        Hosts { table: Table::new(budgets), running: FxHashMap::default() }
+        Hosts {
+            table: Table::new(budgets),
+            running: FxHashMap::default(),
+            rounds: Rounds::default(),
+        }
     }
 }
 
@@ -51,11 +57,17 @@ impl NbdBackend {
 
     /// Gives the state machine a bounded batch of what the hosts have done.
     pub(super) fn poll_hosts(&self, cx: &mut Context<'_>) {
-        let Hosts { table, running } = &mut *self.hosts.borrow_mut();
-        let before = running.len();
+        let Hosts { table, running, rounds } = &mut *self.hosts.borrow_mut();
+        let (now, before) = (clock::now(), running.len());
+        if !rounds.begin(now) {
+            return;
+        }
         table.poll(cx, &mut Events { backend: self, running });
         if running.len() > before {
             self.busy_poll.borrow_mut().worked();
+            if !table.is_busy() {
+                rounds.end(now, running.len());
+            }
         }
     }
 
@@ -70,7 +82,7 @@ impl NbdBackend {
 
     /// Carries out an effect that concerns a request.
     pub(super) fn affect_request(&self, id: ConnectionId, effect: HostEffect) {
-        let Hosts { table, running } = &mut *self.hosts.borrow_mut();
+        let Hosts { table, running, .. } = &mut *self.hosts.borrow_mut();
         let open = || self.connections.borrow().get(&id).cloned().into_iter();
         let key = |it: Rc<Connection>| -> Key { *it.key.get().expect("it has had a request") };
         match effect {

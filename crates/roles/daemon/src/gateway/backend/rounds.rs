@@ -1,0 +1,46 @@
+//! Lets requests gather in their sockets while a lane is busy, so that they go to its node together.
+//!
+//! A send costs several times what a request does, and so does the node's turn for it.
+
+use std::time::Duration;
+
+use twinsite_protocol::types::time::Instant;
+
+/// The least time between two rounds of a busy lane's sockets that bring requests.
+const PERIOD: Duration = Duration::from_micros(100);
+
+/// A lane with so many requests running gets about two in each period.
+const BUSY_DEPTH: usize = 32;
+
+#[derive(Default)]
+pub(super) struct Rounds {
+    next: Option<Instant>,
+}
+
+impl Rounds {
+    /// Whether the sockets are to be read now.
+    pub(super) fn begin(&mut self, now: Instant) -> bool {
+        self.next.take_if(|next| *next <= now);
+        self.next.is_none()
+    }
+
+    /// The round that `began` then has brought requests, and has left none unread.
+    pub(super) fn end(&mut self, began: Instant, running: usize) {
+        self.next = (running >= BUSY_DEPTH).then(|| began + PERIOD);
+    }
+
+    /// When a round that has been put off is due. Nothing wakes the lane for it.
+    pub(super) fn due(&self) -> Option<Instant> {
+        self.next
+    }
+}
+
+#[test]
+fn only_a_busy_lane_puts_a_round_off_and_only_once() {
+    let mut rounds = Rounds::default();
+    rounds.end(Instant(0), 1);
+    assert!(rounds.begin(Instant(1)));
+    rounds.end(Instant(1), BUSY_DEPTH);
+    assert!(!rounds.begin(Instant(100)) && rounds.due() == Some(Instant(101)));
+    assert!(rounds.begin(Instant(101)) && rounds.due().is_none());
+}
