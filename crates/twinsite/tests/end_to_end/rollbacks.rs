@@ -387,3 +387,59 @@ fn a_gateway_whose_disk_hangs_goes_on_hearing_the_manager() {
     create_and_use("y");
     create_and_use("z");
 }
+
+fn restart_gateway_with_lanes(lab: &Lab, lanes: u8) {
+    control(lab, "kill", &["a-gateway-0"]);
+    let path = lab.path("lab/config/a-gateway-0.toml");
+    let settings = std::fs::read_to_string(&path).unwrap();
+    let rest = Vec::from_iter(settings.lines().filter(|line| !line.starts_with("lanes")));
+    std::fs::write(path, format!("lanes = {lanes}\n{}", rest.join("\n"))).unwrap();
+    control(lab, "start", &["a-gateway-0"]);
+    eventually("the gateway runs so many lanes", || {
+        let log = std::fs::read_to_string(lab.path("lab/logs/a-gateway-0.log")).unwrap();
+        let start = log.lines().rfind(|line| line.contains("the gateway is up"));
+        start.is_some_and(|line| line.ends_with(&format!("lanes={lanes}")))
+    });
+}
+
+#[test]
+fn a_gateway_that_starts_with_fewer_lanes_remembers_what_only_a_ring_of_another_had() {
+    let lab = Lab::up("--lanes 4");
+    restart_gateway_with_lanes(&lab, 4);
+    crate::lanes::spread_a_group(&lab);
+    let dir = folder(&lab, "a-gateway-0");
+    eventually("every lane has a ring", || {
+        (0..4).for_each(|volume| drop(lab.fill("a", &format!("v{volume}"), 0, BLOCK)));
+        let names = std::fs::read_dir(&dir).unwrap().map(|it| it.unwrap().file_name());
+        names.filter(|it| it.to_str().unwrap().starts_with("acknowledged-ring-")).count() == 4
+    });
+    lab.wait_in_sync();
+    control(&lab, "pause", &["witness-0"]);
+    back_up(&lab, &["a-node-0", "b-node-0"]);
+    (0..20).for_each(|_| drop(lab.fill("a", "v3", 0, BLOCK)));
+    control(&lab, "kill", &["a-gateway-0", "witness-0"]);
+    // A lane gives its ring up if the machine's disk is slow, and the gateway says so.
+    let log = std::fs::read_to_string(lab.path("lab/logs/a-gateway-0.log")).unwrap();
+    if !log.contains("would forget") {
+        std::fs::remove_file(format!("{dir}/acknowledged-1")).unwrap();
+    }
+    restart_gateway_with_lanes(&lab, 1);
+    restore(&lab, &["a-node-0", "b-node-0"]);
+    control(&lab, "start", &["witness-0"]);
+    lab.expect_status_says(&["DOWN", "No copy of group g is current"]);
+    for site in SITES {
+        assert!(Connection::open(&lab.gateway(site), "v3").is_err(), "site {site} serves");
+    }
+}
+
+#[test]
+fn doctor_names_a_gateway_that_has_stopped_waiting_for_its_disk() {
+    let lab = lab();
+    restart_gateway_on_a_faulty_disk(&lab);
+    set_gateway_fault(&lab, "sync-hangs");
+    write_many(&lab);
+    eventually("doctor names the gateway", || {
+        let said = lab.admin("doctor --json").output().unwrap().stdout;
+        String::from_utf8_lossy(&said).contains("The disk of a-gateway-0")
+    });
+}
