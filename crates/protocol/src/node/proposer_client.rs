@@ -327,6 +327,7 @@ impl ProposerClient {
         let urgent = self
             .progress
             .is_none_or(|last| last.config != config.id || last.committed.is_some() != trusted);
+        let informed = self.announcement_on(config).map(|it| it.term.witness);
         let news = urgent.then(|| GroupMessage::Active {
             key: cx.durable.layout.key,
             config: config.clone(),
@@ -340,7 +341,8 @@ impl ProposerClient {
                 self.tail_limits.clear();
             }
             for witness in &cx.shared.witnesses {
-                for message in news.iter().cloned().chain([GroupMessage::Progress(progress)]) {
+                let news = news.iter().filter(|_| informed != Some(*witness));
+                for message in news.cloned().chain([GroupMessage::Progress(progress)]) {
                     cx.shared.connections.send(Peer::Witness(*witness), cx.group, message);
                 }
             }

@@ -11,6 +11,10 @@ use crate::types::time::{DISK_TIMEOUT, Instant};
 /// windows of writes begin to shrink.
 const SYNC_MAX: Duration = Duration::from_millis(150);
 
+/// A late sync that took this long is followed by another, even if there is nothing to write. A lane has
+/// only a share of its disk's load, so its own idleness says nothing of the disk.
+const SYNC_SUSPECT: Duration = Duration::from_millis(500);
+
 /// The least that a longer sync must write, in bytes a second.
 const RATE_MIN: u64 = 16 << 20;
 
@@ -73,6 +77,8 @@ pub(crate) struct DiskPace {
     slow_until: Instant,
     /// Until when the disk is tested although it has not failed.
     probes_until: Instant,
+    /// Whether the last sync was late, and took [`SYNC_SUSPECT`].
+    is_suspect: bool,
 }
 
 impl DiskPace {
@@ -84,7 +90,8 @@ impl DiskPace {
     /// Whether to write a record just to time its sync. Only syncs can show that a disk that has
     /// failed is quick again.
     pub(crate) fn wants_probe(&self, now: Instant) -> bool {
-        (self.pace.failed || now < self.probes_until) && self.awaited <= self.synced
+        (self.pace.failed || self.is_suspect || now < self.probes_until)
+            && self.awaited <= self.synced
     }
 
     /// Tests the disk for some seconds, because another has been judged too slow beside it. An idle
@@ -109,6 +116,7 @@ impl DiskPace {
         let allowed = earned.max(SYNC_MAX) - spent.min(SYNC_MAX);
         self.pace.account(now, Duration::ZERO, allowed, DEFICIT_MAX);
         let was_late = spent > earned.max(SYNC_MAX);
+        self.is_suspect = was_late && spent >= SYNC_SUSPECT;
         self.lull = if was_late { spent.min(DEFICIT_MAX) } else { Duration::ZERO };
         self.lag = (self.lag + spent).saturating_sub(earned.max(SYNC_QUICK)).min(SLOW_DEFICIT);
         if self.lag == SLOW_DEFICIT {
@@ -243,6 +251,23 @@ mod tests {
             disk.tick(now, TICK);
         }
         assert!(disk.verdict(now).has_failed, "it has not failed after 8 s");
+    }
+
+    /// Every sync takes a second, and this lane is written only once.
+    #[test]
+    fn a_lane_that_falls_idle_still_finds_out_that_its_disk_has_failed() {
+        let mut disk = DiskPace::default();
+        for tick in 0..160 {
+            let now = Instant(0) + TICK * tick;
+            if tick % 40 == 0 {
+                disk.note_synced(now, disk.awaited);
+            }
+            if tick == 0 || disk.wants_probe(now) {
+                disk.note_record(Lsn(u64::from(tick) + 1), 0);
+            }
+            disk.tick(now, TICK);
+        }
+        assert!(disk.pace.failed);
     }
 
     #[test]

@@ -189,15 +189,15 @@ impl GroupState {
 
     pub(super) fn announce(&mut self, group: GroupId, connections: &mut Connections) {
         (self.is_unannounced, self.aside_since) = (false, None);
+        let connected = &|node| connections.is_up(Peer::Node(node));
+        let Some(mut announcer) = self.proposer.announcer(connected) else { return };
         for node in self.proposer.audience() {
-            let connected = &|node| connections.is_up(Peer::Node(node));
-            let announcement =
-                self.proposer.announcement(node, connected).filter(|_| connected(node));
-            let Some(announcement) = announcement.filter(|announcement| {
-                self.told.get(node) != Some(announcement) || self.to_repeat.get(node).is_some()
-            }) else {
+            let announcement = announcer.address(node);
+            let is_known =
+                self.told.get(node) == Some(announcement) && self.to_repeat.get(node).is_none();
+            if is_known || !connections.is_up(Peer::Node(node)) {
                 continue;
-            };
+            }
             let watermark =
                 self.group_record.as_ref().and_then(|group_record| group_record.watermark(node));
             let tail_limit = self
@@ -210,7 +210,7 @@ impl GroupState {
                 group,
                 GroupMessage::Announcement(Box::new(vouched)),
             );
-            self.told.insert(node, announcement);
+            self.told.insert(node, announcement.clone());
             self.to_repeat.remove(node);
         }
     }

@@ -1,6 +1,7 @@
 //! A pair of nodes with two lanes each. Site a has the copies 0 and 2, and site b has 1 and 3.
 
 use twinsite_protocol::mutants::Mutant;
+use twinsite_protocol::types::ids::ShardIndex;
 
 use super::*;
 use crate::action::Sequel;
@@ -73,4 +74,12 @@ fn the_lanes_of_an_old_disk_deny_an_admission_with_one_voice() {
         it.restart(&[1], NodeDisk::Old).talk(STANDBY, ALL).talk(STANDBY, ALL);
         it.go_on_with(STANDBY, SITE_A);
     });
+}
+
+/// A shard has two copies on a disk while it moves between two lanes.
+#[test]
+fn two_copies_on_one_disk_are_not_two_a_site() {
+    let mut config = world::World::founded(&leaving()).history.newest().clone();
+    config.members.iter_mut().for_each(|it| it.shard = ShardIndex(0));
+    assert!(!config.has_two_a_site(ShardIndex(0)));
 }

@@ -280,6 +280,6 @@ impl Proposer {
 
     /// The report of a copy that is connected now, whichever term it has promised.
     pub(super) fn live(&self, node: NodeId) -> Option<&Report> {
-        self.replicas.get(node).filter(|it| it.live).map(|record| &record.report)
+        self.replicas.get(node).filter(|it| it.live).map(|record| &*record.report)
     }
 }

@@ -35,7 +35,7 @@ mod term;
 use self::assurance::Assurance;
 pub(crate) use self::assurance::Voucher;
 pub use self::promotion::{Promotion, PromotionRefused};
-use super::{Announcement, Fitness, HealthCheck, Report};
+use super::{Announcement, DiskTrust, Fitness, GroupBacklog, HealthCheck, Report};
 use crate::mutants::{self, Mutant};
 use crate::types::config::{Config, ConfigId, LogPoint, Term};
 use crate::types::ids::{Incarnation, NodeId, WitnessId};
@@ -91,7 +91,8 @@ enum Standing {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct ReplicaRecord {
-    report: Report,
+    /// It is boxed, so that a search for one copy does not stride over the reports of the others.
+    report: Box<Report>,
     /// Whether the report stands: its connection is open, and it has not been withdrawn.
     live: bool,
     /// The incarnations of this node that have promised the present term.
@@ -119,6 +120,26 @@ pub struct Proposer {
     /// The epoch of the last configuration proposed in this term.
     epoch: u32,
     replicas: SmallMap<NodeId, ReplicaRecord>,
+}
+
+/// Makes the announcement for one copy after another.
+pub(crate) struct Announcer<'a> {
+    proposer: &'a Proposer,
+    group_backlog: Option<GroupBacklog>,
+    announcement: Announcement,
+}
+
+impl Announcer<'_> {
+    pub(crate) fn address(&mut self, node: NodeId) -> &Announcement {
+        let Announcer { proposer, group_backlog, announcement } = self;
+        let is_member = || proposer.active_config.as_ref().is_some_and(|it| it.has(node));
+        announcement.decides = proposer.decides() && proposer.present(node).is_some();
+        announcement.group_backlog = group_backlog.filter(|_| is_member());
+        announcement.lost = proposer.lost_sectors_for(node);
+        announcement.laps = proposer.laps_for(node);
+        announcement.disk_trust = proposer.disk_trust(node);
+        announcement
+    }
 }
 
 impl Proposer {
@@ -195,7 +216,8 @@ impl Proposer {
         news
     }
 
-    pub fn hear(&mut self, node: NodeId, mut report: Report) {
+    pub fn hear(&mut self, node: NodeId, report: impl Into<Box<Report>>) {
+        let mut report = report.into();
         if let Some(config) = &mut report.active_config {
             self.learn(config);
             config.share_with(self.active_config.as_ref());
@@ -278,27 +300,34 @@ impl Proposer {
         node: NodeId,
         connected: &dyn Fn(NodeId) -> bool,
     ) -> Option<Announcement> {
+        let mut announcer = self.announcer(connected)?;
+        Some(announcer.address(node).clone())
+    }
+
+    /// Works out once what the announcements to all the copies have in common.
+    pub(crate) fn announcer(&self, connected: &dyn Fn(NodeId) -> bool) -> Option<Announcer<'_>> {
         let proposal = match &self.phase {
             Phase::Proposed(proposal, _) if !self.deposed => Some(proposal.clone()),
             _ => None,
         };
-        Some(Announcement {
+        let announcement = Announcement {
             term: self.term?,
             hears_all: self.hears_all(connected) && self.is_asked(),
             active_config: self.active_config.clone(),
-            decides: self.decides() && self.present(node).is_some(),
+            decides: false,
             is_abandoned: self.standing == Standing::Abandoned,
             health_check: self.health_check,
             sealing: self.sealing().into_iter().map(|(joiner, _)| joiner.node).collect(),
-            group_backlog: self.group_backlog(node),
-            lost: self.lost_sectors_for(node),
-            laps: self.laps_for(node),
-            disk_trust: self.disk_trust(node),
+            group_backlog: None,
+            lost: None,
+            laps: SmallVec::new(),
+            disk_trust: DiskTrust::Unknown,
             watermark: None,
             tail_limit: None,
             inherits: self.inheriting(),
             proposal,
-        })
+        };
+        Some(Announcer { proposer: self, group_backlog: self.group_backlog(), announcement })
     }
 
     /// The copies that should be sent announcements.

@@ -84,7 +84,8 @@ impl Proposer {
 
     /// The joiners that could be admitted together, with the seals that they have so far.
     pub(super) fn sealing(&self) -> Vec<(Placement, Option<Seal>)> {
-        let Some(active_config) = self.active_config.as_ref() else {
+        let has_offers = self.replicas.values().any(|it| !it.report.joiners.is_empty());
+        let Some(active_config) = self.active_config.as_ref().filter(|_| has_offers) else {
             return Vec::new();
         };
         let open = matches!(self.phase, Phase::Stable | Phase::Proposed(_, Rule::Admission))
@@ -119,14 +120,15 @@ impl Proposer {
         config.is_covered_by(&config.absent, has_image) && !mutants::active(Mutant::AdmitPartOfSite)
     }
 
-    /// The backlog of the whole group, to send to `member`. A shard needs only one copy at the
+    /// The backlog of the whole group, to send to its members. A shard needs only one copy at the
     /// absent site, so its smallest backlog counts.
-    pub(super) fn group_backlog(&self, member: NodeId) -> Option<GroupBacklog> {
-        let active_config = self.active_config.as_ref().filter(|it| {
-            it.has(member) && (self.has_ordered_image(it) || self.awaits_a_whole_disk(it))
-        })?;
+    pub(super) fn group_backlog(&self) -> Option<GroupBacklog> {
+        let active_config = self.active_config.as_ref()?;
         let backlog = |placement: Placement| self.present(placement.node)?.backlog;
         active_config.members.iter().copied().find_map(backlog)?;
+        if !self.has_ordered_image(active_config) && !self.awaits_a_whole_disk(active_config) {
+            return None;
+        }
         let shards: BTreeSet<_> =
             active_config.members.iter().map(|placement| placement.shard).collect();
         let best = |shard| active_config.members_of(shard).filter_map(backlog).min();

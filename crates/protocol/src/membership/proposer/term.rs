@@ -281,7 +281,7 @@ impl Proposer {
     /// forgotten a configuration that only it knew, so its promise counts only at a witness that
     /// has decided for the group before. One that joined without an image has forgotten nothing.
     pub(super) fn promise(&self, node: NodeId) -> Option<&Report> {
-        let report = &self.replicas.get(node)?.report;
+        let report = &*self.replicas.get(node)?.report;
         let member = self.active_config.as_ref().is_some_and(|config| config.has(node));
         let remembers = report.fitness != Fitness::Blank
             || (report.joined_blank

@@ -36,7 +36,7 @@
 //! An unvouched member waits for the others, and a doubtful one for the operator.
 //!
 //! A disk that has gone back may show it in one lane only. So a lane that has come to be trusted serves
-//! only once the witness says that all the members on its disk are, or a peer that serves has no more.
+//! only once the witness says that all the members on its disk are, or a peer is known to have got that far.
 
 use super::Replica;
 use crate::membership::{DiskTrust, Fitness};
