@@ -22,6 +22,7 @@ mod shard;
 mod shards;
 #[cfg(test)]
 mod tests;
+mod timelines;
 mod timeout_scan;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -35,6 +36,7 @@ use self::job::Jobs;
 pub use self::shard::SEND_DEADLINE;
 use self::shard::{Context, SendOutcome, Shard, WindowWait};
 use self::shards::Shards;
+pub(super) use self::timelines::Timelines;
 use self::timeout_scan::TimeoutScan;
 use super::{Saved, Tag, VolumeAddress};
 use crate::connections::{Change, Connections, Heard};
@@ -46,6 +48,7 @@ use crate::types::fence::{FenceChange, FencingToken, WriterStamp};
 use crate::types::ids::{GatewayId, GroupId, Incarnation, NodeId, Peer, ShardIndex, Site};
 use crate::types::layout::Placement;
 use crate::types::outcome::{Failure, Outcome};
+use crate::types::stages::WriteTimes;
 use crate::types::time::{Instant, LEASE, REQUEST_LIFE, with_drift};
 use crate::types::validate::{Validity, require};
 use crate::util::ready_queue::ReadyQueue;
@@ -122,14 +125,14 @@ pub enum RouterInput {
     Confirmed(Tag, WriterStamp),
     /// The host still waits for this write.
     HostChecked(Tag),
-    /// The driver has carried out the last [`RouterOutput::SavePoints`], or waits no longer for its disk.
+    /// The driver has carried out the oldest unanswered [`RouterOutput::SavePoints`], or waits no longer for its disk.
     PointsSaved,
 }
 
 /// What the router tells the driver.
 #[derive(Debug)]
 pub enum RouterOutput {
-    /// The duration is the longest [peer wait](GroupMessage::Reply) of the request's parts, together
+    /// The duration is the longest [peer wait](crate::types::stages::NodeTimes) of the request's parts, together
     /// with the wait for the gateway's own disk.
     Done(Tag, Result<Outcome, Failure>, Duration),
     /// The log has refused a part of this write because the volume has this stamp. The write waits
@@ -141,6 +144,8 @@ pub enum RouterOutput {
     CheckHost(Tag),
     /// The log has refused a part of this write because its grant lacks the seat. It waits as for a check.
     TakeSeat(Tag),
+    /// The stages of one of a sample of the writes.
+    Timed(Box<WriteTimes>),
     /// Save these in place of the last, for [`Saved::cuts`]. Nothing waits for that.
     SaveCuts(Cuts),
     /// Save these changes, for [`Saved::points`]. Writes wait for the answer, which is
@@ -191,6 +196,7 @@ impl Router {
             connections: Connections::new(now),
             windows: BTreeMap::new(),
             removed: BTreeSet::new(),
+            timelines: Timelines::default(),
         };
         Router {
             context,
@@ -206,6 +212,11 @@ impl Router {
             ready: ReadyQueue::default(),
             blocked: BTreeMap::new(),
         }
+    }
+
+    pub(super) fn sharing(mut self, timelines: Timelines) -> Router {
+        self.context.timelines = timelines;
+        self
     }
 
     /// Whether the process has just resumed from a pause. While this holds, the driver should
@@ -263,19 +274,19 @@ impl Router {
                     shard.recall_reads(now, &mut self.context, |_| true);
                 }
             }
-            GroupMessage::Reply(request, reply, peer_wait) => {
+            GroupMessage::Reply(request, reply, times) => {
                 let is_leased = self.context.connections.holds_lease(now, Peer::Node(node));
                 // A promotion may have given the write up. None becomes active within a lease of the
                 // survivor's end, but a reply can wait for longer in the socket of a paused gateway.
                 let reply = match reply {
-                    Reply::Committed(point) if Some(point.timeline) < timeline => {
+                    Reply::Committed(point) if point.timeline < timeline => {
                         Reply::Failed(Failure::Unavailable)
                     }
                     Reply::Committed(_) if !is_leased => Reply::Retry,
                     reply => reply,
                 };
                 let is_of_write = matches!(reply, Reply::Committed(_));
-                let reply = (reply, peer_wait);
+                let reply = (reply, times);
                 let (context, jobs) = (&mut self.context, &mut self.jobs);
                 commit = shard.handle_reply(now, context, jobs, node, request, reply);
                 if !is_of_write {
@@ -291,8 +302,8 @@ impl Router {
     }
 
     /// The newest timeline in which a write of the group has committed.
-    fn timeline(&mut self, group: GroupId) -> Option<Timeline> {
-        self.shards.of(group).map(|(_, shard)| shard.timeline(&self.context)).max()
+    fn timeline(&mut self, group: GroupId) -> Timeline {
+        self.context.timelines.newest(group, &self.context.removed)
     }
 
     fn release_commit(&mut self, now: Instant, commit: Commit) {
@@ -320,7 +331,10 @@ impl Router {
                     connections.release(now, Peer::Node(node));
                 }
             }
-            RouterInput::Removed(nodes) => self.context.removed = nodes,
+            RouterInput::Removed(nodes) => {
+                self.context.removed = nodes;
+                self.context.timelines.reconsider();
+            }
             RouterInput::Request(tag, address, command, waited) => {
                 let id = (address.group, address.shard);
                 let shard = self.shards.get_or_insert_with(id, || {
@@ -329,7 +343,7 @@ impl Router {
                     self.cuts.watch(id);
                     let mut shard = Shard::new(now, id, self.cuts.all.get(&id).copied());
                     if let Some(&(point, node)) = self.points.all.get(&id) {
-                        shard.note_commit(point, node);
+                        shard.note_commit(&self.context, point, node);
                     }
                     shard.set_placements(
                         now,

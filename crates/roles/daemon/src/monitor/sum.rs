@@ -48,6 +48,7 @@ fn add(total: &mut ProcessMetrics, lane: &ProcessMetrics) {
         witnesses,
         reads,
         writes,
+        write_stages,
         unserved,
         misses_unknown_node,
         syncs,
@@ -61,6 +62,9 @@ fn add(total: &mut ProcessMetrics, lane: &ProcessMetrics) {
         total.latency = total.latency.plus(&requests.latency);
         total.errors += requests.errors;
         total.bytes += requests.bytes;
+    }
+    for (total, stage) in total.write_stages.iter_mut().zip(write_stages) {
+        *total = total.plus(stage);
     }
     total.unserved += unserved;
     total.misses_unknown_node |= misses_unknown_node;

@@ -150,7 +150,8 @@ impl World {
                     self.gateway_folders.remove(&id);
                 }
                 let saved = self.gateway_folders.get(&id).cloned().unwrap_or_default();
-                let gateway = Gateway::new(id, site_of_gateway(id), seed, now, saved);
+                let gateway =
+                    Gateway::new(id, site_of_gateway(id), seed, now, saved, Default::default());
                 Program::Gateway(Box::new(Server::new(gateway)))
             }
         };
@@ -363,6 +364,7 @@ impl World {
                 GatewayOutput::Host(connection, effect) => {
                     self.notices.push_back(Notice::Host { connection, effect, from: cause });
                 }
+                GatewayOutput::Timed(_) => {}
                 GatewayOutput::SaveCuts(cuts) => {
                     self.gateway_folders.entry(id).or_default().cuts = cuts
                 }
