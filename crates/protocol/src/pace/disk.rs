@@ -257,7 +257,7 @@ mod tests {
     #[test]
     fn a_lane_that_falls_idle_still_finds_out_that_its_disk_has_failed() {
         let mut disk = DiskPace::default();
-        for tick in 0..160 {
+        for tick in (0..).take_while(|tick| TICK * *tick < DEFICIT_MAX * 5 / 4) {
             let now = Instant(0) + TICK * tick;
             if tick % 40 == 0 {
                 disk.note_synced(now, disk.awaited);
