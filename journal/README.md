@@ -49,6 +49,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 ## Membership and scale
 - [membership-by-reports](membership-by-reports.md): members report, and the witness chooses.
 - [two-faults](two-faults.md): going on without the witness and one node, and the three things that no design can do.
+- [lanes-together](lanes-together.md): keeping a group on the lanes of one disk as safe as one shard.
 - [crossed-shards](crossed-shards.md): going on when each site has lost a different shard.
 - [any-member-serves](any-member-serves.md): why a site no longer depends on its lead.
 - [holds-and-handovers](holds-and-handovers.md): why a clean stop keeps no hosts out.

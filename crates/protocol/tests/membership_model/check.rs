@@ -20,7 +20,8 @@ pub(crate) enum Violation {
     TwoWinners,
     /// A member that may serve, or be chosen as a survivor, lacks an acknowledged write.
     LostWrite,
-    /// A disk has both members and absent copies, although no two disks have lost anything.
+    /// A disk has both members and absent copies. That takes two harmed disks, and no scenario with
+    /// lanes has more than one.
     PartedLanes,
 }
 

@@ -15,6 +15,7 @@ use super::{Blow, Nemesis, Step, files};
 use crate::agenda::ms;
 use crate::coverage::Mark;
 use crate::evidence::Evidence;
+use crate::scenario::Weather;
 use crate::topology::{Name, site_of};
 use crate::trace::trace;
 use crate::world::{Death, FileDamage, World};
@@ -99,8 +100,14 @@ impl Nemesis {
         };
         // A witness that has forgotten cannot rule out that a node with an empty disk went on alone.
         let is_in_doubt = |group| {
-            let harmed = self.budget.harmed_with_witness().into_iter();
-            harmed.flat_map(|it| world.topology.lanes_of(it)).any(|node| {
+            let is_scripted = matches!(self.scenario.weather, Weather::Scripted(_));
+            let is_harmed_with_witness = |node: &NodeId| match is_scripted {
+                true => !evidence.harmed_witnesses.is_empty(),
+                false => {
+                    self.budget.harmed_with_witness().is_some_and(|it| it.shares_disk_with(*node))
+                }
+            };
+            world.topology.nodes().filter(is_harmed_with_witness).any(|node| {
                 let mut verdicts =
                     world.topology.witnesses().filter_map(|it| evidence.verdict(group, it));
                 evidence.copy(group, node).is_some_and(|it| it.state == ReplicaState::Out)
