@@ -101,7 +101,7 @@ impl Fences {
 
     /// Takes in whatever `wanted` has that is new. It undoes nothing, however old `wanted` is.
     pub(crate) fn follow(&mut self, now: Index, wanted: &FencePolicy) {
-        let (was_shared, before) = (self.is_shared(), self.policy.clone());
+        let before = self.policy.clone();
         self.policy.merge(wanted);
         self.format_12 = None;
         self.inherited_writer = self
@@ -118,9 +118,6 @@ impl Fences {
         }
         if self.policy.release != before.release || self.policy.access != before.access {
             self.refused = None;
-        }
-        if was_shared && !self.is_shared() {
-            self.seats.forget_shared_writes();
         }
         if mutants::active(Mutant::ReviveAttachment) {
             (self.policy.revoked, self.detached) = (wanted.revoked.clone(), BTreeMap::new());
@@ -223,13 +220,13 @@ impl Fences {
     }
 
     /// The further checks on a write that is no repeat, unless a seat keeps all others off the volume.
-    pub(crate) fn check_new_write(&self, write: &Write) -> Result<(), Failure> {
+    pub(crate) fn check_new_write(&mut self, write: &Write) -> Result<(), Failure> {
         let FencingToken { authority, stamp, .. } = write.token;
         if !self.is_shared() && matches!(authority, Authority::Granted { .. }) {
             Ok(())
         } else if stamp != self.stamp() && !mutants::active(Mutant::IgnoreStamp) {
             Err(Failure::OldStamp(self.stamp()))
-        } else if self.last_writes.may_repeat(write) && !mutants::active(Mutant::ApplyResend) {
+        } else if self.last_writes.refuse_once(write) && !mutants::active(Mutant::ApplyResend) {
             Err(Failure::InDoubt)
         } else {
             Ok(())
@@ -238,10 +235,7 @@ impl Fences {
 
     /// Takes in a write that has been applied. It `is_overwritten` if it has left out sectors of later ones.
     pub(crate) fn note_write(&mut self, now: Index, write: &Write, is_overwritten: bool) {
-        match write.token.authority {
-            Authority::Granted { seat, .. } => self.seats.note_write(seat, now),
-            _ => self.seats.note_write(SeatId::NONE, now),
-        }
+        self.seats.note_write(now, write.token.authority);
         if self.is_shared() {
             self.last_writes.note(write, is_overwritten);
         }
@@ -265,14 +259,21 @@ impl Fences {
             FenceChange::Reopen { ref applicant, grant }
             | FenceChange::Show { ref applicant, grant } => {
                 self.check_applicant(now, applicant, grant)?;
+                let is_shown = matches!(change, FenceChange::Show { .. });
                 let client = Client { gateway, host: applicant.host.clone() };
                 match self.occupant(SeatId::of(applicant.seat.as_deref()), grant.number) {
-                    Some(occupant) => Ok(occupant.open(client, now.index)?),
-                    None if matches!(change, FenceChange::Reopen { .. }) => Ok(()),
+                    Some(occupant) => Ok(occupant.open(client, now.index, is_shown)?),
+                    None if !is_shown => Ok(()),
                     None => Err(Fenced::Replaced.into()),
                 }
             }
             FenceChange::Take { token, ref taker } => {
+                // Its grant may follow a detachment, but the process is older than all that are listed.
+                if matches!(taker, Taker::Process { is_inherited: true, .. })
+                    && token.attachment.gateway().is_some_and(|it| self.detached.contains_key(&it))
+                {
+                    return Err(Fenced::Detached.into());
+                }
                 if !self.check_writer(now, gateway, token)? {
                     self.take(now.index, gateway, token, taker)
                         .inspect_err(|failure| self.note_refusal(gateway, token, *failure))?;
@@ -323,7 +324,7 @@ impl Fences {
         }
     }
 
-    /// Gives its seat to a grant that is newer than the holder.
+    /// Gives its seat to a grant that is newer than the holder, or to a newer path of the holder.
     fn take(
         &mut self,
         now: Index,
@@ -334,6 +335,9 @@ impl Fences {
         let Authority::Granted { seat: id, grant, path } = token.authority else {
             unreachable!("an anonymous writer needs no seat");
         };
+        if self.seats.listed(id).map_or(Ok(false), |seat| seat.switch_path(grant, path))? {
+            return Ok(());
+        }
         let seat = self.seats.get(id);
         let Taker::Process { host, seat: name, first_use, has_waited, is_inherited } = taker else {
             return self.seat(now, id, None, seat.heir(grant, path)?);
@@ -342,7 +346,7 @@ impl Fences {
         if *is_inherited && (seat.has_been_taken() || self.had_replaced_processes_of(gateway)) {
             return Err(Fenced::Replaced.into());
         }
-        seat.check_free(*first_use, *has_waited)?;
+        seat.check_free(grant, *first_use, *has_waited)?;
         let (grant, host) = (GrantId { era: token.era, number: grant }, host.clone());
         let holder = Occupant::new(grant, path, Some(Client { gateway, host }));
         self.seat(now, id, name.as_deref(), holder)
