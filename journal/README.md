@@ -20,6 +20,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [one-task-owns-the-sockets](one-task-owns-the-sockets.md): what a hop between threads costs, and how it is avoided.
 - [keeping-vigil](keeping-vigil.md): polling between steady writes, without robbing other threads.
 - [slabs](slabs.md): why the data of small writes lies end to end.
+- [the-nodes-turn](the-nodes-turn.md): no hand-overs in memory, and no long step on a node's thread.
 - [fresh-memory](fresh-memory.md): the tail was page faults, not the disk.
 - [gateway-as-a-state-machine](gateway-as-a-state-machine.md): the simulator runs the whole gateway that ships.
 - [one-flow-control](one-flow-control.md): **An attempt that did not ship.** One flow control in place of 21 mechanisms.

@@ -1,5 +1,7 @@
 # Threads on a write's path poll between steady writes
 
+*Since 0.4, a thread [polls for only 0.2 ms](the-nodes-turn.md).*
+
 ## The problem
 At depth 1 a write took 1.20 to 1.27 times the floor, and 1.37 to 1.58 with two copies a site. The targets are 1.15
 and 1.25. Little of the excess was work. A write wakes six more threads than the floor's does, and a wake-up costs

@@ -109,7 +109,10 @@ fn run(cli: Cli) -> anyhow::Result<()> {
     allow_many_files();
     match cli.command {
         Command::Node(NodeArgs { run, manage }) => match (run, manage) {
-            (Some(args), None) => twinsite_daemon::node::run(&args),
+            (Some(args), None) => {
+                memory::tend_node()?;
+                twinsite_daemon::node::run(&args)
+            }
             (None, Some(command)) => twinsite_cli::node::run(&cli.target, command),
             _ => anyhow::bail!("give either --config FILE, to run a node, or a command"),
         },

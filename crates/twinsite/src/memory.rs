@@ -1,8 +1,11 @@
 //! The allocator. See `journal/fresh-memory.md`.
 
 use std::ffi::c_long;
+use std::hint::black_box;
 use std::time::Duration;
 use std::{fs, io, thread};
+
+use rustix::mm::{Advice, madvise};
 
 /// The system's took a quarter of a node's time in a stampede.
 #[global_allocator]
@@ -19,6 +22,16 @@ const BETWEEN_BURSTS_MS: c_long = 30_000;
 const GATEWAY_KEEPS: u64 = 256 << 20;
 const SURPLUS_PERIOD: Duration = Duration::from_secs(5);
 
+/// How much memory a busy node keeps touched beyond what it uses. That covers a fresh part of the
+/// allocator's arena for each size of object.
+const TOUCHED_AHEAD: usize = 128 << 20;
+const TOUCH_STEP: usize = 2 << 20;
+const TOUCH_PERIOD: Duration = Duration::from_millis(50);
+const IDLE_TOUCH_PERIOD: Duration = Duration::from_millis(250);
+
+/// A node is busy while it writes to its files this often in a second. An idle one stays small.
+const BUSY_WRITES: f64 = 2000.0;
+
 /// A node keeps what it has touched, which is bounded anyway. In a virtual machine, memory that was
 /// given back costs more to touch again than the rest of the write.
 ///
@@ -27,7 +40,43 @@ pub(crate) fn tune_for_node() {
     set_purge_delay(NEVER);
 }
 
-/// A gateway does the same, but for the surplus that hosts which stall can make it take.
+/// Starts the thread that touches a busy node's memory ahead of need. A fresh huge page would stop
+/// the writes for several round trips.
+pub(crate) fn tend_node() -> io::Result<()> {
+    thread::Builder::new().name("warm-up".into()).spawn(keep_ahead).map(drop)
+}
+
+fn keep_ahead() {
+    let (mut period, mut writes) = (IDLE_TOUCH_PERIOD, 0);
+    loop {
+        thread::sleep(period);
+        let before = std::mem::replace(&mut writes, own_count("io", "syscw:").unwrap_or(0));
+        let is_busy = writes.saturating_sub(before) as f64 >= BUSY_WRITES * period.as_secs_f64();
+        period = if is_busy { TOUCH_PERIOD } else { IDLE_TOUCH_PERIOD };
+        if is_busy {
+            [1, TOUCHED_AHEAD].into_iter().for_each(touch_from_next);
+        }
+    }
+}
+
+/// Touches the memory from where the allocator would put `len` bytes. It takes the lowest free place,
+/// so that is what it will use next. Nothing stays allocated meanwhile, or others would go past it.
+#[allow(unsafe_code)]
+fn touch_from_next(len: usize) {
+    let probe = black_box(Vec::<u8>::with_capacity(len));
+    let next = probe.as_ptr().addr();
+    drop(probe);
+    let start = next - next % TOUCH_STEP;
+    for offset in (0..TOUCHED_AHEAD).step_by(TOUCH_STEP) {
+        let step = std::ptr::without_provenance_mut(start + offset);
+        // SAFETY: this advice changes no contents and no mapping, and fails where nothing is mapped.
+        if unsafe { madvise(step, TOUCH_STEP, Advice::LinuxPopulateWrite) }.is_err() {
+            return;
+        }
+    }
+}
+
+/// A gateway keeps its memory too, but for the surplus that hosts which stall can make it take.
 ///
 /// Call it before any thread is started.
 pub(crate) fn tune_for_gateway() {
@@ -68,9 +117,12 @@ fn give_back_surplus() {
 }
 
 fn resident_bytes() -> Option<u64> {
-    let status = fs::read_to_string("/proc/self/status").ok()?;
-    let resident = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?;
-    Some(resident.trim_end_matches("kB").trim().parse::<u64>().ok()? << 10)
+    Some(own_count("status", "VmRSS:")? << 10)
+}
+
+fn own_count(file: &str, label: &str) -> Option<u64> {
+    let lines = fs::read_to_string(format!("/proc/self/{file}")).ok()?;
+    lines.lines().find_map(|line| line.strip_prefix(label))?.split_whitespace().next()?.parse().ok()
 }
 
 #[cfg(test)]

@@ -34,11 +34,10 @@ pub struct NodeSettings {
     pub journal_bytes: Option<u64>,
     /// Whether data for the other site is compressed when that pays. It is unless this is false.
     pub compress: Option<bool>,
-    /// Whether to busy-poll between steady writes. That took a lone write's p50 from 1.20 to 1.27
-    /// times the floor's down to 1.05 to 1.08, measured together with slabs. It is on with eight
-    /// cores or more. With fewer it is off, because a trickle of writes then keeps two cores of a
-    /// node busy and one of a gateway. Turn it on if those cores would otherwise be idle. See
-    /// `journal/keeping-vigil.md`.
+    /// Whether to busy-poll while writes come less than 0.2 ms apart, which saves about 60 µs for
+    /// each wake-up. It is on with eight cores or more. With fewer it is off, because each thread that
+    /// carries such writes keeps a core busy. Turn it on if those cores would otherwise be idle. See
+    /// `journal/the-nodes-turn.md`.
     pub poll: Option<bool>,
     /// Names a file of [`DiskFaults`], with which a test breaks this node's disk without root.
     /// There is no gain to measure. It is off because whoever can write that file can stop the

@@ -47,6 +47,12 @@ pub trait Environment<M: Machine> {
     /// the sending.
     fn before_sending(&mut self) {}
 
+    /// Appends the results of that work, if any are there already. The state machine takes them in
+    /// the same turn, so what it then sends shares the turn's system calls.
+    fn take_completions(&mut self, _inputs: &mut Vec<M::Input>) -> Result<(), Self::Error> {
+        Ok(())
+    }
+
     /// Called at the end of a turn, after its messages have been flushed.
     fn end_turn(&mut self) {}
 
@@ -79,7 +85,7 @@ pub async fn drive<M: Machine, H: Environment<M>>(
     unconstrained(async move {
         loop {
             if poll_fn(|cx| driver.poll_events(cx)).await? {
-                driver.take_turn();
+                driver.take_turn()?;
             }
             // Yielding lets the runtime poll the kernel, so that the next turn sees every heartbeat
             // that has arrived.
@@ -123,10 +129,23 @@ impl<M: Machine, H: Environment<M>> Driver<M, H> {
         Poll::Ready(Ok(true))
     }
 
-    fn take_turn(&mut self) {
+    fn take_turn(&mut self) -> Result<(), H::Error> {
         // Leases rely on the clock being read after the events arrived.
         let now = clock::now();
         self.environment.begin_turn(now, &self.machine, &mut self.network);
+        self.run_machine(now);
+        self.environment.take_completions(&mut self.inputs)?;
+        if !self.inputs.is_empty() {
+            self.events.extend(self.inputs.drain(..).map(Event::Local));
+            self.run_machine(clock::now());
+        }
+        self.network.flush();
+        self.environment.end_turn();
+        self.log_rejections(now);
+        Ok(())
+    }
+
+    fn run_machine(&mut self, now: Instant) {
         for event in self.events.drain(..) {
             self.machine.handle(now, event);
         }
@@ -146,9 +165,6 @@ impl<M: Machine, H: Environment<M>> Driver<M, H> {
                 Effect::Local(_) => unreachable!("the outputs have been given"),
             }
         }
-        self.network.flush();
-        self.environment.end_turn();
-        self.log_rejections(now);
     }
 
     fn log_rejections(&mut self, now: Instant) {

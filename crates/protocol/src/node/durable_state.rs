@@ -113,7 +113,7 @@ impl Record {
     }
 
     /// The bytes of volumes' data that this record holds.
-    pub(super) fn payload(&self) -> u64 {
+    pub fn payload(&self) -> u64 {
         match self {
             Record::Step(_, Step::Append(entry)) => entry.payload(),
             Record::Step(_, Step::Enter(_, tail)) => tail.payload(),

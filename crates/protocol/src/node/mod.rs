@@ -17,6 +17,7 @@ mod peers;
 mod proposer_client;
 mod record_check;
 mod replica;
+mod report;
 mod resync;
 mod shared;
 mod shutdown;
@@ -28,6 +29,7 @@ use std::time::Duration;
 pub use self::durable_state::{DurableState, Record, Step};
 pub use self::interface::{GiveUpId, NodeInput, NodeOptions, NodeOutput, OrderRefused};
 use self::replica::Replica;
+use self::report::Report;
 pub use self::resync::{Diverged, KeptStep, StagingStep};
 use self::shared::{Cx, Shared};
 use self::shutdown::Shutdown;
@@ -55,6 +57,7 @@ pub struct Node {
     shared: Shared,
     /// The groups whose status may have changed.
     changed: Set<GroupId>,
+    report: Option<Report>,
     /// Set once the node is shutting down.
     shutdown: Option<Shutdown>,
     last_tick: Instant,
@@ -69,6 +72,7 @@ impl Node {
             replicas: Map::default(),
             shared,
             changed: Set::default(),
+            report: None,
             shutdown: None,
             last_tick: now,
         };
@@ -80,10 +84,12 @@ impl Node {
         self.replicas.keys().filter_map(|group| self.status_of(now, *group)).collect()
     }
 
-    /// The statuses that may have changed since the last call, so that idle groups cost nothing.
-    pub fn take_changes(&mut self, now: Instant) -> Changes<ReplicaStatus> {
-        let mut changes = Changes::default();
-        for group in std::mem::take(&mut self.changed) {
+    /// The statuses that may have changed since the last report, so that idle groups cost nothing.
+    /// A report of many takes several calls, of which only the last returns it.
+    pub fn take_changes(&mut self, now: Instant) -> Option<Changes<ReplicaStatus>> {
+        let begun = self.report.take();
+        let mut report = begun.unwrap_or_else(|| Report::of(std::mem::take(&mut self.changed)));
+        for group in report.next_step() {
             let status = self.status_of(now, group);
             // These statuses can change with nothing but the passing of time.
             let restless = |it: &ReplicaStatus| {
@@ -91,9 +97,10 @@ impl Node {
                     || it.resyncs.iter().any(|resync| resync.state != ResyncState::Away)
             };
             self.changed.extend(status.as_ref().filter(|it| restless(it)).map(|_| group));
-            changes.note(group, status);
+            report.changes.note(group, status);
         }
-        changes
+        self.report = Some(report);
+        self.report.take_if(|it| it.is_complete()).map(|it| it.changes)
     }
 
     fn status_of(&self, now: Instant, group: GroupId) -> Option<ReplicaStatus> {

@@ -28,7 +28,7 @@ newtype! {
 
 /// The store's name for a volume. It includes the group, so that a replica cannot reach the data of
 /// another group, whichever volume its peers name.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ImageId {
     pub group: GroupId,
     pub volume: VolumeId,

@@ -51,14 +51,19 @@ pub(crate) struct Mailbox<Input, Status> {
 }
 
 impl<Input, Status> Mailbox<Input, Status> {
+    /// `status` returns `None` if it needs another turn.
     pub(crate) fn poll(
         &mut self,
         cx: &mut Context<'_>,
         inputs: &mut Vec<Input>,
-        status: impl FnOnce() -> Status,
+        status: impl FnOnce() -> Option<Status>,
     ) {
         if let Some(reply) = self.status_wanted.take() {
-            let _ = reply.send(status());
+            let Some(status) = status() else {
+                self.status_wanted = Some(reply);
+                return cx.waker().wake_by_ref();
+            };
+            let _ = reply.send(status);
         }
         for _ in 0..CAPACITY {
             match self.commands.poll_recv(cx) {
@@ -86,10 +91,11 @@ mod tests {
             (0..1000).for_each(|_| sender.order(()));
             sender.status()
         });
-        let mut taken = 0;
+        let (mut taken, mut is_ready) = (0, false);
         while !manager.is_finished() {
             let mut inputs = Vec::new();
-            mailbox.poll(&mut Context::from_waker(Waker::noop()), &mut inputs, || taken);
+            let status = || std::mem::replace(&mut is_ready, true).then_some(taken);
+            mailbox.poll(&mut Context::from_waker(Waker::noop()), &mut inputs, status);
             assert!(inputs.len() <= CAPACITY);
             taken += inputs.len();
         }

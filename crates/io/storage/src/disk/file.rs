@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use rustix::fs::{Advice, FallocateFlags, Mode, OFlags};
+use rustix::fs::{Advice, FallocateFlags, FsWord, Mode, OFlags};
 use rustix::io::{Errno, ReadWriteFlags, preadv2};
 use twinsite_protocol::types::extent::BLOCK;
 
@@ -24,6 +24,8 @@ pub(crate) const DIRECT_ALIGN: usize = 4096;
 /// one.
 const JOURNAL_STEP: usize = 4 << 20;
 
+const TMPFS_MAGIC: FsWord = 0x0102_1994;
+
 /// A folder on a real file system. Clones share their open files, so each thread may have its own.
 ///
 /// The journal's files are opened for direct, synchronous writes, which makes a batch one system
@@ -33,7 +35,8 @@ const JOURNAL_STEP: usize = 4 << 20;
 pub struct FileDisk {
     dir: Arc<PathBuf>,
     open: Arc<Mutex<BTreeMap<FileId, Arc<File>>>>,
-    health: Arc<Health>,
+    health: Option<Arc<Health>>,
+    is_in_memory: bool,
     bounce: Vec<u8>,
 }
 
@@ -43,7 +46,29 @@ impl FileDisk {
     }
 
     pub(crate) fn watched(dir: &Path, health: Arc<Health>) -> FileDisk {
-        FileDisk { dir: Arc::new(dir.into()), open: Arc::default(), health, bounce: Vec::new() }
+        let is_in_memory = rustix::fs::statfs(dir).is_ok_and(|it| it.f_type == TMPFS_MAGIC);
+        let (dir, health) = (Arc::new(dir.into()), Some(health));
+        FileDisk { dir, open: Arc::default(), health, is_in_memory, bounce: Vec::new() }
+    }
+
+    /// If the folder is on tmpfs, a view of it that never waits: it fails when it lacks space, has no
+    /// injected faults, and shares no lock. It suits only files that are never renamed or removed.
+    pub(crate) fn in_memory(&self) -> Option<FileDisk> {
+        let mut open = self.open_files().clone();
+        open.retain(|id, _| matches!(id, FileId::Ring | FileId::JournalEnd));
+        let open = Arc::new(Mutex::new(open));
+        self.is_in_memory.then(|| FileDisk { open, health: None, ..self.clone() })
+    }
+
+    fn watch<T>(
+        &self,
+        access: Access,
+        mut operation: impl FnMut() -> io::Result<T>,
+    ) -> io::Result<T> {
+        match &self.health {
+            Some(health) => health.watch(access, operation),
+            None => operation(),
+        }
     }
 
     fn path(&self, id: FileId) -> PathBuf {
@@ -84,7 +109,7 @@ impl FileDisk {
         access: Access,
         mut operation: impl FnMut(&File) -> io::Result<T>,
     ) -> io::Result<Option<T>> {
-        self.health.watch(access, || match self.open(id, OFlags::empty()) {
+        self.watch(access, || match self.open(id, OFlags::empty()) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             file => operation(&*file?).map(Some),
         })
@@ -102,8 +127,7 @@ impl FileDisk {
     }
 
     fn write(&self, id: FileId, offset: u64, data: &[u8], access: Access) -> Result<(), DiskError> {
-        self.health
-            .watch(access, || self.open(id, OFlags::CREATE)?.write_all_at(data, offset))
+        self.watch(access, || self.open(id, OFlags::CREATE)?.write_all_at(data, offset))
             .map_err(|error| failed("write", &self.path(id), error))
     }
 
@@ -148,6 +172,9 @@ impl ReadDisk for FileDisk {
 
     /// Errors are ignored here, because the read that follows will report them.
     fn prefetch(&mut self, id: FileId, offset: u64) {
+        if self.is_in_memory {
+            return;
+        }
         let len = NonZero::new(BLOCK);
         let advise = |file: &File| Ok(rustix::fs::fadvise(file, offset, len, Advice::WillNeed)?);
         self.if_present(id, Access::Other, advise).ok();
@@ -211,7 +238,7 @@ impl Disk for FileDisk {
     }
 
     fn size(&mut self, id: FileId) -> Result<Option<u64>, DiskError> {
-        match self.health.watch(Access::Other, || std::fs::metadata(self.path(id))) {
+        match self.watch(Access::Other, || std::fs::metadata(self.path(id))) {
             Ok(metadata) => Ok(Some(metadata.len())),
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             Err(error) => Err(failed("inspect", &self.path(id), error)),
@@ -221,14 +248,13 @@ impl Disk for FileDisk {
     fn rename(&mut self, from: FileId, to: FileId) -> Result<(), DiskError> {
         // Closing a replaced file frees its blocks, which must not happen under the lock.
         let _closed = [from, to].map(|id| self.open_files().remove(&id));
-        self.health
-            .watch(Access::Other, || std::fs::rename(self.path(from), self.path(to)))
+        self.watch(Access::Other, || std::fs::rename(self.path(from), self.path(to)))
             .map_err(|error| failed("rename", &self.path(from), error))
     }
 
     fn remove(&mut self, id: FileId) -> Result<(), DiskError> {
         let _closed = self.open_files().remove(&id);
-        match self.health.watch(Access::Other, || std::fs::remove_file(self.path(id))) {
+        match self.watch(Access::Other, || std::fs::remove_file(self.path(id))) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => {
                 Err(failed("remove", &self.path(id), error))
             }
@@ -237,8 +263,7 @@ impl Disk for FileDisk {
     }
 
     fn sync_folder(&mut self) -> Result<(), DiskError> {
-        self.health
-            .watch(Access::Sync, || File::open(&*self.dir)?.sync_all())
+        self.watch(Access::Sync, || File::open(&*self.dir)?.sync_all())
             .map_err(|error| failed("sync", &self.dir, error))
     }
 
@@ -254,7 +279,7 @@ impl Disk for FileDisk {
             }
             Ok(None)
         };
-        self.health.watch(Access::Other, list).map_err(|error| failed("list", &self.dir, error))
+        self.watch(Access::Other, list).map_err(|error| failed("list", &self.dir, error))
     }
 }
 
@@ -264,7 +289,10 @@ impl ReadDisk for Cached<'_> {
     fn read_at(&mut self, id: FileId, offset: u64, buffer: &mut [u8]) -> Result<(), DiskError> {
         let (len, file) = (buffer.len(), self.0.open_files().get(&id).cloned());
         let buffers = &mut [IoSliceMut::new(buffer)];
-        match file.map(|file| preadv2(&*file, buffers, offset, ReadWriteFlags::NOWAIT)) {
+        // tmpfs never waits, and refuses the flag.
+        let flags =
+            if self.0.is_in_memory { ReadWriteFlags::empty() } else { ReadWriteFlags::NOWAIT };
+        match file.map(|file| preadv2(&*file, buffers, offset, flags)) {
             Some(Ok(read)) if read == len => Ok(()),
             _ => Err(DiskError::Failed {
                 action: "read",

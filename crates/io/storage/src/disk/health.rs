@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use rustix::io::Errno;
@@ -12,6 +13,8 @@ use twinsite_settings::DiskFaults;
 /// [`Health::watch`].
 pub(crate) struct Health {
     state: Mutex<State>,
+    /// Follows from `state`. The node reads it without the lock.
+    is_troubled: AtomicBool,
     /// Told whenever the disk becomes stalled or stops being so.
     report: Box<dyn Fn(bool) + Send + Sync>,
 }
@@ -44,7 +47,7 @@ impl Health {
     const TIMEOUT_TICKS: u64 = (DISK_TIMEOUT.as_millis() / Health::TICK.as_millis()) as u64;
 
     pub(crate) fn new(report: impl Fn(bool) + Send + Sync + 'static) -> Health {
-        Health { state: Mutex::default(), report: Box::new(report) }
+        Health { state: Mutex::default(), is_troubled: false.into(), report: Box::new(report) }
     }
 
     /// To be called every [`Health::TICK`], with the faults to inject from now on.
@@ -57,6 +60,11 @@ impl Health {
 
     pub(crate) fn is_waiting_for_space(&self) -> bool {
         self.update(|state| state.waiting_for_space > 0)
+    }
+
+    /// Whether the disk is open, has not stalled, and has no injected fault.
+    pub(crate) fn is_untroubled(&self) -> bool {
+        !self.is_troubled.load(Relaxed)
     }
 
     /// Fails every operation from now on, and those that are waiting.
@@ -147,6 +155,8 @@ impl Health {
             }
             (self.report)(state.stalled);
         }
+        let has_faults = state.faults != DiskFaults::default();
+        self.is_troubled.store(state.stalled || state.closed || has_faults, Relaxed);
         result
     }
 }

@@ -11,7 +11,6 @@ use super::journal_writer::JournalJob;
 use super::lock;
 use super::paced_writer::PacedWriter;
 use super::threads::Context;
-use super::warm_up::WarmUp;
 use crate::checkpoint::Checkpoint;
 use crate::disk::DiskError;
 use crate::journal::ReplayPoint;
@@ -42,14 +41,14 @@ pub(super) struct Checkpointer {
 }
 
 impl Checkpointer {
-    pub(super) fn run(self, mut context: Context, mut warm_up: WarmUp) -> Result<(), DiskError> {
+    pub(super) fn run(self, mut context: Context) -> Result<(), DiskError> {
         let (mut saved_at, mut changed_at) = (Instant::now(), Instant::now());
         let (mut unsaved, mut rest, mut took) = (0, POLL_INTERVAL, Duration::ZERO);
         while !context.is_stopped() {
             match self.frozen.recv_timeout(rest) {
                 Ok((frozen, state)) => {
                     let began = Instant::now();
-                    self.save(&mut context, frozen, &state)?;
+                    self.save(&mut context, frozen, state)?;
                     (saved_at, took) = (Instant::now(), began.elapsed());
                     self.ballast.restore();
                 }
@@ -70,7 +69,6 @@ impl Checkpointer {
             let hole = store.take_hole();
             let flushed = quiet.then(|| store.take_flushed());
             drop((store, flushed));
-            warm_up.consider(unsaved);
             rest = match hole.map(|hole| hole.punch(&mut context.disk)).transpose()? {
                 None => POLL_INTERVAL,
                 Some(()) if now - changed_at >= POLL_INTERVAL => Duration::ZERO,
@@ -84,8 +82,11 @@ impl Checkpointer {
         &self,
         context: &mut Context,
         frozen: FrozenStore,
-        state: &Unencoded,
+        state: Unencoded,
     ) -> Result<(), DiskError> {
+        // Until the state is dropped, the node must copy each replica that it changes.
+        let encoded = state.encode();
+        drop(state);
         let Ok(point) = self.points.recv() else { return Ok(()) };
         let flushed = lock(&self.store).take_flushed();
         drop(flushed);
@@ -96,7 +97,7 @@ impl Checkpointer {
             }
             std::thread::sleep(Duration::from_millis(1));
         }
-        let mut checkpoint = Checkpoint::new(point, frozen, state.encode());
+        let mut checkpoint = Checkpoint::new(point, frozen, encoded);
         checkpoint.save(&mut PacedWriter::new(&mut context.disk, &context.backpressure))?;
         context.backpressure.finish();
         context.report_losses(checkpoint.losses());
@@ -136,7 +137,7 @@ mod tests {
             journal,
             ballast: Ballast::new(dir.path(), 0),
         };
-        threads.spawn("checkpoint", |context| saver.run(context, WarmUp::new(0))).unwrap();
+        threads.spawn("checkpoint", |context| saver.run(context)).unwrap();
 
         let (volume, extents) =
             (ImageId { group: GroupId(0), volume: VolumeId(0) }, vec![Extent::of_blocks(0..2)]);

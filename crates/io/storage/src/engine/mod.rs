@@ -19,26 +19,22 @@ mod journal_writer;
 mod paced_writer;
 mod readers;
 mod threads;
-mod warm_up;
 mod watchdog;
 
 use std::hash::{BuildHasher, RandomState};
 use std::path::PathBuf;
 use std::sync::mpsc::{Sender, channel};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::{Duration, Instant};
 
-use twinsite_busy_poll::BusyPoll;
 use twinsite_protocol::node::{DurableState, NodeInput, Record};
 use twinsite_protocol::types::ids::{Lsn, NodeId};
 use twinsite_protocol::types::store::{StoreOp, Unencoded};
 
 use self::ballast::Ballast;
 use self::checkpointer::Checkpointer;
-use self::journal_writer::{JournalJob, JournalWriter};
+use self::journal_writer::{JournalHandle, JournalJob};
 use self::readers::Readers;
 use self::threads::Threads;
-use self::warm_up::WarmUp;
 use crate::disk::DiskError;
 use crate::error::OpenError;
 use crate::folder::{ClaimError, Folder};
@@ -47,10 +43,6 @@ use crate::quarantine;
 use crate::recovery::{Recovered, recover};
 use crate::store::{FrozenStore, Store};
 
-/// How long a lazy record, which needs no prompt sync, may wait for an urgent record to share a
-/// batch with.
-const LAZY_FLUSH_DELAY: Duration = Duration::from_millis(10);
-
 /// The settings for [`Engine::open`].
 #[derive(Clone, Debug)]
 pub struct EngineOptions {
@@ -58,8 +50,6 @@ pub struct EngineOptions {
     pub node: NodeId,
     /// The size of the ring, if not that of [`Geometry::PRODUCTION`].
     pub journal_bytes: Option<u64>,
-    /// Whether the journal's thread busy-polls.
-    pub busy_poll: BusyPoll,
     /// For tests: a file that may hold [`twinsite_settings::DiskFaults`].
     pub disk_faults_file: Option<PathBuf>,
 }
@@ -67,10 +57,7 @@ pub struct EngineOptions {
 /// A node's open storage. Dropping it loses whatever is not yet durable, as a crash would, and
 /// unlocks the folder.
 pub struct Engine {
-    journal: Sender<JournalJob>,
-    /// Lazy records that have not been passed to the journal's thread yet.
-    records: Vec<(Lsn, Record)>,
-    lazy_since: Option<Instant>,
+    journal: JournalHandle,
     /// Shared with the checkpointer, which never holds the lock during I/O.
     store: Arc<Mutex<Store>>,
     readers: Readers,
@@ -82,7 +69,7 @@ pub struct Engine {
 impl Engine {
     /// Claims the folder and recovers it. Returns the durable state and the last record in it.
     ///
-    /// `deliver` is called from the engine's threads, possibly before this returns, and must not
+    /// `deliver` is called from any thread, possibly before this returns, and must not
     /// block. An error is delivered at most once and is final: the process should exit.
     pub fn open(
         options: EngineOptions,
@@ -106,17 +93,7 @@ impl Engine {
     /// they are durable. Lazy records are held until a later call, so this must be called
     /// periodically even with no records.
     pub fn append(&mut self, records: impl IntoIterator<Item = (Lsn, Record)>) {
-        let kept = self.records.len();
-        self.records.extend(records);
-        let urgent = self.records[kept..].iter().any(|(_, record)| !record.is_lazy());
-        if urgent
-            || !self.records.is_empty()
-                && self.lazy_since.get_or_insert_with(Instant::now).elapsed() > LAZY_FLUSH_DELAY
-        {
-            // If the thread has exited, it has already delivered its error.
-            self.journal.send(JournalJob::Append(std::mem::take(&mut self.records))).ok();
-            self.lazy_since = None;
-        }
+        self.journal.append(records);
     }
 
     /// Applies changes to the store in memory, and starts queries and checkpoints. It never waits
@@ -130,7 +107,7 @@ impl Engine {
                     self.readers.answer(id, store.read(query).asked_by(asker), asker)
                 }
                 StoreOp::Checkpoint { lsn, state } => {
-                    self.journal.send(JournalJob::BeginCheckpoint(lsn)).ok();
+                    self.journal.jobs.send(JournalJob::BeginCheckpoint(lsn)).ok();
                     self.checkpointer.send((store.begin_checkpoint(), state)).ok();
                 }
             }
@@ -162,37 +139,26 @@ impl Engine {
             );
         }
 
-        let ((to_journal, jobs), (to_points, points)) = (channel(), channel());
-        let journal_writer =
-            JournalWriter { journal, jobs, points: to_points, busy_poll: options.busy_poll };
+        let (to_points, points) = channel();
+        let journal = JournalHandle::start(&mut threads, journal, to_points)?;
         let (store, (to_saver, frozen)) = (Arc::new(Mutex::new(store)), channel());
         let saver = Checkpointer {
             store: store.clone(),
             frozen,
             points,
-            journal: to_journal.clone(),
+            journal: journal.jobs.clone(),
             ballast,
         };
-        threads.spawn("journal", |context| journal_writer.run(context))?;
-        let warm_up = WarmUp::new(geometry.journal_bytes);
-        threads.spawn("checkpoint", |context| saver.run(context, warm_up))?;
+        threads.spawn("checkpoint", |context| saver.run(context))?;
         let readers = Readers::start(&mut threads)?;
-        let engine = Engine {
-            journal: to_journal,
-            records: Vec::new(),
-            lazy_since: None,
-            store,
-            readers,
-            checkpointer: to_saver,
-            _threads: threads,
-        };
+        let engine = Engine { journal, store, readers, checkpointer: to_saver, _threads: threads };
         Ok((engine, durable_state, last))
     }
 }
 
 impl Drop for Engine {
     fn drop(&mut self) {
-        self.journal.send(JournalJob::Stop).ok();
+        self.journal.jobs.send(JournalJob::Stop).ok();
     }
 }
 

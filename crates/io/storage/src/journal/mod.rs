@@ -181,6 +181,11 @@ impl Journal {
         self.next_place().is_some()
     }
 
+    /// Whether that batch needs no new space on the disk, and no others wait behind it.
+    pub(crate) fn has_batch_for_ring(&self) -> bool {
+        self.queue.len() == 1 && self.next_place() == Some(JournalFile::Ring)
+    }
+
     pub fn next_batch(&mut self) -> Option<Batch> {
         let place = self.next_place()?;
         let OpenBatch { mut bytes, last, replay_cost } = self.queue.pop_front()?;

@@ -23,7 +23,7 @@ impl FlushedGeneration {
         while let Some(mut layer) = generation.last_entry().filter(|_| freed < bytes.max(1)) {
             match layer.get_mut().pop() {
                 Some(patch) => freed += patch.write.payload().clamp(1, patch.extent.len),
-                None => drop(layer.remove()),
+                None => drop(layer.swap_remove()),
             }
         }
     }

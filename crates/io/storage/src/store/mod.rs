@@ -36,12 +36,13 @@ mod stacks;
 mod steps;
 mod worn;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 
 use twinsite_protocol::types::extent::{BLOCK, Content, Piece};
-use twinsite_protocol::types::store::{Change, Query};
+use twinsite_protocol::types::store::{Change, ImageId, Query};
 use twinsite_protocol::types::summed::Summed;
+use twinsite_protocol::util::tables::Map;
 
 pub(crate) use self::edit::NewRoot;
 use self::flushed::FlushedGeneration;
@@ -60,6 +61,8 @@ use crate::parts::FiledParts;
 /// [`PendingRead`] and [`Hole`], that do the I/O on any thread.
 pub struct Store {
     stacks: Arc<Stacks>,
+    /// The top layers of the volumes that have been written since `stacks` last changed.
+    tops: Map<ImageId, LayerId>,
     /// The generation that receives new changes.
     active: Generation,
     /// The number of changes since the last checkpoint began.
@@ -82,7 +85,7 @@ pub struct Store {
     to_punch: SegmentsToPunch,
 }
 
-type Generation = BTreeMap<LayerId, Patches>;
+type Generation = Map<LayerId, Patches>;
 
 /// The state of the store at the moment that a checkpoint began.
 pub(crate) struct FrozenStore {
@@ -99,7 +102,8 @@ impl Store {
     pub(crate) fn restore(root: Root, chain: Option<Chain>) -> Store {
         Store {
             stacks: root.stacks.clone(),
-            active: Generation::new(),
+            tops: Map::default(),
+            active: Generation::default(),
             unsaved: 0,
             unsaved_drop: false,
             frozen: None,
@@ -118,8 +122,7 @@ impl Store {
         self.unsaved += 1;
         match change {
             Change::Write { volume, piece } => {
-                let top = self.stacks.image(volume).last().copied();
-                let top = top.unwrap_or_else(|| self.stacks_mut().begin_image(volume));
+                let top = self.tops.get(&volume).copied().unwrap_or_else(|| self.find_top(volume));
                 self.patch(top, [piece]);
             }
             Change::Stage { volume, pieces } => {
@@ -220,7 +223,15 @@ impl Store {
         }
     }
 
+    fn find_top(&mut self, volume: ImageId) -> LayerId {
+        let top = self.stacks.image(volume).last().copied();
+        let top = top.unwrap_or_else(|| Arc::make_mut(&mut self.stacks).begin_image(volume));
+        self.tops.insert(volume, top);
+        top
+    }
+
     fn stacks_mut(&mut self) -> &mut Stacks {
+        self.tops.clear();
         Arc::make_mut(&mut self.stacks)
     }
 

@@ -8,7 +8,9 @@ use twinsite_protocol::types::store::ImageId;
 
 /// Identifies a layer. Ids are never reused, so a volume that is dropped and recreated does not
 /// find its old contents.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize,
+)]
 pub(super) struct LayerId(u64);
 
 #[derive(Clone, Default, Serialize, Deserialize)]

@@ -1,11 +1,11 @@
 //! The engine, on real files.
 
+use std::cell::Cell;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;
 
-use twinsite_busy_poll::BusyPoll;
 use twinsite_protocol::node::{DurableState, NodeInput, Record};
 use twinsite_protocol::types::extent::{Extent, SECTOR};
 use twinsite_protocol::types::ids::{Lsn, NodeId};
@@ -17,7 +17,13 @@ use crate::model::{Model, Op, Sector, image_id, sectors_of};
 use crate::rig::rng;
 
 const TIMEOUT: Duration = Duration::from_secs(120);
+const IN_MEMORY: &str = "/dev/shm";
 const VOLUME_SECTORS: u64 = 8192;
+
+thread_local! {
+    /// Whether an engine has delivered an input on this thread.
+    static DELIVERED_HERE: Cell<bool> = const { Cell::new(false) };
+}
 
 /// Its changes are in no record, so they survive a restart only through a checkpoint.
 struct Node {
@@ -29,15 +35,17 @@ struct Node {
 impl Node {
     fn open(dir: &Path) -> Node {
         let options = EngineOptions {
-            busy_poll: BusyPoll::new(true),
             dir: dir.join("node"),
             node: NodeId(1),
             journal_bytes: Some(64 << 10),
             disk_faults_file: Some(dir.join("faults")),
         };
         let (sender, inputs) = channel();
-        let (engine, _, last) =
-            Engine::open(options, move |input| drop(sender.send(input))).unwrap();
+        let deliver = move |input| {
+            DELIVERED_HERE.set(true);
+            sender.send(input).ok();
+        };
+        let (engine, _, last) = Engine::open(options, deliver).unwrap();
         Node { engine, inputs, last }
     }
 
@@ -116,9 +124,8 @@ fn random_writes(seed: u64) -> Vec<Op> {
     (0..300).map(write).collect()
 }
 
-#[test]
-fn writes_are_read_back_from_the_cache_and_after_restarts() {
-    let dir = tempfile::tempdir().unwrap();
+fn writes_are_read_back_from_the_cache_and_after_restarts(parent: &Path) {
+    let dir = tempfile::tempdir_in(parent).unwrap();
     let (mut ops, mut synced) = (Vec::new(), Lsn(0));
     for seed in 0..4 {
         let mut node = Node::open(dir.path());
@@ -134,9 +141,8 @@ fn writes_are_read_back_from_the_cache_and_after_restarts() {
     }
 }
 
-#[test]
-fn dropping_a_volume_asks_for_a_checkpoint_which_frees_its_space() {
-    let dir = tempfile::tempdir().unwrap();
+fn dropping_a_volume_asks_for_a_checkpoint_which_frees_its_space(parent: &Path) {
+    let dir = tempfile::tempdir_in(parent).unwrap();
     let used = || std::fs::metadata(dir.path().join("node/data.0")).unwrap().blocks() * 512;
     let mut node = Node::open(dir.path());
     node.change(&Op::Write { volume: 0, sectors: 0..VOLUME_SECTORS, value: Sector::Data(1) });
@@ -155,9 +161,8 @@ fn dropping_a_volume_asks_for_a_checkpoint_which_frees_its_space() {
     }
 }
 
-#[test]
-fn a_dropped_volume_does_not_wait_for_other_changes_to_cease() {
-    let dir = tempfile::tempdir().unwrap();
+fn a_dropped_volume_does_not_wait_for_other_changes_to_cease(parent: &Path) {
+    let dir = tempfile::tempdir_in(parent).unwrap();
     let node = Node::open(dir.path());
     let write = |volume| Op::Write { volume, sectors: 0..1, value: Sector::Data(1) };
     node.change(&write(0));
@@ -171,11 +176,10 @@ fn a_dropped_volume_does_not_wait_for_other_changes_to_cease() {
     assert!(is_due);
 }
 
-#[test]
-fn a_full_or_hung_disk_stalls_until_it_works_again() {
+fn a_full_or_hung_disk_stalls_until_it_works_again(parent: &Path) {
     let healthy = DiskFaults::default();
     for faults in [DiskFaults { full: true, ..healthy }, DiskFaults { hang: true, ..healthy }] {
-        let dir = tempfile::tempdir().unwrap();
+        let dir = tempfile::tempdir_in(parent).unwrap();
         let mut node = Node::open(dir.path());
         inject(dir.path(), faults);
         node.append_until(|input| matches!(input, NodeInput::DiskStalled(true))).unwrap();
@@ -186,9 +190,10 @@ fn a_full_or_hung_disk_stalls_until_it_works_again() {
     }
 }
 
-#[test]
-fn the_ballast_goes_when_the_disk_is_full_and_returns_with_a_restart_or_a_checkpoint() {
-    let dir = tempfile::tempdir().unwrap();
+fn the_ballast_goes_when_the_disk_is_full_and_returns_with_a_restart_or_a_checkpoint(
+    parent: &Path,
+) {
+    let dir = tempfile::tempdir_in(parent).unwrap();
     let ballast = || std::fs::metadata(dir.path().join("node/ballast")).map_or(0, |it| it.blocks());
     let wait_until = |present: bool| {
         let began = std::time::Instant::now();
@@ -211,9 +216,8 @@ fn the_ballast_goes_when_the_disk_is_full_and_returns_with_a_restart_or_a_checkp
     wait_until(true);
 }
 
-#[test]
-fn with_both_checkpoints_corrupt_it_starts_empty_and_keeps_the_old_files() {
-    let dir = tempfile::tempdir().unwrap();
+fn with_both_checkpoints_corrupt_it_starts_empty_and_keeps_the_old_files(parent: &Path) {
+    let dir = tempfile::tempdir_in(parent).unwrap();
     let file = |name: &str| dir.path().join("node").join(name);
     for quarantine in ["quarantine-1", "quarantine-2"] {
         let mut node = Node::open(dir.path());
@@ -228,9 +232,8 @@ fn with_both_checkpoints_corrupt_it_starts_empty_and_keeps_the_old_files() {
     }
 }
 
-#[test]
-fn a_failed_sync_is_final() {
-    let dir = tempfile::tempdir().unwrap();
+fn a_failed_sync_is_final(parent: &Path) {
+    let dir = tempfile::tempdir_in(parent).unwrap();
     let mut node = Node::open(dir.path());
     inject(dir.path(), DiskFaults { fail_sync: true, ..DiskFaults::default() });
     assert!(matches!(node.append_until(|_| false), Err(DiskError::Failed { .. })));
@@ -241,9 +244,8 @@ fn a_failed_sync_is_final() {
     assert!(inputs.iter().next().is_none());
 }
 
-#[test]
-fn an_engine_can_be_dropped_while_its_disk_is_full() {
-    let dir = tempfile::tempdir().unwrap();
+fn an_engine_can_be_dropped_while_its_disk_is_full(parent: &Path) {
+    let dir = tempfile::tempdir_in(parent).unwrap();
     let mut node = Node::open(dir.path());
     inject(dir.path(), DiskFaults { full: true, ..DiskFaults::default() });
     node.append_until(|input| matches!(input, NodeInput::DiskStalled(true))).unwrap();
@@ -251,3 +253,50 @@ fn an_engine_can_be_dropped_while_its_disk_is_full() {
     inject(dir.path(), DiskFaults::default());
     Node::open(dir.path());
 }
+
+#[test]
+fn in_memory_a_record_is_durable_and_a_read_is_answered_when_the_call_returns() {
+    let dir = tempfile::tempdir_in(IN_MEMORY).unwrap();
+    let mut node = Node::open(dir.path());
+    node.change(&Op::Write { volume: 0, sectors: 0..8, value: Sector::Data(1) });
+    node.checkpoint();
+    // The journal's thread may have the first few, until it has caught up.
+    let is_ours = (0..100).any(|_| {
+        node.append();
+        node.await_synced();
+        DELIVERED_HERE.take()
+    });
+    assert!(is_ours);
+    let extents = vec![Extent { offset: 0, len: SECTOR }];
+    let query = Query::Read { volume: image_id(0), extents, budget: u64::MAX };
+    node.engine.perform([StoreOp::Query(QueryId(1), query, Asker::Host)]);
+    assert!(DELIVERED_HERE.take());
+}
+
+/// The engine takes other paths if its folder is in memory.
+macro_rules! on_disk_and_in_memory {
+    ($($test:ident),* $(,)?) => {$(
+        mod $test {
+            #[test]
+            fn on_disk() {
+                super::$test(env!("CARGO_TARGET_TMPDIR").as_ref());
+            }
+
+            #[test]
+            fn in_memory() {
+                super::$test(super::IN_MEMORY.as_ref());
+            }
+        }
+    )*};
+}
+
+on_disk_and_in_memory!(
+    writes_are_read_back_from_the_cache_and_after_restarts,
+    dropping_a_volume_asks_for_a_checkpoint_which_frees_its_space,
+    a_dropped_volume_does_not_wait_for_other_changes_to_cease,
+    a_full_or_hung_disk_stalls_until_it_works_again,
+    the_ballast_goes_when_the_disk_is_full_and_returns_with_a_restart_or_a_checkpoint,
+    with_both_checkpoints_corrupt_it_starts_empty_and_keeps_the_old_files,
+    a_failed_sync_is_final,
+    an_engine_can_be_dropped_while_its_disk_is_full,
+);

@@ -395,7 +395,9 @@ impl OpenView {
     /// Answers the writes that have committed, and starts the reads whose barriers have. New
     /// requests proceed only if `may_serve`, which requires the leases.
     pub(in crate::node) fn serve(&mut self, cx: &mut Cx, may_serve: bool) {
-        self.recent_writes.forget_old(cx.now).into_iter().for_each(|due| cx.wake_at(due));
+        // Without the delay, all the busy groups would wake in the same tick.
+        let delay = Duration::from_millis(cx.group.0 as u64 % 1000);
+        self.recent_writes.forget_old(cx.now).into_iter().for_each(|due| cx.wake_at(due + delay));
         let service = &mut self.service;
         service.acknowledge(cx);
         service.drop_given_up(cx);

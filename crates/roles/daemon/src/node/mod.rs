@@ -5,7 +5,7 @@
 //! 1. [`drive`] passes a message from a gateway or another node to the state machine.
 //! 2. The state machine outputs a journal record. `NodeEnvironment` hands each turn's records to
 //!    the engine before it sends the turn's messages, so the disk write overlaps replication.
-//! 3. The engine's journal thread makes the records durable, and reports [`NodeInput::Synced`].
+//! 3. The engine makes the records durable, and reports [`NodeInput::Synced`].
 //! 4. The state machine outputs a [`StoreOp`] that applies the write to the store in memory. A
 //!    later checkpoint writes it to the data files.
 //!
@@ -48,6 +48,9 @@ use crate::{Args, process, removals};
 /// The most disk completions in one turn. A read result may hold a megabyte, and copying many of
 /// them would delay heartbeats.
 const COMPLETIONS_PER_TURN: usize = 64;
+
+/// The most that a turn takes before it sends, which is enough to find its own journal write.
+const EARLY_COMPLETIONS: usize = 4;
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let (handover, shutdown) = shutdown();
@@ -114,7 +117,6 @@ fn engine_options(settings: &NodeSettings) -> EngineOptions {
         dir: settings.dir.clone(),
         node: settings.id,
         journal_bytes: settings.journal_bytes,
-        busy_poll: process::busy_poll(settings.poll),
         disk_faults_file: settings.disk_faults_file.clone(),
     }
 }
@@ -204,6 +206,17 @@ struct NodeEnvironment {
     mailbox: Mailbox<NodeInput, Update<ReplicaStatus>>,
 }
 
+impl NodeEnvironment {
+    fn complete(&mut self, input: NodeInput, inputs: &mut Vec<NodeInput>) {
+        match input {
+            NodeInput::Synced(lsn) => self.synced = lsn,
+            NodeInput::DiskStalled(stalled) => self.monitor.vitals.disk_stalled = stalled,
+            _ => {}
+        }
+        inputs.push(input);
+    }
+}
+
 impl Environment<Node> for NodeEnvironment {
     type Error = DiskError;
 
@@ -215,15 +228,10 @@ impl Environment<Node> for NodeEnvironment {
     ) -> Result<(), DiskError> {
         for _ in 0..COMPLETIONS_PER_TURN {
             let Poll::Ready(Some(completion)) = self.completions.poll_recv(cx) else { break };
-            match completion {
-                Ok(NodeInput::Synced(lsn)) => self.synced = lsn,
-                Ok(NodeInput::DiskStalled(stalled)) => self.monitor.vitals.disk_stalled = stalled,
-                _ => {}
-            }
-            inputs.push(completion?);
+            self.complete(completion?, inputs);
         }
         self.shutdown.poll(node, inputs);
-        self.mailbox.poll(cx, inputs, || Update::Since(node.take_changes(clock::now())));
+        self.mailbox.poll(cx, inputs, || node.take_changes(clock::now()).map(Update::Since));
         Ok(())
     }
 
@@ -256,8 +264,19 @@ impl Environment<Node> for NodeEnvironment {
         self.engine.append(self.records.drain(..));
     }
 
+    fn take_completions(&mut self, inputs: &mut Vec<NodeInput>) -> Result<(), DiskError> {
+        while inputs.len() < EARLY_COMPLETIONS
+            && let Ok(completion) = self.completions.try_recv()
+        {
+            self.complete(completion?, inputs);
+        }
+        Ok(())
+    }
+
     fn end_turn(&mut self) {
-        self.engine.perform(self.ops.drain(..));
+        if !self.ops.is_empty() {
+            self.engine.perform(self.ops.drain(..));
+        }
     }
 
     fn should_busy_poll(&mut self) -> bool {

@@ -125,7 +125,7 @@ impl Environment<Witness> for WitnessEnvironment {
                 inputs.push(WitnessInput::Vouch(group));
             }
         }
-        self.mailbox.poll(cx, inputs, || Update::Since(witness.take_changes()));
+        self.mailbox.poll(cx, inputs, || Some(Update::Since(witness.take_changes())));
         Ok(())
     }
 
