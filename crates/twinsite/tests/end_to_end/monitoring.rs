@@ -182,8 +182,9 @@ fn a_slow_disk_shows_as_journal_at_its_own_site_and_as_peer_at_the_other() {
     const HANG: Duration = Duration::from_millis(600);
     const SHOWN_SECONDS: f64 = 0.25;
     let lab = Lab::with_volume("8MiB");
-    lab.admin("volume set v --access shared").succeeds();
-    let mut connections = ["a", "b"].map(|site| lab.connect(site, "v"));
+    // Writers of one volume can make each other send again, which counts as the gateway's queue.
+    lab.admin("volume create w --group g --size 8MiB").succeeds();
+    let mut connections = [lab.connect("a", "v"), lab.connect("b", "w")];
     connections.iter_mut().for_each(|it| it.write(0, &[1; 512]).unwrap());
     let metric = |site: &str, suffix: &str, stage: &str| {
         let series =
@@ -197,19 +198,22 @@ fn a_slow_disk_shows_as_journal_at_its_own_site_and_as_peer_at_the_other() {
         // A node may notice the fault only after the writes, so it is staged until it shows.
         eventually(&format!("the slow disk at site {slow} shows in the right stages"), || {
             let (counted, before) = (counts(), sums());
+            // After slow writes a gateway admits only a few at a time, until it has seen quick ones.
+            for connection in &mut connections {
+                (0..17).for_each(|_| connection.write(0, &[1; 512]).unwrap());
+            }
             lab.control(&format!("disk-fault {slow}-node-0 hang")).succeeds();
             std::thread::sleep(HANG / 4);
-            // A gateway times one of any 17 consecutive requests. The sites share no block, since a
-            // write that is overtaken is sent again, and has then spent its time in the gateway's queue.
-            for (connection, at) in connections.iter_mut().zip([MIB, 2 * MIB]) {
-                (0..17).for_each(|n| connection.send(WRITE, at + n * 512, 512, &[2; 512]).unwrap());
+            // A gateway times one of any 17 consecutive requests.
+            for connection in &mut connections {
+                (0..17).for_each(|n| connection.send(WRITE, n * 512, 512, &[2; 512]).unwrap());
             }
             std::thread::sleep(HANG * 3 / 4);
             lab.control(&format!("disk-fault {slow}-node-0 none")).succeeds();
             for connection in &mut connections {
                 (0..17).for_each(|_| assert_eq!(connection.reply().unwrap().1, 0));
             }
-            eventually("both gateways have timed a write", || counts() == counted.map(|n| n + 1.0));
+            eventually("both gateways have timed two", || counts() == counted.map(|n| n + 2.0));
             let grew = sums().into_iter().zip(before).map(|(sum, was)| sum - was > SHOWN_SECONDS);
             grew.eq([true, true, false, false])
         });
