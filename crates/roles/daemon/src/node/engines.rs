@@ -88,7 +88,6 @@ impl Engines {
             dir: lane_folder(&settings.dir, lane),
             node: settings.id.with_lane(lane),
             journal_bytes: Some(journal_bytes(settings) / u64::from(journal_parts)),
-            busy_poll: process::busy_poll(settings.poll),
             disk_faults_file: settings.disk_faults_file.clone(),
         };
         let (deliver, completions) = self.channel(lane);

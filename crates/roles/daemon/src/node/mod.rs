@@ -7,7 +7,7 @@
 //! 1. [`twinsite_net::drive`] passes a message from a gateway or a node to the state machine.
 //! 2. The state machine outputs a journal record. `NodeEnvironment` hands each turn's records to
 //!    the engine before it sends the turn's messages, so the disk write overlaps replication.
-//! 3. The engine's journal thread makes the records durable, and reports [`NodeInput::Synced`].
+//! 3. The engine makes the records durable, and reports [`NodeInput::Synced`].
 //! 4. The state machine outputs a [`StoreOp`] that applies the write to the store in memory. A
 //!    later checkpoint writes it to the data files.
 //!
@@ -56,6 +56,9 @@ use crate::{Args, process, removals};
 /// The most disk completions in one turn. A read result may hold a megabyte, and copying many of
 /// them would delay heartbeats.
 const COMPLETIONS_PER_TURN: usize = 64;
+
+/// The most that a turn takes before it sends, which is enough to find its own journal write.
+const EARLY_COMPLETIONS: usize = 4;
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let handover = Handover::default();
@@ -152,6 +155,17 @@ struct NodeEnvironment {
     mailbox: Mailbox<NodeInput, orders::News>,
 }
 
+impl NodeEnvironment {
+    fn complete(&mut self, input: NodeInput, inputs: &mut Vec<NodeInput>) {
+        match input {
+            NodeInput::Synced(lsn) => self.synced = lsn,
+            NodeInput::DiskStalled(stalled) => self.monitor.vitals.disk_stalled = stalled,
+            _ => {}
+        }
+        inputs.push(input);
+    }
+}
+
 impl Environment<Node> for NodeEnvironment {
     type Error = DiskError;
 
@@ -163,17 +177,12 @@ impl Environment<Node> for NodeEnvironment {
     ) -> Result<(), DiskError> {
         for _ in 0..COMPLETIONS_PER_TURN {
             let Poll::Ready(Some(completion)) = self.completions.poll_recv(cx) else { break };
-            match completion {
-                Ok(NodeInput::Synced(lsn)) => self.synced = lsn,
-                Ok(NodeInput::DiskStalled(stalled)) => self.monitor.vitals.disk_stalled = stalled,
-                _ => {}
-            }
-            inputs.push(completion?);
+            self.complete(completion?, inputs);
         }
         self.shutdown.poll(node, inputs);
         inputs.extend(self.bidder.poll(cx, node.resync_bid()));
         self.mailbox.poll(cx, inputs, || {
-            (node.take_changes(clock::now()), node.take_traffic(clock::now()))
+            Some((node.take_changes(clock::now())?, node.take_traffic(clock::now())))
         });
         Ok(())
     }
@@ -208,8 +217,19 @@ impl Environment<Node> for NodeEnvironment {
         self.engine.append(self.records.drain(..));
     }
 
+    fn take_completions(&mut self, inputs: &mut Vec<NodeInput>) -> Result<(), DiskError> {
+        while inputs.len() < EARLY_COMPLETIONS
+            && let Ok(completion) = self.completions.try_recv()
+        {
+            self.complete(completion?, inputs);
+        }
+        Ok(())
+    }
+
     fn end_turn(&mut self) {
-        self.engine.perform(self.ops.drain(..));
+        if !self.ops.is_empty() {
+            self.engine.perform(self.ops.drain(..));
+        }
     }
 
     fn should_busy_poll(&mut self) -> bool {
