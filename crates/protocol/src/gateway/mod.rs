@@ -38,7 +38,14 @@ use crate::{Effect, Event, Machine};
 
 newtype! {
     /// The driver's id for a request. It is unique among the requests that are not yet answered.
+    /// Consecutive tags are the cheapest.
     Tag(u64)
+}
+
+impl From<Tag> for u64 {
+    fn from(Tag(number): Tag) -> u64 {
+        number
+    }
 }
 
 /// Where a volume lives.

@@ -14,6 +14,12 @@ newtype! {
     RequestId(u64)
 }
 
+impl From<RequestId> for u64 {
+    fn from(RequestId(number): RequestId) -> u64 {
+        number
+    }
+}
+
 newtype! {
     /// A hash of a request and of a node's clock when it was first sent. A gateway whose memory has
     /// gone back uses its ids again, and this tells such a request from a repeat.

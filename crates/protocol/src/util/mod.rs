@@ -3,4 +3,5 @@
 pub mod budget;
 pub(crate) mod ready_queue;
 pub(crate) mod rng;
+pub mod series;
 pub mod tables;

@@ -52,7 +52,7 @@ pub(super) struct Admission {
     abandoned_writes: Map<VolumeId, AbandonedWrites>,
     /// Each is ordered by when its requests reached the heads of their connections. A connection has at
     /// most one request here, so connections are served in round robin.
-    queues: Map<FlowKey, VecDeque<Waiter>>,
+    queues: Map<usize, VecDeque<Waiter>>,
     /// It is empty between turns, and is kept for its capacity.
     due: BinaryHeap<Reverse<(Instant, usize)>>,
 }
@@ -93,6 +93,8 @@ struct Request {
     bytes: u64,
     writes: bool,
     since: Instant,
+    /// Its flow's place in the table, from which none is removed.
+    flow: usize,
 }
 
 /// Identifies a flow: the requests that can be expected to complete at a similar rate.
@@ -104,17 +106,15 @@ struct FlowKey {
     writes: bool,
 }
 
-impl Request {
-    fn new(address: VolumeAddress, Demand { bytes, writes, since, .. }: Demand) -> Request {
-        // A request counts as at least one block, so that a limit on bytes also limits the number
-        // of requests.
-        Request { address, bytes: bytes.max(BLOCK), writes, since }
+impl FlowKey {
+    fn of(VolumeAddress { group, shard, .. }: VolumeAddress, demand: Demand) -> FlowKey {
+        FlowKey { group, shard, class: Class::of(charge(demand)), writes: demand.writes }
     }
+}
 
-    fn flow_key(self) -> FlowKey {
-        let VolumeAddress { group, shard, .. } = self.address;
-        FlowKey { group, shard, class: Class::of(self.bytes), writes: self.writes }
-    }
+/// A request counts as at least one block, so that a limit on bytes also limits the number of requests.
+fn charge(demand: Demand) -> u64 {
+    demand.bytes.max(BLOCK)
 }
 
 /// An admitted request's share of the memory budget and of its flow's limit, until it is
@@ -160,7 +160,10 @@ impl Admission {
         demand: Demand,
         last_admitted: Instant,
     ) -> Option<Permit> {
-        let request = Request::new(address, demand);
+        let entry = self.flows.entry(FlowKey::of(address, demand));
+        let (flow, Demand { writes, since, .. }) = (entry.index(), demand);
+        entry.or_default();
+        let request = Request { address, bytes: charge(demand), writes, since, flow };
         let at_head = last_admitted.max(request.since);
         if self.allows(now, request)
             && let Some(permit) = self.issue(now, request, at_head)
@@ -177,7 +180,7 @@ impl Admission {
             return self.abandoned_writes[&request.address.volume].blocked.push(waiter);
         }
         self.flow_of(request).aging.see(now, request.since);
-        let queue = self.queues.entry(request.flow_key()).or_default();
+        let queue = self.queues.entry(request.flow).or_default();
         queue.insert(queue.partition_point(|other| other.at_head <= waiter.at_head), waiter);
     }
 
@@ -187,7 +190,11 @@ impl Admission {
         address: VolumeAddress,
         demand: Demand,
     ) {
-        if let Some(queue) = self.queues.get_mut(&Request::new(address, demand).flow_key()) {
+        if let Some(queue) = self
+            .flows
+            .get_index_of(&FlowKey::of(address, demand))
+            .and_then(|flow| self.queues.get_mut(&flow))
+        {
             queue.retain(|waiter| waiter.connection != connection);
         }
         if let Some(abandoned) = self.abandoned_writes.get_mut(&address.volume) {
@@ -196,14 +203,14 @@ impl Admission {
     }
 
     pub(super) fn tick(&mut self, now: Instant) {
-        self.queues.retain(|key, queue| {
+        self.queues.retain(|flow, queue| {
             let oldest = queue.iter().map(|waiter| waiter.request.since).min();
-            oldest.inspect(|since| self.flows[key].aging.see(now, *since)).is_some()
+            oldest.inspect(|since| self.flows[*flow].aging.see(now, *since)).is_some()
         });
     }
 
     pub(super) fn is_overdue(&self, now: Instant, address: VolumeAddress, demand: Demand) -> bool {
-        let flow = self.flows.get(&Request::new(address, demand).flow_key());
+        let flow = self.flows.get(&FlowKey::of(address, demand));
         flow.map(|it| it.queue_timeout).unwrap_or_default().has_expired(now, demand.since)
     }
 
@@ -240,14 +247,14 @@ impl Admission {
 
     /// The place of the request whose turn it is, if its flow has room for it.
     fn next_in(&self, now: Instant, queue: usize) -> Option<usize> {
-        let (key, queue) = self.queues.get_index(queue)?;
+        let (flow, queue) = self.queues.get_index(queue)?;
         let flow =
-            self.flows.get(key).filter(|it| self.resuming || it.inflight_limit.has_room())?;
+            Some(&self.flows[*flow]).filter(|it| self.resuming || it.inflight_limit.has_room())?;
         queue.iter().position(|it| self.resuming || flow.has_room(now, it.request))
     }
 
     fn flow_of(&mut self, request: Request) -> &mut FlowState {
-        self.flows.entry(request.flow_key()).or_default()
+        &mut self.flows[request.flow]
     }
 
     fn is_blocked(&self, request: Request) -> bool {
@@ -256,8 +263,7 @@ impl Admission {
 
     fn allows(&self, now: Instant, request: Request) -> bool {
         !self.is_blocked(request)
-            && (self.resuming
-                || self.flows.get(&request.flow_key()).is_none_or(|it| it.has_room(now, request)))
+            && (self.resuming || self.flows[request.flow].has_room(now, request))
     }
 
     /// Returns none if there is no memory for the request.

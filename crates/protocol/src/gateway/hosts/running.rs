@@ -11,7 +11,7 @@ use crate::gateway::interface::ConnectionId;
 use crate::types::ids::VolumeId;
 use crate::types::outcome::Failure;
 use crate::types::time::Instant;
-use crate::util::tables::Map;
+use crate::util::series::Series;
 
 /// A host that leaves a request sooner than this is presumed not to have left for lack of an answer.
 const HOST_PATIENCE_MIN: Duration = Duration::from_secs(2);
@@ -43,7 +43,7 @@ pub(super) struct Finished {
 /// Admission bounds the number of requests.
 #[derive(Default)]
 pub(super) struct Running {
-    requests: Map<Tag, Request>,
+    requests: Series<Tag, Request>,
     /// The checks that have begun within the last [`SLOW_CHECK`], the oldest first.
     recent_checks: VecDeque<(Instant, Tag)>,
 }
@@ -59,7 +59,7 @@ impl Running {
             refusal: None,
         };
         assert!(tag < FIRST_TAG, "a host's request has a tag of the gateway's own");
-        assert!(self.requests.insert(tag, request).is_none(), "a tag is in use twice");
+        assert!(self.requests.insert(tag, request), "a tag is in use twice");
     }
 
     pub(super) fn finish(
@@ -69,7 +69,7 @@ impl Running {
         tag: Tag,
         peer_wait: Duration,
     ) -> Finished {
-        let request = self.requests.swap_remove(&tag).expect("a request is answered once");
+        let request = self.requests.remove(&tag).expect("a request is answered once");
         let writes = request.permit.writes();
         admission.release(now, request.permit, peer_wait);
         Finished {
@@ -81,7 +81,7 @@ impl Running {
     }
 
     pub(super) fn has_writes(&self) -> bool {
-        self.requests.values().any(|it| it.permit.writes())
+        self.requests.iter().any(|(_, it)| it.permit.writes())
     }
 
     /// A write's bytes, and how many probes its connection had passed when it was sent.
@@ -92,7 +92,7 @@ impl Running {
 
     /// Makes the volume's new writes wait for those that are running.
     pub(super) fn hold_back_writes(&mut self, admission: &mut Admission, volume: VolumeId) {
-        let permits = self.requests.values_mut().map(|it| &mut it.permit);
+        let permits = self.requests.iter_mut().map(|(_, it)| &mut it.permit);
         permits.filter(|it| it.volume() == volume).for_each(|it| admission.mark_abandoned(it));
     }
 

@@ -14,7 +14,7 @@ use crate::types::position::RequestId;
 use crate::types::stages::WriteTimes;
 use crate::types::time::Instant;
 use crate::types::validate::{PART_MAX, SPAN_MAX};
-use crate::util::tables::Map;
+use crate::util::series::Series;
 
 /// A piece of a host's request that is small enough for one message.
 pub(super) struct Part {
@@ -54,11 +54,28 @@ struct Job {
 /// The requests that are not yet answered, and the answers that the driver has yet to take.
 #[derive(Default)]
 pub(super) struct Jobs {
-    open: Map<Tag, Job>,
+    /// Those of the hosts, and the gateway's own.
+    open: [Series<Tag, Job>; 2],
     answers: Vec<RouterOutput>,
 }
 
+fn series_of(tag: Tag) -> usize {
+    (tag.0 >> 63) as usize
+}
+
 impl Jobs {
+    fn get(&self, tag: Tag) -> Option<&Job> {
+        self.open[series_of(tag)].get(&tag)
+    }
+
+    fn get_mut(&mut self, tag: Tag) -> Option<&mut Job> {
+        self.open[series_of(tag)].get_mut(&tag)
+    }
+
+    fn update(&mut self, tag: Tag, change: impl FnMut(&mut Job)) {
+        self.get_mut(tag).into_iter().for_each(change);
+    }
+
     pub(super) fn start(
         &mut self,
         tag: Tag,
@@ -81,13 +98,13 @@ impl Jobs {
             peer_wait: Duration::ZERO,
             timeline: None,
         };
-        assert!(self.open.insert(tag, job).is_none(), "a tag is in use twice");
+        assert!(self.open[series_of(tag)].insert(tag, job), "a tag is in use twice");
         let part = move |(n, command)| Part { tag, command, first: n == 0 };
         commands.into_iter().enumerate().map(part)
     }
 
     pub(super) fn abandon(&mut self, tag: Tag) {
-        self.open.entry(tag).and_modify(|job| job.abandoned = true);
+        self.update(tag, |job| job.abandoned = true);
     }
 
     /// Holds a part that the log has refused because the volume has `stamp`, and asks the driver.
@@ -105,7 +122,7 @@ impl Jobs {
 
     /// A write has one question open at a time. A part that needed another comes back here.
     fn hold(&mut self, tag: Tag, part: RequestId, question: RouterOutput) {
-        let job = self.open.get_mut(&tag).expect("a part without a job");
+        let job = &mut self.open[series_of(tag)][&tag];
         if job.unconfirmed.is_empty() {
             self.answers.push(question);
         }
@@ -114,44 +131,44 @@ impl Jobs {
 
     /// How long the host had been unseen when the write was `rerouted` or overtaken, whichever is longer.
     pub(super) fn host_unseen_for(&self, tag: Tag, rerouted: Instant) -> Duration {
-        let job = self.open.get(&tag).expect("a part without a job");
+        let job = self.get(tag).expect("a part without a job");
         rerouted.max(job.overtaken_at).since(job.host_seen)
     }
 
     /// How long the write has waited, if it has been neither sent in part nor checked.
     pub(super) fn first_wait(&self, tag: Tag, now: Instant) -> Option<Duration> {
-        let job = self.open.get(&tag).expect("a part without a job");
+        let job = self.get(tag).expect("a part without a job");
         (!job.has_begun && job.host_checks == 0).then(|| now.since(job.host_seen))
     }
 
     pub(super) fn note_sent(&mut self, tag: Tag) {
-        self.open.entry(tag).and_modify(|job| job.has_begun = true);
+        self.update(tag, |job| job.has_begun = true);
     }
 
     pub(super) fn note_host_seen(&mut self, tag: Tag, now: Instant) {
-        self.open.entry(tag).and_modify(|job| {
+        self.update(tag, |job| {
             (job.host_seen, job.host_checks) = (now, job.host_checks.saturating_add(1))
         });
     }
 
     pub(super) fn note_overtaken(&mut self, tag: Tag, now: Instant) {
-        if let Some(job) = self.open.get_mut(&tag).filter(|it| it.host_checks < RIVAL_CHECKS_MAX) {
+        if let Some(job) = self.get_mut(tag).filter(|it| it.host_checks < RIVAL_CHECKS_MAX) {
             job.overtaken_at = now;
         }
     }
 
     pub(super) fn confirm(&mut self, tag: Tag, stamp: WriterStamp) {
-        self.open.entry(tag).and_modify(|job| job.stamp = Some(stamp));
+        self.update(tag, |job| job.stamp = Some(stamp));
     }
 
     pub(super) fn take_unconfirmed(&mut self, tag: Tag) -> Option<(ShardId, Vec<RequestId>)> {
-        self.open.get_mut(&tag).map(|job| (job.shard, std::mem::take(&mut job.unconfirmed)))
+        self.get_mut(tag).map(|job| (job.shard, std::mem::take(&mut job.unconfirmed)))
     }
 
     /// Gives a part of a write the stamp that the write was last confirmed for.
     pub(super) fn restamp(&self, part: &mut Part) {
         if let Command::Write(_, token) = &mut part.command
-            && let Some(stamp) = self.open.get(&part.tag).and_then(|job| job.stamp)
+            && let Some(stamp) = self.get(part.tag).and_then(|job| job.stamp)
         {
             token.stamp = stamp;
         }
@@ -159,11 +176,11 @@ impl Jobs {
 
     /// Whether parts of the request should still be sent: it has neither failed nor been abandoned.
     pub(super) fn is_wanted(&self, tag: Tag) -> bool {
-        self.open.get(&tag).is_some_and(|job| !job.abandoned && !matches!(job.result, Some(Err(_))))
+        self.get(tag).is_some_and(|job| !job.abandoned && !matches!(job.result, Some(Err(_))))
     }
 
     pub(super) fn note_peer_wait(&mut self, tag: Tag, wait: Duration) {
-        self.open.entry(tag).and_modify(|job| job.peer_wait = job.peer_wait.max(wait));
+        self.update(tag, |job| job.peer_wait = job.peer_wait.max(wait));
     }
 
     pub(super) fn report_times(&mut self, times: WriteTimes) {
@@ -172,7 +189,7 @@ impl Jobs {
 
     /// A write fails if a promotion falls between its parts, since that may have given up the first.
     pub(super) fn commit_part(&mut self, tag: Tag, timeline: Timeline) {
-        let job = self.open.get_mut(&tag).expect("a part without a job");
+        let job = &mut self.open[series_of(tag)][&tag];
         let is_whole = *job.timeline.get_or_insert(timeline) == timeline;
         self.finish_part(tag, is_whole.then_some(Outcome::Written).ok_or(Failure::Unavailable));
     }
@@ -180,7 +197,7 @@ impl Jobs {
     /// Records the result of one part. The request is answered only when all its parts have
     /// finished, so that no part can still be ordered after the host has seen an error.
     pub(super) fn finish_part(&mut self, tag: Tag, result: Result<Outcome, Failure>) {
-        let job = self.open.get_mut(&tag).expect("a part without a job");
+        let job = &mut self.open[series_of(tag)][&tag];
         let mut result = match (job.result.take(), result) {
             (Some(Err(failure)), _) => Err(failure),
             (Some(Ok(Outcome::Read(mut pieces))), Ok(Outcome::Read(more))) => {
@@ -198,7 +215,7 @@ impl Jobs {
             pieces.sort_by_key(|piece| piece.offset);
         }
         self.answers.push(RouterOutput::Done(tag, result, job.peer_wait));
-        self.open.swap_remove(&tag);
+        self.open[series_of(tag)].remove(&tag);
     }
 
     pub(super) fn take_answers(&mut self) -> impl Iterator<Item = RouterOutput> {

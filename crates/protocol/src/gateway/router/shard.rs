@@ -27,6 +27,7 @@ use crate::types::stages::NodeTimes;
 use crate::types::summed::{Summed, Sums};
 use crate::types::time::{Instant, LEASE, REQUEST_LIFE, with_drift};
 use crate::types::validate::PART_MAX;
+use crate::util::series::Series;
 use crate::util::tables::SmallMap;
 use crate::window::{Window, cost};
 use crate::wire::message::{Absence, CutOffIn, GroupMessage, Preference, Reply, Request, Route};
@@ -223,7 +224,7 @@ pub(super) struct Shard {
     /// The last mark that a node has given on its present connection.
     mark: Option<(NodeId, Instant)>,
     last_id: RequestId,
-    pending: BTreeMap<RequestId, Pending>,
+    pending: Series<RequestId, Pending>,
     unsent: [BTreeSet<RequestId>; 2],
 }
 
@@ -247,7 +248,7 @@ impl Shard {
             rerouted_at: now,
             mark: None,
             last_id: RequestId(0),
-            pending: BTreeMap::new(),
+            pending: Series::default(),
             unsent: Default::default(),
         }
     }
@@ -389,7 +390,7 @@ impl Shard {
     }
 
     fn take_back_from(&mut self, now: Instant, context: &mut Context, node: NodeId) {
-        for (id, pending) in &mut self.pending {
+        for (id, pending) in self.pending.iter_mut() {
             if pending.in_flight.take_if(|(to, _)| *to == node).is_some() {
                 context.window(node, pending.class()).cancel(pending.cost());
                 self.unsent[pending.class()].insert(*id);
@@ -596,7 +597,7 @@ impl Shard {
         id: RequestId,
         to: NodeId,
     ) -> u64 {
-        let low_water = self.pending.first_key_value().map_or(id, |(oldest, _)| *oldest);
+        let low_water = self.pending.iter().next().map_or(id, |(oldest, _)| *oldest);
         let pending = self.pending.get_mut(&id).expect("an unsent request is pending");
         self.unsent[pending.class()].remove(&id);
         jobs.restamp(&mut pending.part);

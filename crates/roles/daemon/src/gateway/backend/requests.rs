@@ -3,13 +3,13 @@
 use std::rc::Rc;
 use std::task::Context;
 
-use rustc_hash::FxHashMap;
 use twinsite_nbd::{self as nbd, Budgets, Client, Key, RequestInfo, Table, Ticket};
 use twinsite_net::clock;
 use twinsite_protocol::gateway::{
     CheckId, ConnectionId, Demand, HostEffect, HostEvent, Proof, Tag,
 };
 use twinsite_protocol::types::time::Instant;
+use twinsite_protocol::util::series::Series;
 
 use super::NbdBackend;
 use super::handle::{Connection, ExportHandle};
@@ -20,7 +20,7 @@ use crate::gateway::translate;
 pub(super) struct Hosts {
     pub(super) table: Table<ExportHandle>,
     /// The state machine's admission bounds their number.
-    pub(super) running: FxHashMap<Tag, Running>,
+    pub(super) running: Series<Tag, Running>,
     pub(super) rounds: Rounds,
 }
 
@@ -35,11 +35,7 @@ pub(super) struct Running {
 
 impl Hosts {
     pub(super) fn new(budgets: Budgets) -> Hosts {
-        Hosts {
-            table: Table::new(budgets),
-            running: FxHashMap::default(),
-            rounds: Rounds::default(),
-        }
+        Hosts { table: Table::new(budgets), running: Series::default(), rounds: Rounds::default() }
     }
 }
 
@@ -117,7 +113,7 @@ impl NbdBackend {
 /// Turns the table's calls into [`HostEvent`]s.
 struct Events<'a> {
     backend: &'a NbdBackend,
-    running: &'a mut FxHashMap<Tag, Running>,
+    running: &'a mut Series<Tag, Running>,
 }
 
 impl Events<'_> {

@@ -1,0 +1,124 @@
+//! A table for things that are numbered as they begin, and that end in roughly that order.
+
+use std::collections::VecDeque;
+use std::ops::{Index, IndexMut};
+
+/// A table may keep so many vacant entries, beyond one for each that is in use.
+const SLACK: usize = 16;
+
+/// A sorted map. A key is found without a search if the keys after it have been consecutive, and the
+/// entries of a burst lie together in memory.
+pub struct Series<K, V> {
+    /// The first is never vacant.
+    entries: VecDeque<(K, Option<V>)>,
+    len: usize,
+}
+
+impl<K, V> Default for Series<K, V> {
+    fn default() -> Self {
+        Series { entries: VecDeque::new(), len: 0 }
+    }
+}
+
+impl<K: Copy + Into<u64>, V> Series<K, V> {
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
+    fn find(&self, key: K) -> Result<usize, usize> {
+        let (key, end) = (key.into(), self.entries.len());
+        let age = self.entries.back().and_then(|last| last.0.into().checked_sub(key)).ok_or(end)?;
+        match (end - 1).checked_sub(age as usize) {
+            Some(guess) if self.entries[guess].0.into() == key => Ok(guess),
+            _ => self.entries.binary_search_by_key(&key, |it| it.0.into()),
+        }
+    }
+
+    pub fn get(&self, key: &K) -> Option<&V> {
+        self.entries[self.find(*key).ok()?].1.as_ref()
+    }
+
+    pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
+        let at = self.find(*key).ok()?;
+        self.entries[at].1.as_mut()
+    }
+
+    /// Returns whether the key is new.
+    pub fn insert(&mut self, key: K, value: V) -> bool {
+        let is_new = match self.find(key) {
+            Ok(at) => self.entries[at].1.replace(value).is_none(),
+            Err(at) => {
+                self.entries.insert(at, (key, Some(value)));
+                true
+            }
+        };
+        self.len += usize::from(is_new);
+        is_new
+    }
+
+    pub fn remove(&mut self, key: &K) -> Option<V> {
+        let at = self.find(*key).ok()?;
+        let value = self.entries[at].1.take()?;
+        self.len -= 1;
+        if self.len == 0 {
+            self.entries.clear();
+            self.entries.shrink_to(SLACK);
+        }
+        while self.entries.pop_front_if(|it| it.1.is_none()).is_some() {}
+        if self.entries.len() > 2 * self.len + SLACK {
+            self.entries.retain(|it| it.1.is_some());
+        }
+        Some(value)
+    }
+
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = (&K, &V)> {
+        self.entries.iter().filter_map(|(key, value)| Some((key, value.as_ref()?)))
+    }
+
+    pub fn iter_mut(&mut self) -> impl DoubleEndedIterator<Item = (&K, &mut V)> {
+        self.entries.iter_mut().filter_map(|(key, value)| Some((&*key, value.as_mut()?)))
+    }
+}
+
+impl<K: Copy + Into<u64>, V> Index<&K> for Series<K, V> {
+    type Output = V;
+
+    fn index(&self, key: &K) -> &V {
+        self.get(key).expect("the key is in the table")
+    }
+}
+
+impl<K: Copy + Into<u64>, V> IndexMut<&K> for Series<K, V> {
+    fn index_mut(&mut self, key: &K) -> &mut V {
+        self.get_mut(key).expect("the key is in the table")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+    use crate::util::rng::Rng;
+
+    #[test]
+    fn it_is_a_sorted_map_whose_memory_follows_its_length() {
+        let (mut series, mut tree, mut rng) = (Series::default(), BTreeMap::new(), Rng::new(1));
+        for step in 0..20_000u64 {
+            let key = (step / 4).saturating_sub(rng.next_u64() % [1, 4, 8, 500][step as usize % 4]);
+            match step % 4 == 0 || rng.next_u64() % 20 == 0 {
+                true => assert_eq!(series.insert(key, step), tree.insert(key, step).is_none()),
+                false => assert_eq!(series.remove(&key), tree.remove(&key)),
+            }
+            assert_eq!((series.get(&key), series.len()), (tree.get(&key), tree.len()));
+            assert!(series.entries.len() <= 2 * series.len + SLACK);
+        }
+        assert!(series.iter().eq(&tree));
+        tree.keys().rev().for_each(|key| assert!(series.remove(key).is_some()));
+        assert!(series.is_empty() && series.entries.capacity() <= SLACK);
+    }
+}
