@@ -24,6 +24,8 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [gateway-as-a-state-machine](gateway-as-a-state-machine.md): the simulator runs the whole gateway that ships.
 - [one-flow-control](one-flow-control.md): **An attempt that did not ship.** One flow control in place of 21 mechanisms.
 - [lanes-in-one-process](lanes-in-one-process.md): a node runs several whole state machines behind one port.
+- [gateway-lanes](gateway-lanes.md): a gateway's lanes own whole shards, and what a request costs there.
+- [the-gateways-ring](the-gateways-ring.md): the gateway's save as one direct append.
 - [using-all-cores](using-all-cores.md): **An attempt that did not ship.** Nodes and gateways on several threads.
 - [io-uring-or-epoll](io-uring-or-epoll.md): **An attempt that did not ship.** A gateway's sockets on io_uring.
 

@@ -8,9 +8,12 @@ use std::rc::Rc;
 
 use tokio::sync::watch;
 use tokio::task::spawn_local;
+use tokio::time::timeout;
 use twinsite_net::{Network, Port, clock, drive};
 use twinsite_protocol::gateway::{Commons, Gateway, Saved};
 use twinsite_protocol::types::ids::{Lane, Peer};
+use twinsite_protocol::types::time::LEASE;
+use twinsite_protocol::{Event, Machine};
 use twinsite_settings::GatewaySettings;
 
 use super::backend::{NbdBackend, Orders, Services};
@@ -33,6 +36,7 @@ pub(super) struct Setup {
     pub(super) settings_file: PathBuf,
     pub(super) commons: Commons,
     pub(super) services: Services,
+    pub(super) monitor: Monitor,
     pub(super) revoked: watch::Receiver<BTreeSet<Peer>>,
 }
 
@@ -41,21 +45,26 @@ pub(super) struct Own {
     pub(super) lane: Lane,
     pub(super) saved: Saved,
     pub(super) port: Port,
-    pub(super) monitor: Monitor,
     pub(super) orders: Orders,
 }
 
 pub(super) async fn run(
-    Setup { settings, settings_file, commons, services, revoked }: Setup,
-    Own { lane, saved, port, monitor, orders }: Own,
+    Setup { settings, settings_file, commons, services, monitor, revoked }: Setup,
+    Own { lane, saved, port, mut orders }: Own,
 ) -> anyhow::Result<Infallible> {
     let network = Network::on(port)
         .with_address_book(process::address_book(settings_file, |now| {
             (compression(&now), process::node_addresses(&now.nodes))
         }));
     let (id, points) = (settings.id.with_lane(lane), saved.points.clone());
-    let gateway = Gateway::new(id, settings.site, rand::random(), clock::now(), saved, commons);
-    let busy_poll = process::busy_poll(settings.poll);
+    let mut gateway = Gateway::new(id, settings.site, rand::random(), clock::now(), saved, commons);
+    if lane != Lane(0) && points.is_empty() {
+        // It has no shard yet. The ticks only tell it that the process has not been paused.
+        while timeout(LEASE * 3 / 4, orders.wait()).await.is_err() {
+            gateway.handle(clock::now(), Event::Tick);
+        }
+    }
+    let (monitor, busy_poll) = (monitor.for_lane(lane), process::busy_poll(settings.poll));
     let backend = Rc::new(NbdBackend::new(lane, gateway, services, monitor, busy_poll));
     backend.follow_groups_of(&points);
     spawn_local(backend.clone().follow_directory());

@@ -114,12 +114,12 @@ async fn serve(
     };
     saved::keep(&settings.dir, services.cuts.subscribe());
     spawn_local(points_file.absorb(old_rings));
-    let setup = Setup { settings, settings_file, commons: Commons::default(), services, revoked };
+    let setup =
+        Setup { settings, settings_file, commons: Commons::default(), services, monitor, revoked };
     let (mut lanes, mut failures) = (Vec::new(), JoinSet::new());
     for (saved, port) in parts.into_iter().zip(ports) {
         let (lane, (inbox, orders)) = (Lane(lanes.len() as u8), Inbox::new());
-        let monitor = monitor.for_lane(lane);
-        let (setup, own) = (setup.clone(), Own { lane, saved, port, monitor, orders });
+        let (setup, own) = (setup.clone(), Own { lane, saved, port, orders });
         failures.spawn_local(process::spawn_lane(lane, || lane::run(setup, own))?);
         lanes.push(inbox);
     }

@@ -14,7 +14,17 @@ use super::{NbdBackend, Recorder, Target};
 pub(in crate::gateway) struct Inbox(mpsc::UnboundedSender<Order>);
 
 /// The lane's end of an [`Inbox`].
-pub(in crate::gateway) struct Orders(mpsc::UnboundedReceiver<Order>);
+pub(in crate::gateway) struct Orders {
+    first: Option<Order>,
+    rest: mpsc::UnboundedReceiver<Order>,
+}
+
+impl Orders {
+    /// Waits for the first. The future is safe to cancel.
+    pub(in crate::gateway) async fn wait(&mut self) {
+        self.first = self.rest.recv().await;
+    }
+}
 
 type Order = Box<dyn FnOnce(Rc<NbdBackend>) + Send>;
 
@@ -29,8 +39,8 @@ impl Berth {
 
 impl Inbox {
     pub(in crate::gateway) fn new() -> (Inbox, Orders) {
-        let (sender, receiver) = mpsc::unbounded_channel();
-        (Inbox(sender), Orders(receiver))
+        let (sender, rest) = mpsc::unbounded_channel();
+        (Inbox(sender), Orders { first: None, rest })
     }
 
     fn spawn<F: Future<Output = ()> + 'static>(
@@ -75,8 +85,12 @@ impl Inbox {
 }
 
 impl NbdBackend {
-    pub(in crate::gateway) async fn follow_orders(self: Rc<Self>, Orders(mut orders): Orders) {
-        while let Some(order) = orders.recv().await {
+    pub(in crate::gateway) async fn follow_orders(
+        self: Rc<Self>,
+        Orders { first, mut rest }: Orders,
+    ) {
+        first.into_iter().for_each(|order| order(self.clone()));
+        while let Some(order) = rest.recv().await {
             order(self.clone());
         }
     }
