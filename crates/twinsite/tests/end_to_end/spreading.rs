@@ -178,13 +178,20 @@ fn busy_groups_move_to_the_lanes_that_their_nodes_have_gained_even_if_one_dies_m
         lab.wait_in_sync();
     }
     let hosts = Vec::from_iter(groups.map(|volume| Load::start(&lab, "b", volume)));
+    // Under this cap the first move cannot end.
+    lab.admin("resync cap 64KiB/s").succeeds();
     lab.admin("load-balancing on --threshold 1").succeeds();
     eventually("a move begins", || {
         lab.admin("events").succeeds().contains("moves within a-node-0")
     });
+    for group in groups {
+        assert_eq!(fields(&lab.group(group)["copies"], &["in_sync"]), json!([[true], [true]]));
+    }
     lab.control("kill a-node-0").succeeds();
     hosts.iter().for_each(Load::wait_for_writes);
+    assert_eq!(fields(&lab.report("node list")["nodes"], &["leaving_copies"]), json!([[1], [1]]));
     lab.control("start a-node-0").succeeds();
+    lab.admin("resync cap none").succeeds();
     eventually("each group has a lane of its own", || {
         BTreeSet::from(groups.map(|group| lanes_of(&lab, group))).len() == groups.len()
     });
