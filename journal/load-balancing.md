@@ -98,3 +98,16 @@ The alternative keeps that rule, and reuses the end of a resync:
 
 A split must be refused unless every copy is a member, since an absent copy's image has the old division and a promotion must never combine the two. The hard parts are that request ids are now counted
 for each shard, that both sites must seal at the same index although each has its own source, and that a catalog which is older than the split must learn of it from the nodes. Each needs a planted bug in the simulator.
+
+## The port to lanes
+A copy is now all of a group's shards on one node, and they move together. The replay's figures above are unchanged.
+
+A lane is hot by the same rule as a node, with its equal share of the threshold. Only a group with one lane of its nodes can change it, and all its copies do so at once, so that the lanes stay matched across the link.
+In a replay of an upgraded node with 150 groups on the first of four lanes, 23 moves left the lanes with 29, 23, 24 and 25% of the load, and nothing moved afterwards.
+In a lab whose nodes went from one lane to four under `peak` at 10,000 writes a second, three moves began 10 s later and 1.5 s apart. No request failed, and no read was wrong. The machine was too busy for latencies to mean anything.
+
+**A wrong first version** moved copies whether or not the gateways could hear of it. A gateway that was cut off from the manager would have lost the group after one fault. Waiting for all gateways to be in reach leaves the 1.5 s that it takes to miss one.
+So a destination is first listed to the gateways as a possible member, and the move begins once all have confirmed that.
+
+Two things were left out. A group with hot shards does not get another set of nodes with its next volume: the threshold is far below what a node carries, and a second set gives up the safety of one shard.
+The floor of 100 MB/s for a move within a site belongs to the flow control, which has not been ported, so the saturated node above may again be slow to give anything up.

@@ -178,9 +178,18 @@ fn busy_groups_move_to_the_lanes_that_their_nodes_have_gained_even_if_one_dies_m
         lab.wait_in_sync();
     }
     let hosts = Vec::from_iter(groups.map(|volume| Load::start(&lab, "b", volume)));
+    // A gateway that is cut off from the manager would not find the moved copies.
+    lab.control("cut b-gateway-0 manager").succeeds();
     // Under this cap the first move cannot end.
     lab.admin("resync cap 64KiB/s").succeeds();
     lab.admin("load-balancing on --threshold 1").succeeds();
+    eventually("a move is announced", || {
+        lab.admin("catalog backup backup.json").succeeds();
+        std::fs::read_to_string(lab.path("backup.json")).unwrap().contains("\"cancelled\"")
+    });
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    assert!(!lab.admin("events").succeeds().contains("moves within"));
+    lab.control("heal").succeeds();
     eventually("a move begins", || {
         lab.admin("events").succeeds().contains("moves within a-node-0")
     });

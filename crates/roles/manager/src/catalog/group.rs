@@ -40,8 +40,9 @@ pub(crate) struct Group {
     /// Placements that have been replaced, but whose copies the group may still need.
     #[serde(default)]
     pub vacating: Vec<Placement>,
-    /// Placements that were taken back while their copies may have been admitted unheard. Only the
-    /// gateways are told of them, so that they find such a copy without a manager.
+    /// Placements that were taken back while their copies may have been admitted unheard, or that
+    /// are about to be made. Only the gateways are told of them, so that they find such a copy without
+    /// a manager.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub cancelled: Vec<Placement>,
     /// Whether creation has finished: every copy has reported a configuration.

@@ -1,21 +1,27 @@
 //! Plans the moves that even out traffic. They yield to every other move, and to the resyncs that
 //! bring copies back in sync.
+//!
+//! A gateway finds a copy only where the manager has said that one may be. Nobody has asked for these
+//! moves, so each is first announced, and begins only once every gateway knows its destination.
 
 use twinsite_protocol::types::ids::NodeId;
+use twinsite_protocol::types::layout::Placement;
 
 use super::health::GroupHealth;
 use super::placement::load::HotSpots;
 use super::placement::moves::{Move, MoveReason};
 use super::placement::relief::Candidate;
-use super::{relocation, revisions};
+use super::{gateways, relocation, revisions};
 use crate::catalog::Group;
 use crate::state::State;
 
-/// Returns the next revision of each affected group, with its moves.
+/// Returns the next revision of each affected group, with its moves unless it only announces them.
 pub(crate) fn moves(state: &State) -> Vec<(Group, Vec<Move>)> {
     let is_catching_up = |id: &_| state.wanted.get(*id).is_some_and(|group| !group.is_moving());
     if !state.load_balancing.enabled
         || state.hot_nodes.is_empty() && state.hot_lanes.is_empty()
+        || !state.reports.all_gateways_have(state.orders.directory_version())
+        || gateways::missing(state).next().is_some()
         || state.rebalancing
         || state.resync_control.paused
         || state.meters.keys().any(is_catching_up)
@@ -29,14 +35,18 @@ pub(crate) fn moves(state: &State) -> Vec<(Group, Vec<Move>)> {
         moves.extend(placer.relieve_a_lane(&candidates(state, &state.hot_lanes, |lane| lane)));
     }
     let revise = |(id, steps): (_, Vec<Move>)| {
-        let (mut group, config) = (revisions::raised(state.wanted.get(id)?), state.config(id)?);
+        let (mut unmoved, config) = (revisions::raised(state.wanted.get(id)?), state.config(id)?);
+        let mut group = unmoved.clone();
         for &Move { from, to, reason } in &steps {
             match reason {
                 MoveReason::HotLane => relocation::move_placement(&mut group, config, from, to),
                 _ => relocation::start_move(&mut group, config, from.node, to),
             }
         }
-        Some((group, steps))
+        let is_news = |new: &Placement| unmoved.possible_members().all(|known| known != new);
+        let news = Vec::from_iter(group.placements.iter().copied().filter(is_news));
+        unmoved.cancelled.extend(&news);
+        Some(if news.is_empty() { (group, steps) } else { (unmoved, Vec::new()) })
     };
     moves.into_iter().filter_map(revise).collect()
 }

@@ -247,6 +247,11 @@ impl Reports {
             .filter(move |(_, it)| it.is_fresh(now))
     }
 
+    /// Whether every gateway that has ever called this manager has this version of the directory.
+    pub(crate) fn all_gateways_have(&self, version: u64) -> bool {
+        self.gateways.values().all(|last_call| last_call.directory_version >= version)
+    }
+
     /// Whether every gateway in reach has this version of the directory.
     pub(crate) fn gateways_have(&self, version: u64, now: Moment) -> bool {
         let mut in_reach = self.gateways.values().filter(|last_call| is_recent(last_call.at, now));
