@@ -20,9 +20,11 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [one-task-owns-the-sockets](one-task-owns-the-sockets.md): what a hop between threads costs, and how it is avoided.
 - [keeping-vigil](keeping-vigil.md): polling between steady writes, without robbing other threads.
 - [slabs](slabs.md): why the data of small writes lies end to end.
+- [the-nodes-turn](the-nodes-turn.md): no hand-overs in memory, and no long step on a node's thread.
 - [fresh-memory](fresh-memory.md): the tail was page faults, not the disk.
 - [gateway-as-a-state-machine](gateway-as-a-state-machine.md): the simulator runs the whole gateway that ships.
 - [one-flow-control](one-flow-control.md): **An attempt that did not ship.** One flow control in place of 21 mechanisms.
+- [lanes-in-one-process](lanes-in-one-process.md): a node runs several whole state machines behind one port.
 - [using-all-cores](using-all-cores.md): **An attempt that did not ship.** Nodes and gateways on several threads.
 - [io-uring-or-epoll](io-uring-or-epoll.md): **An attempt that did not ship.** A gateway's sockets on io_uring.
 
@@ -49,6 +51,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 ## Membership and scale
 - [membership-by-reports](membership-by-reports.md): members report, and the witness chooses.
 - [two-faults](two-faults.md): going on without the witness and one node, and the three things that no design can do.
+- [lanes-together](lanes-together.md): keeping a group on the lanes of one disk as safe as one shard.
 - [crossed-shards](crossed-shards.md): going on when each site has lost a different shard.
 - [any-member-serves](any-member-serves.md): why a site no longer depends on its lead.
 - [holds-and-handovers](holds-and-handovers.md): why a clean stop keeps no hosts out.
