@@ -7,6 +7,7 @@
 
 mod accept;
 mod dial;
+mod tcp;
 mod tls;
 
 use std::time::Duration;

@@ -78,7 +78,7 @@ impl Tls {
     }
 
     fn prepare(&self, stream: TcpStream) -> io::Result<BufReader<TcpStream>> {
-        stream.set_nodelay(true)?;
+        super::tcp::tune(&stream)?;
         Ok(BufReader::with_capacity(self.read_ahead, stream))
     }
 }
