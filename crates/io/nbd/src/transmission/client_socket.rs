@@ -73,6 +73,10 @@ impl ClientSocket {
         self.followed_at.get().is_some_and(|at| at >= time)
     }
 
+    pub(super) fn received(&self) -> u64 {
+        self.received.get()
+    }
+
     pub(super) fn note_received(&self, bytes: usize) {
         self.received.update(|total| total + bytes as u64);
         self.is_starved.update(|was| was && bytes == 0);

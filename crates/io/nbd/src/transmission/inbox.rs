@@ -5,8 +5,8 @@
 //!
 //! A request's deadline runs from its arrival, but a socket does not say how long bytes have been
 //! in it. So a connection that waits reads ahead, and timestamps what it gets. All connections share
-//! one budget for that. Once a connection has exhausted its part, later requests are timestamped late
-//! and seem younger than they are.
+//! one budget for that. Once a connection has exhausted its part, it notes how far the socket has filled.
+//! Requests that do not fit there either, or that TLS hides, seem younger than they are.
 
 use std::collections::VecDeque;
 use std::io;
@@ -47,6 +47,10 @@ const UNREAD_BYTES_MAX: usize = 64 << 20;
 /// Read-ahead starts only once a backlog has lasted this long, because it costs a copy.
 const READ_AHEAD_DELAY: Duration = Duration::from_millis(100);
 
+/// The time between two notes of how far the socket has filled, and the most that are kept.
+const MARK_INTERVAL: Duration = Duration::from_millis(250);
+const MARKS_MAX: usize = 64;
+
 /// The stream is `pieces`, then `window`, then the socket.
 pub(super) struct Inbox {
     /// Each with the time at which it was read. The first `used` bytes of the first have been used.
@@ -59,6 +63,9 @@ pub(super) struct Inbox {
     end: Option<io::Error>,
     /// When the bytes that were last used were read.
     arrived: Instant,
+    /// Places in the stream, each with a time by which it had reached the socket.
+    marks: VecDeque<(u64, Instant)>,
+    next_mark: Instant,
     header: [u8; RequestHeader::SIZE],
     header_len: usize,
     budget: Arc<AtomicIsize>,
@@ -94,6 +101,8 @@ impl Inbox {
             window: 0..0,
             end: None,
             arrived: Instant::now(),
+            marks: VecDeque::new(),
+            next_mark: Instant::now(),
             header: [0; _],
             header_len: 0,
             budget,
@@ -110,7 +119,7 @@ impl Inbox {
         self.held() + self.header_len == 0
     }
 
-    /// Returns the next header, and the time at which it was read from the socket.
+    /// Returns the next header, and the time by which it is known to have arrived.
     pub(super) fn header(
         &mut self,
         turn: &mut Turn<'_>,
@@ -134,7 +143,10 @@ impl Inbox {
             stretch_since: None,
             longest_stretch: Duration::ZERO,
         };
-        Poll::Ready(RequestHeader::decode(&self.header).map(|header| (header, self.arrived)))
+        let place = stream.socket.received() - self.held() as u64;
+        while self.marks.pop_front_if(|(end, _)| *end < place).is_some() {}
+        let arrived = self.marks.front().map_or(self.arrived, |(_, at)| self.arrived.min(*at));
+        Poll::Ready(RequestHeader::decode(&self.header).map(|header| (header, arrived)))
     }
 
     /// Fills `payload` up to `len` bytes.
@@ -263,12 +275,23 @@ impl Inbox {
             self.settle(turn);
             if (self.borrowed + READ_MAX + OVERHEAD) as isize > self.budget.load(Relaxed) {
                 self.backlog.has_run_out = true;
-                turn.again_at(turn.now + READ_AHEAD_DELAY);
+                self.mark(turn, stream);
                 return self.backlog.end_stretch(turn.now);
             }
             self.read(turn, stream, READ_MAX);
             turn.note_handled(self.window.len());
         }
+    }
+
+    fn mark(&mut self, turn: &mut Turn<'_>, stream: &Stream) {
+        if turn.now >= self.next_mark {
+            self.next_mark = turn.now + MARK_INTERVAL;
+            let end = stream.end_of_arrivals();
+            if self.marks.len() < MARKS_MAX && self.marks.back().is_none_or(|last| last.0 < end) {
+                self.marks.push_back((end, turn.now));
+            }
+        }
+        turn.again_at(self.next_mark);
     }
 
     /// Whether the read-ahead budget ran out during this backlog, in which case later requests may

@@ -5,6 +5,7 @@ use std::os::fd::OwnedFd;
 use std::rc::Rc;
 
 use rustix::event::epoll::EventFlags;
+use rustix::io::ioctl_fionread;
 use rustix::net::{RecvFlags, SendFlags, Shutdown, recv, send, sendmsg, shutdown};
 use tokio_rustls::rustls::ServerConnection;
 
@@ -70,6 +71,12 @@ impl Stream {
     /// Whether the client is known to take no more replies.
     pub(super) fn is_closed(&self) -> bool {
         self.ready.intersects(CLOSED) || self.socket.has_failed()
+    }
+
+    /// How many bytes of requests are known to have reached this machine.
+    pub(super) fn end_of_arrivals(&self) -> u64 {
+        let plain = self.socket.fd().filter(|_| self.tls.is_none());
+        self.socket.received() + plain.map_or(0, |fd| ioctl_fionread(fd).unwrap_or(0))
     }
 
     /// Reads once, about `most` bytes, to the start of `buffer`. It returns 0 if nothing has come, and

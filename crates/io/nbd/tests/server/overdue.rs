@@ -10,7 +10,7 @@ use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, sleep_until};
 use twinsite_nbd::rig::{Backend, Reply};
 use twinsite_nbd::wire::command::*;
-use twinsite_nbd::wire::errno;
+use twinsite_nbd::wire::{errno, option};
 use twinsite_nbd::{Answer, Caller, Chunk, Command, Export, Limits, Refusal, RequestInfo};
 
 use crate::client::*;
@@ -202,4 +202,28 @@ fn the_time_that_a_client_takes_to_send_a_payload_does_not_count() {
             assert!(slow.served.take()[0] < SECOND);
         });
     }
+}
+
+/// Only a real socket says how much it holds.
+#[tokio::test]
+async fn a_request_that_cannot_be_read_ahead_is_as_old_as_its_wait_in_the_socket() {
+    let test = async {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let next = Cell::new(Instant::now() + 3 * SECOND);
+        let slow = Rc::new(Slow { gap: Duration::ZERO, next, served: RefCell::default() });
+        let limits = Limits { read_ahead_bytes: EXHAUSTED, ..Limits::default() };
+        spawn_local(twinsite_nbd::rig::serve(listener.into(), None, slow.clone(), limits));
+        let mut bytes = [&[0, 0, 0, 3], &encode_option(option::EXPORT_NAME, b"disk")[..]].concat();
+        for _ in 0..8 {
+            header(WRITE, 0, 4096).encode(&mut bytes);
+            bytes.extend([0; 4096]);
+        }
+        let mut client = tokio::net::TcpStream::connect(address).await.unwrap();
+        client.write_all(&bytes).await.unwrap();
+        client.read_exact(&mut [0; 18 + 10 + 8 * 16]).await.unwrap();
+        let waits = slow.served.take();
+        assert!(waits.len() == 8 && waits.iter().all(|wait| *wait > SECOND), "{waits:?}");
+    };
+    tokio::task::LocalSet::new().run_until(test).await;
 }
