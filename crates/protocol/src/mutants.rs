@@ -41,6 +41,8 @@ pub enum Mutant {
     TakeAfterStaleRead,
     /// A process takes a seat without giving a connected holder the time to write.
     TakeWithoutWaiting,
+    /// A process whose grant is issued after an outage counts as having connected only then.
+    ForgetArrival,
     /// An anonymous client writes whoever holds the volume.
     AnonymousBypass,
     /// A grant works again once its host, which was detached, is attached again.

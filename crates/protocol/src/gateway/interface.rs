@@ -7,9 +7,11 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 use super::{Tag, VolumeAddress};
 use crate::types::extent::{Extent, Piece, SECTOR};
-use crate::types::fence::{Attachment, Grant, ProcessRecord};
+use crate::types::fence::{Attachment, Grant, GrantId, ProcessRecord};
 use crate::types::ids::newtype;
 use crate::types::outcome::{Failure, Outcome};
 use crate::types::time::Instant;
@@ -45,7 +47,7 @@ pub enum Identity {
     NewProcess { seat: Option<String>, is_inherited: bool },
     /// Such a process with its recorded grant. Its open connections are one path.
     Process { seat: Option<String>, record: ProcessRecord },
-    /// A host that shows its grant. The connection is a new path, and ends the earlier ones.
+    /// A host that shows its grant. The connection is a new path, whose first write ends the earlier ones.
     Token { seat: Option<String>, grant: Grant },
     /// Asks for a grant that another connection will show, and sends no request.
     Claim { seat: Option<String>, is_handover: bool },
@@ -63,12 +65,24 @@ impl Identity {
     }
 }
 
-/// What a host is told at the end of its handshake. Only the shard names it.
+/// What a host is told at the end of its handshake.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Accepted {
     /// In bytes.
     pub size: u64,
     pub grant: Option<Grant>,
+}
+
+/// What the manager says of a volume whose shard is out of reach. It must have been asked after the
+/// handshake began, because the volume may grow at any time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Voucher {
+    /// In bytes.
+    pub size: u64,
+    /// Whether it leads, and has heard the shard serve. If not, it might have missed a growth.
+    pub is_sure: bool,
+    /// See [`FenceStatus::last_fence`](crate::types::fence::FenceStatus::last_fence). It may be old.
+    pub last_fence: GrantId,
 }
 
 /// What is known of a request before its payload is read.
@@ -108,7 +122,7 @@ impl HostRequest {
 /// What the driver says about one connection.
 #[derive(Debug)]
 pub enum HostEvent {
-    /// One [`HostEffect::Greet`] answers it within 10 seconds.
+    /// One [`HostEffect::Greet`] answers it within 10 seconds, plus the wait for a voucher.
     Connected(Box<Handshake>),
     /// The next request has begun to arrive. [`HostEffect::Admitted`] follows, unless
     /// [`Gateway::is_admitted`](super::Gateway::is_admitted) holds at once. The host has been checked
@@ -121,8 +135,10 @@ pub enum HostEvent {
     Sent(Tag, HostRequest, Duration),
     /// Answers [`HostEffect::Check`]. `checks` is as above.
     Seen { check: CheckId, is_there: bool, checks: usize },
-    /// Answers [`HostEffect::Record`], and says whether that has succeeded.
-    Recorded(bool),
+    /// Answers [`HostEffect::Record`] with the [updated](ProcessRecord::updated) record, unless it failed.
+    Recorded(Option<ProcessRecord>),
+    /// Answers [`HostEffect::AskManager`] within seconds.
+    Vouched(Option<Voucher>),
     /// Why the directory no longer lets the host use the volume, if it does not. That fails requests
     /// early. The shard's log has the last word on the others.
     Barred(Option<Failure>),
@@ -140,6 +156,8 @@ pub enum HostEffect {
     Greet(Result<Accepted, Failure>),
     /// Keep this for as long as the process lives, even if the gateway does not.
     Record(ProcessRecord),
+    /// Get a [`Voucher`] for the volume.
+    AskManager,
     /// The announced request has been admitted after a wait.
     Admitted,
     /// Find out whether the host still waits for its replies.

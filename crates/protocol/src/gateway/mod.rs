@@ -21,7 +21,7 @@ use self::admission::Admission;
 use self::hosts::{Hosts, Need};
 pub use self::interface::{
     Accepted, CheckId, ConnectionId, Demand, Handshake, HostEffect, HostEvent, HostRequest,
-    Identity, Proof,
+    Identity, Proof, Voucher,
 };
 pub use self::lanes::{Commons, Owners};
 pub use self::router::{

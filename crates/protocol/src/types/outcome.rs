@@ -69,6 +69,9 @@ pub enum Failure {
     /// Only a gateway says so.
     #[error("the gateway cannot record this process's grant in its runtime folder")]
     Unrecorded,
+    /// Only a gateway says so.
+    #[error("the volume is larger than this connection was told during an outage")]
+    Outgrown,
 }
 
 impl Outcome {

@@ -384,6 +384,7 @@ impl Simulation {
         match effect {
             HostEffect::Greet(greeting) => sockets::on_greeting(world, evidence, id, greeting),
             HostEffect::Record(record) => sockets::record(world, evidence, id, record),
+            HostEffect::AskManager => sockets::vouch(world, evidence, id),
             HostEffect::Check(check, _) => sockets::check(world, evidence, id, check),
             HostEffect::Admitted | HostEffect::DropCheck(_) => {}
             HostEffect::Done { tag, result, .. } => {

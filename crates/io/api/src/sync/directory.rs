@@ -22,7 +22,7 @@ pub struct Directory {
     pub deleted: BTreeSet<(GroupId, VolumeId)>,
 }
 
-/// What a gateway needs to know to reach one volume. Only the shard knows its size and access.
+/// What a gateway needs to know to reach one volume. It has no size or access, which could be out of date.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Listing {
     pub address: VolumeAddress,

@@ -15,6 +15,7 @@ mod removals;
 mod roles;
 mod tracker;
 pub mod validate;
+mod vouchers;
 pub mod wire;
 
 use std::time::Duration;
@@ -34,6 +35,7 @@ pub use metrics::{Connectivity, MetricsCell, ProcessMetrics, Requests};
 pub use removals::{KnownRemovals, Removal, Removals, SavedRemovals, SignedRemovals};
 pub use roles::{LaneStatus, NodeStatus, WitnessSync, gateway, node, witness};
 pub use tracker::Update;
+pub use vouchers::Vouchers;
 pub use wire::GatewayStatus;
 pub use wire::{DiskUse, LaneTraffic, NodeOrder, WitnessOrder};
 

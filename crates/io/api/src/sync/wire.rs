@@ -27,6 +27,7 @@ use crate::Name;
 pub const NODE_PATH: &str = "/sync/12/node";
 pub const EXPORT_CHUNK_PATH: &str = "/sync/3/excerpt";
 pub const GATEWAY_PATH: &str = "/sync/13/gateway";
+pub const VOUCHER_PATH: &str = "/sync/1/voucher";
 pub const WITNESS_PATH: &str = "/sync/9/witness";
 
 /// The longest time for which the manager holds a reply.
@@ -212,6 +213,7 @@ pub enum WitnessOrder {
 #[test]
 fn the_format_is_pinned() {
     use twinsite_formats::pin_message;
+    use twinsite_protocol::gateway::{VolumeAddress, Voucher};
     use twinsite_protocol::types::ids::{GatewayId, Lane, NodeId, WitnessId};
 
     type Exchange<Id, Body, Order> = (Call<Id, Body>, Reply<Order>);
@@ -219,4 +221,5 @@ fn the_format_is_pinned() {
     pin_message::<Exchange<GatewayId, GatewayReport, GatewayOrder>>("sync-gateway", GATEWAY_PATH);
     pin_message::<Exchange<WitnessId, WitnessReport, WitnessOrder>>("sync-witness", WITNESS_PATH);
     pin_message::<super::Upload>("sync-excerpt", EXPORT_CHUNK_PATH);
+    pin_message::<(VolumeAddress, Option<Voucher>)>("sync-voucher", VOUCHER_PATH);
 }

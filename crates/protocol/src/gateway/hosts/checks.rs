@@ -14,11 +14,22 @@ pub(super) const SEPARATE_CHECKS_MAX: usize = 2;
 /// For this long after the host has answered one check, another costs it none.
 const FREE_FOR: Duration = Duration::from_millis(50);
 
+/// Whether the host may have left this connection for a newer one with the same grant.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Doubt {
+    #[default]
+    None,
+    Raised,
+    /// The check that is under way will settle it.
+    Checking,
+}
+
 /// One connection's checks. It has one under way at a time, which serves all the writes that wait.
 #[derive(Default)]
 pub(super) struct Checks {
     unchecked: Vec<Tag>,
     under_way: Option<CheckId>,
+    doubt: Doubt,
     /// How many checks of any kind the host has had since its last reply, and when it had the last.
     used: usize,
     used_at: Instant,
@@ -33,6 +44,14 @@ impl Checks {
         if used > std::mem::replace(&mut self.used, used) {
             self.used_at = now;
         }
+    }
+
+    pub(super) fn raise_doubt(&mut self) {
+        self.doubt = Doubt::Raised;
+    }
+
+    pub(super) fn has_doubt(&self) -> bool {
+        self.doubt != Doubt::None
     }
 
     pub(super) fn add(&mut self, write: Tag) {
@@ -56,7 +75,11 @@ impl Checks {
             && self.used >= SEPARATE_CHECKS_MAX
             && now.since(self.used_at) > FREE_FOR;
         if self.under_way.is_none() && !should_wait {
-            self.under_way = Some(shared.ask_for_check(link, Proof::Recent));
+            let (doubt, proof) = match self.has_doubt() {
+                true => (Doubt::Checking, Proof::Fresh),
+                false => (Doubt::None, Proof::Recent),
+            };
+            (self.doubt, self.under_way) = (doubt, Some(shared.ask_for_check(link, proof)));
         }
     }
 
@@ -68,6 +91,9 @@ impl Checks {
         is_there: bool,
     ) {
         if self.under_way.take_if(|it| *it == check).is_some() {
+            if is_there && self.doubt == Doubt::Checking {
+                self.doubt = Doubt::None;
+            }
             for tag in self.unchecked.drain(..) {
                 match is_there {
                     true => shared.resume(tag, None),

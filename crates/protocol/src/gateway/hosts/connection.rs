@@ -1,4 +1,4 @@
-//! One host's connection, from the shard's answer to its handshake until it has gone.
+//! One host's connection, from the end of its handshake until it has gone.
 
 use std::time::Duration;
 
@@ -12,13 +12,13 @@ use crate::gateway::Tag;
 use crate::gateway::admission::Permit;
 use crate::gateway::interface::{Accepted, CheckId, Demand, HostEffect, HostRequest};
 use crate::gateway::router::{Command, RouterInput};
-use crate::types::fence::FencingToken;
+use crate::types::fence::{FencingToken, Grant};
 use crate::types::outcome::{Failure, Outcome};
 use crate::types::time::Instant;
 
 /// How far an announced request has got.
 enum Stage {
-    /// It waits for a record of the first use, a seat or a stamp.
+    /// It waits for a token, a record of the first use, a seat or a stamp.
     Preparing,
     Queued,
     /// A write's stamp has become old in the queue. Renewing it saves sending data in vain.
@@ -44,7 +44,11 @@ impl Next {
 
 pub(super) struct Connection {
     pub(super) link: Link,
+    /// The claimed grant that its host has shown.
+    pub(super) shown: Option<Grant>,
     pub(super) barred: Option<Failure>,
+    /// Whether the shard has given it a token, or why it never will.
+    standing: Result<bool, Failure>,
     /// Whether it has left its path ahead of a stop.
     pub(super) has_left: bool,
     /// It has the token, although a connection that has a seat needs no stamp.
@@ -62,13 +66,16 @@ pub(super) struct Connection {
 }
 
 impl Connection {
-    pub(super) fn new(link: Link, stamps: Stamps, grantee: Option<Grantee>) -> Connection {
+    /// It sends no request until it is [bound](Connection::bind).
+    pub(super) fn new(shared: &mut Shared, link: Link, shown: Option<Grant>) -> Connection {
         Connection {
             link,
+            shown,
             barred: None,
+            standing: Ok(false),
             has_left: false,
-            stamps,
-            grantee,
+            stamps: Stamps::new(shared, FencingToken::default()),
+            grantee: None,
             unseated: Vec::new(),
             next: None,
             last_admitted: Instant::default(),
@@ -76,6 +83,22 @@ impl Connection {
             writes: 0,
             checks: Checks::default(),
         }
+    }
+
+    pub(super) fn bind(&mut self, stamps: Stamps, grantee: Option<Grantee>) {
+        (self.standing, self.stamps, self.grantee) = (Ok(true), stamps, grantee);
+    }
+
+    /// Fails all its requests from now on.
+    pub(super) fn refuse(&mut self, failure: Failure) {
+        self.standing = Err(failure);
+        self.fail_next(failure);
+    }
+
+    /// A newer connection has shown its grant. A write that lands from now on shuts that one out, so
+    /// none is sent until this one's host has been seen to be still there.
+    pub(super) fn raise_doubt(&mut self) {
+        self.checks.raise_doubt();
     }
 
     /// What ends the handshake, or must precede that.
@@ -149,7 +172,7 @@ impl Connection {
         }
     }
 
-    fn fail_next(&mut self, failure: Failure) {
+    pub(super) fn fail_next(&mut self, failure: Failure) {
         if let Some(next) = self.next.as_mut().filter(|it| it.is_being_prepared()) {
             next.failure = Some(failure);
         }
@@ -162,8 +185,8 @@ impl Connection {
         demand: Demand,
         checks: usize,
     ) {
-        let next =
-            Next { demand, stage: Stage::Preparing, failure: self.barred, was_probed: false };
+        let failure = self.barred.or(self.standing.err());
+        let next = Next { demand, stage: Stage::Preparing, failure, was_probed: false };
         assert!(self.next.replace(next).is_none(), "two requests are announced at once");
         assert!(!(demand.writes && demand.is_glance), "a write is announced as a glance");
         self.has_written |= demand.writes;
@@ -221,6 +244,9 @@ impl Connection {
         self.writes += usize::from(demand.writes);
         shared.running.start(tag, self.link.id, permit, probes);
         shared.to_router.push(RouterInput::Request(tag, self.link.address, command, waited));
+        if demand.writes && self.checks.has_doubt() {
+            shared.to_router.push(RouterInput::Doubt(tag));
+        }
     }
 
     pub(super) fn note_done(&mut self, shared: &mut Shared, tag: Tag, writes: bool) {
@@ -245,7 +271,9 @@ impl Connection {
             }
             // No honest node asks an anonymous connection to take a seat.
             (Need::Seat, None) => shared.abandon(now, tag),
-            (Need::Check, Some(grantee)) if !grantee.needs_checks() => shared.resume(tag, None),
+            (Need::Check, Some(grantee)) if !grantee.needs_checks() && !self.checks.has_doubt() => {
+                shared.resume(tag, None)
+            }
             (Need::Check, _) => self.checks.add(tag),
         }
     }
@@ -314,6 +342,9 @@ impl Connection {
             return false;
         };
         let Demand { writes, is_glance, since, .. } = next.demand;
+        if self.standing == Ok(false) {
+            return next.failure.is_some();
+        }
         if is_glance || next.failure.is_some() || std::mem::take(&mut next.was_probed) {
             return true;
         }

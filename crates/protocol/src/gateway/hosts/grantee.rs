@@ -140,6 +140,7 @@ impl Grantee {
             first_use: record.first_use.expect("a write is a use"),
             has_waited: self.held_since.is_some_and(|since| now.since(since) >= QUIET),
             is_inherited: record.is_inherited,
+            born: record.born.map(|it| it.number),
         });
         (self.seat, self.is_noted) = (Seat::Asking, true);
         shared.ask(link, Question::Seat, FenceChange::Take { token, taker }.into());

@@ -1,27 +1,54 @@
-//! A connection's handshake, which ends with one answer of the volume's shard. Nothing else names a
-//! size, so a host is never told an old one.
+//! What a connection's handshake asks the shard, and the token that it makes of the answer.
 
 use super::calls::{Call, Question};
 use super::connection::Connection;
 use super::grantee::Grantee;
 use super::shared::{Link, Shared};
 use super::stamps::Stamps;
-use crate::gateway::interface::{Accepted, ConnectionId, Handshake, Identity};
+use crate::gateway::Tag;
+use crate::gateway::interface::{Accepted, ConnectionId, Handshake, Identity, Voucher};
 use crate::gateway::router::Command;
 use crate::types::fence::{
     Applicant, Authority, FenceChange, FencingToken, Grant, GrantId, NameHash, ProcessRecord,
+    WriterStamp,
 };
-use crate::types::outcome::Description;
+use crate::types::outcome::{Description, Failure};
 use crate::types::position::Index;
+use crate::types::time::Instant;
 
+/// How far the question to the shard has got.
+pub(super) enum Attempt {
+    /// It waits for its grant's turn or, after a failure, for a request.
+    Idle,
+    /// Its turn began at this time, and it waits for these writes.
+    Draining(Instant, Vec<Tag>),
+    Asking,
+    /// The driver is saving its process's record.
+    Recording,
+}
+
+/// How far the question to the manager has got.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Fallback {
+    Unasked,
+    Asking,
+    Denied,
+    /// It is to end the handshake, once the process has a record.
+    Given(Voucher),
+    /// It has ended the handshake, and the connection waits for its token.
+    Used(Voucher),
+}
+
+/// A connection that has no token yet.
 pub(super) struct Greeting {
     pub(super) link: Link,
     applicant: Applicant,
-    identity: Identity,
+    pub(super) identity: Identity,
     /// The path that its process had open already.
     joined: Option<Index>,
-    /// Whether the shard is being asked, and whether the host has gone meanwhile.
-    pub(super) is_asking: bool,
+    pub(super) attempt: Attempt,
+    pub(super) fallback: Fallback,
+    /// Whether the host has gone while the shard was being asked.
     pub(super) has_gone: bool,
 }
 
@@ -29,12 +56,14 @@ impl Greeting {
     pub(super) fn new(id: ConnectionId, handshake: Handshake) -> Greeting {
         let Handshake { address, host, is_certified, attachment, identity } = handshake;
         let certified_host = host.as_deref().filter(|_| is_certified).map(NameHash::of);
+        let is_claim = matches!(identity, Identity::Claim { .. });
         Greeting {
             link: Link { id, address, certified_host },
             applicant: Applicant { attachment, host, seat: identity.seat().cloned() },
             identity,
             joined: None,
-            is_asking: false,
+            attempt: Attempt::Idle,
+            fallback: if is_claim { Fallback::Denied } else { Fallback::Unasked },
             has_gone: false,
         }
     }
@@ -42,24 +71,40 @@ impl Greeting {
     /// The grant that the host has already.
     pub(super) fn grant(&self) -> Option<Grant> {
         match self.identity {
-            Identity::Process { record, .. } => Some(record.grant),
-            Identity::Token { grant, .. } => Some(grant),
-            Identity::Anonymous | Identity::NewProcess { .. } | Identity::Claim { .. } => None,
+            Identity::Process { record, .. } => record.has_grant().then_some(record.grant),
+            _ => self.shown(),
         }
+    }
+
+    pub(super) fn shown(&self) -> Option<Grant> {
+        if let Identity::Token { grant, .. } = self.identity { Some(grant) } else { None }
+    }
+
+    /// The record of a process that has connected during an outage, and has no grant yet.
+    pub(super) fn arrival(&self) -> Option<ProcessRecord> {
+        let Identity::Process { record, .. } = self.identity else { return None };
+        (!record.has_grant()).then_some(record)
+    }
+
+    pub(super) fn take_record(&mut self, record: ProcessRecord) {
+        self.identity = Identity::Process { seat: self.applicant.seat.clone(), record };
     }
 
     /// What to ask the shard. If there is a grant, this must be its turn.
     pub(super) fn question(&mut self, shared: &mut Shared) -> (Call, Command) {
-        self.is_asking = true;
+        self.attempt = Attempt::Asking;
         let applicant = self.applicant.clone();
         let command = match self.identity {
             Identity::Anonymous => Command::Describe,
-            Identity::NewProcess { .. } => FenceChange::Issue(applicant).into(),
+            Identity::NewProcess { .. } => FenceChange::Issue { applicant, born: None }.into(),
             Identity::Claim { is_handover, .. } => {
                 FenceChange::Claim { applicant, is_handover }.into()
             }
             Identity::Token { grant, .. } => {
                 FenceChange::Show { applicant, grant: grant.id }.into()
+            }
+            Identity::Process { record, .. } if !record.has_grant() => {
+                FenceChange::Issue { applicant, born: record.born }.into()
             }
             Identity::Process { record, .. } => {
                 self.joined = shared.paths.join(record.grant);
@@ -72,49 +117,67 @@ impl Greeting {
         (Call { asker: Some((self.link.id, Question::Handshake)), turn_of: self.grant() }, command)
     }
 
-    /// The token of the path that a handshake which has failed must leave again.
-    pub(super) fn joined_path(&self) -> Option<FencingToken> {
-        Some(self.applicant.token(self.grant()?.id, self.joined?, Default::default()))
+    /// The token of the path that an attempt which has failed must leave again.
+    pub(super) fn take_joined_path(&mut self) -> Option<FencingToken> {
+        Some(self.applicant.token(self.grant()?.id, self.joined.take()?, Default::default()))
     }
 
-    /// A claim makes no connection.
-    pub(super) fn accept(
+    /// The grant that the host has, or else that which the shard's answer issues.
+    pub(super) fn grant_after(&self, Description { era, now, .. }: Description) -> Grant {
+        let issued = Grant { volume: self.link.address.volume, id: GrantId { era, number: now } };
+        self.grant().unwrap_or(issued)
+    }
+
+    /// Gives the connection its token, and returns what a host that still waits is to be told.
+    pub(super) fn bind(
         self,
         shared: &mut Shared,
-        Description { size, stamp, era, now }: Description,
-    ) -> (Accepted, Option<Connection>) {
-        let issued = Grant { volume: self.link.address.volume, id: GrantId { era, number: now } };
-        let grant = self.grant().unwrap_or(issued);
-        let Greeting { link, applicant, identity, joined, .. } = self;
-        let accepted = Accepted { size, grant: Some(grant) };
-        let record = match identity {
-            Identity::Claim { .. } => return (accepted, None),
-            Identity::Anonymous => {
-                let is_certified = link.certified_host.is_some();
-                let token = FencingToken {
-                    attachment: applicant.attachment,
-                    host: applicant.host.as_deref().map(NameHash::of),
-                    era,
-                    authority: Authority::Anonymous { since: now, is_certified },
-                    stamp,
-                };
-                let connection = Connection::new(link, Stamps::new(shared, link, token), None);
-                return (Accepted { size, grant: None }, Some(connection));
-            }
-            Identity::Token { .. } => None,
-            Identity::Process { record, .. } => Some(record),
-            Identity::NewProcess { is_inherited, .. } => {
-                Some(ProcessRecord { grant, first_use: None, is_inherited })
-            }
-        };
-        if joined.is_none() {
-            shared.paths.open(grant, now, record.is_some());
+        connection: &mut Connection,
+        description: Description,
+    ) -> Accepted {
+        let (grant, Description { size, mut stamp, era, now }) =
+            (self.grant_after(description), description);
+        let Greeting { link, applicant, identity, joined, fallback, .. } = self;
+        *shared.newest_stamp(link) = stamp;
+        let voucher = if let Fallback::Used(it) = fallback { Some(it) } else { None };
+        if voucher.is_some() {
+            // The host may have left since its handshake, so it has to pass a probe for this stamp.
+            stamp = WriterStamp(shared.rng.next_u32());
         }
-        let token = applicant.token(grant.id, joined.unwrap_or(now), stamp);
-        let grantee = match identity {
-            Identity::NewProcess { .. } => Grantee::issued(applicant, record, accepted),
-            _ => Grantee::returned(applicant, record, joined.is_none()),
+        let accepted =
+            Accepted { size, grant: Some(grant).filter(|_| identity != Identity::Anonymous) };
+        let (token, grantee) = if identity == Identity::Anonymous {
+            let is_certified = link.certified_host.is_some();
+            let token = FencingToken {
+                attachment: applicant.attachment,
+                host: applicant.host.as_deref().map(NameHash::of),
+                era,
+                authority: Authority::Anonymous { since: now, is_certified },
+                stamp,
+            };
+            (token, None)
+        } else {
+            if joined.is_none() {
+                shared.paths.open(grant, now, !matches!(identity, Identity::Token { .. }));
+            }
+            let token = applicant.token(grant.id, joined.unwrap_or(now), stamp);
+            let grantee = match identity {
+                Identity::NewProcess { is_inherited, .. } => {
+                    let record = ProcessRecord { grant, first_use: None, is_inherited, born: None };
+                    Grantee::issued(applicant, Some(record), accepted)
+                }
+                Identity::Process { record, .. } => {
+                    Grantee::returned(applicant, Some(record), joined.is_none())
+                }
+                _ => Grantee::returned(applicant, None, true),
+            };
+            (token, Some(grantee))
         };
-        (accepted, Some(Connection::new(link, Stamps::new(shared, link, token), Some(grantee))))
+        connection.bind(Stamps::new(shared, token), grantee);
+        // A host that is told too small a size silently leaves data out. A later growth is no matter.
+        if voucher.is_some_and(|it| !it.is_sure && it.size < size) {
+            connection.refuse(Failure::Outgrown);
+        }
+        accepted
     }
 }

@@ -1,6 +1,6 @@
 //! The hosts' connections: who each host is, and when each of its requests goes to the router.
 //!
-//! - `greeting` is a connection's handshake, and `paths` orders those of one grant.
+//! - `handshakes` gets each connection its token by a `greeting`, and `paths` orders those of one grant.
 //! - `connection` takes its requests through admission.
 //! - `grantee` records a process's grant, and takes the seat before the first write.
 //! - `stamps` keeps out the late writes of hosts that have no seat.
@@ -12,6 +12,7 @@ mod checks;
 mod connection;
 mod grantee;
 mod greeting;
+mod handshakes;
 mod paths;
 mod running;
 mod shared;
@@ -23,12 +24,12 @@ use std::time::Duration;
 
 use self::calls::{Call, Question};
 use self::connection::Connection;
-use self::greeting::Greeting;
+use self::greeting::{Attempt, Greeting};
 use self::paths::Turn;
 use self::shared::Shared;
 use super::admission::{Admission, Permit};
-use super::interface::{ConnectionId, Demand, Handshake, HostEffect, HostEvent};
-use super::router::{Command, RouterInput};
+use super::interface::{ConnectionId, Demand, HostEffect, HostEvent};
+use super::router::RouterInput;
 use super::{Tag, VolumeAddress};
 use crate::types::fence::{Authority, FenceChange, FencingToken, Grant, GrantId, WriterStamp};
 use crate::types::outcome::{Description, Failure, Outcome};
@@ -75,6 +76,9 @@ impl Hosts {
                     self.finish_earlier_writes(id);
                 }
                 self.update(now, id, |it, shared| it.announce(now, shared, demand, checks));
+                if !self.greetings.is_empty() {
+                    self.retry(now, id);
+                }
             }
             HostEvent::Withdrawn => self.update(now, id, |it, shared| it.withdraw(now, shared)),
             HostEvent::Sent(tag, request, waited) => {
@@ -83,9 +87,13 @@ impl Hosts {
             HostEvent::Seen { check, is_there, checks } => {
                 self.update(now, id, |it, shared| it.see(now, shared, check, is_there, checks));
             }
-            HostEvent::Recorded(has_succeeded) => {
-                self.update(now, id, |it, shared| it.note_recorded(shared, has_succeeded));
+            HostEvent::Recorded(kept) if self.greetings.contains_key(&id) => {
+                self.take_record(now, id, kept);
             }
+            HostEvent::Recorded(kept) => {
+                self.update(now, id, |it, shared| it.note_recorded(shared, kept.is_some()));
+            }
+            HostEvent::Vouched(voucher) => self.take_voucher(now, id, voucher),
             HostEvent::Barred(failure) => self.update(now, id, |it, _| it.barred = failure),
             HostEvent::Settled => self.settle(now, id),
             HostEvent::Gone { answered } => self.disconnect(now, id, answered),
@@ -105,64 +113,22 @@ impl Hosts {
         }
     }
 
-    fn connect(&mut self, now: Instant, id: ConnectionId, handshake: Handshake) {
-        let greeting = Greeting::new(id, handshake);
-        let grant = greeting.grant();
-        // Its volume has been deleted, and the name has passed to another.
-        if grant.is_some_and(|it| it.volume != greeting.link.address.volume) {
-            return self.shared.effects.push((id, HostEffect::Greet(Err(Failure::OutOfRange))));
-        }
-        assert!(self.greetings.insert(id, greeting).is_none(), "a connection's id is reused");
-        let Some(grant) = grant else { return self.ask_shard(id, Duration::ZERO) };
-        self.shared.paths.enqueue(now, grant, Turn::Open(id));
-        self.take_turn(now, grant);
-    }
-
-    fn ask_shard(&mut self, id: ConnectionId, waited: Duration) {
-        let greeting = &mut self.greetings[&id];
-        let (call, command) = greeting.question(&mut self.shared);
-        self.shared.call(call, greeting.link.address, command, waited);
-    }
-
-    fn take_turn(&mut self, now: Instant, grant: Grant) {
-        while let Some((turn, since)) = self.shared.paths.begin_turn(grant) {
-            match turn {
-                Turn::Open(id) if self.greetings.contains_key(&id) => {
-                    self.ask_shard(id, now.since(since));
-                }
-                Turn::Open(_) => self.shared.paths.end_turn(grant),
-                Turn::Leave(address, change) => {
-                    let call = Call { asker: None, turn_of: Some(grant) };
-                    self.shared.call(call, address, Command::Change(change), now.since(since));
-                }
-            }
-        }
-    }
-
-    fn greet(&mut self, now: Instant, id: ConnectionId, answer: Result<Outcome, Failure>) {
-        let greeting = self.greetings.swap_remove(&id).expect("a handshake is answered once");
-        let (address, has_gone) = (greeting.link.address, greeting.has_gone);
-        if let Some(token) = greeting.joined_path().filter(|_| answer.is_err()) {
-            self.leave(now, address, (token, false), true);
-        }
-        match answer.map(|it| greeting.accept(&mut self.shared, description(it))) {
-            Ok((accepted, Some(connection))) => {
-                self.shared.effects.extend((!has_gone).then(|| (id, connection.greet(accepted))));
-                self.shared.volumes.entry(address.volume).or_default().connections.insert(id);
-                self.connections.insert(id, connection);
-                if has_gone {
-                    self.disconnect(now, id, false);
-                }
-            }
-            other => self.shared.effects.push((id, HostEffect::Greet(other.map(|it| it.0)))),
-        }
+    fn add(&mut self, connection: Connection) {
+        let link = connection.link;
+        self.shared.volumes.entry(link.address.volume).or_default().connections.insert(link.id);
+        self.connections.insert(link.id, connection);
     }
 
     fn disconnect(&mut self, now: Instant, id: ConnectionId, answered: bool) {
         self.shared.cancel_questions(id);
         match self.greetings.get_mut(&id) {
-            Some(greeting) if greeting.is_asking => greeting.has_gone = true,
-            _ => _ = self.greetings.swap_remove(&id),
+            Some(greeting)
+                if matches!(greeting.attempt, Attempt::Draining(..) | Attempt::Asking) =>
+            {
+                greeting.has_gone = true;
+            }
+            Some(_) => _ = self.remove_greeting(now, id),
+            None => {}
         }
         let Some(connection) = self.connections.swap_remove(&id) else { return };
         let (address, has_left) = (connection.link.address, connection.has_left);
@@ -230,7 +196,7 @@ impl Hosts {
     ) {
         if let Some(Call { asker, turn_of }) = self.shared.calls.finish(tag) {
             match asker {
-                Some((id, Question::Handshake)) => self.greet(now, id, result),
+                Some((id, Question::Handshake)) => self.take_shards_answer(now, id, result),
                 Some((id, question)) => {
                     self.update(now, id, |it, shared| {
                         it.take_answer(now, shared, question, result)
@@ -265,6 +231,7 @@ impl Hosts {
         self.shared.running.set_aside_writes_of_silent_hosts(now, &mut self.shared.admission);
         self.shared.admission.tick(now);
         while let Some(id) = self.shared.pop_due(now) {
+            self.wake_greeting(now, id);
             self.update(now, id, |_, _| {});
         }
     }

@@ -2,7 +2,7 @@
 //!
 //! A grant's paths are opened and left one at a time, in the order in which that was asked for. So a
 //! handshake that its host has given up cannot end the path that followed it, and a process's
-//! connections find the path that the first of them has opened.
+//! connections find the path that the first of them has opened. The order outlasts an outage.
 
 use std::collections::VecDeque;
 
@@ -37,6 +37,8 @@ struct Use {
     /// Each connection has at most one turn here, and leaves at most one behind. That fails within 10
     /// seconds of its time here, like any request.
     turns: VecDeque<(Turn, Instant)>,
+    /// The connections whose turns have failed, in order. While there are any, no other waits to open.
+    failed: Vec<ConnectionId>,
 }
 
 #[derive(Default)]
@@ -44,7 +46,42 @@ pub(super) struct Paths(Map<Grant, Use>);
 
 impl Paths {
     pub(super) fn enqueue(&mut self, now: Instant, grant: Grant, turn: Turn) {
+        if matches!(turn, Turn::Open(_)) {
+            self.retry(now, grant);
+        }
         self.0.entry(grant).or_default().turns.push_back((turn, now));
+    }
+
+    /// Gives the connections whose turns have failed new ones.
+    pub(super) fn retry(&mut self, now: Instant, grant: Grant) {
+        if let Some(Use { turns, failed, .. }) = self.0.get_mut(&grant) {
+            turns.extend(failed.drain(..).map(|id| (Turn::Open(id), now)));
+        }
+    }
+
+    /// Fails the turn of `first`, and so those of all connections that wait behind it. Returns those
+    /// that are still there.
+    pub(super) fn fail(
+        &mut self,
+        grant: Grant,
+        first: ConnectionId,
+        is_there: impl Fn(ConnectionId) -> bool,
+    ) -> Vec<ConnectionId> {
+        let Use { turns, failed, .. } = &mut self.0[&grant];
+        failed.push(first);
+        turns.retain(|(turn, _)| match turn {
+            Turn::Open(id) => {
+                failed.extend(is_there(*id).then_some(*id));
+                false
+            }
+            Turn::Leave(..) => true,
+        });
+        failed.clone()
+    }
+
+    /// Forgets a connection that needs no further turn.
+    pub(super) fn forget(&mut self, grant: Grant, id: ConnectionId) {
+        self.0.get_mut(&grant).into_iter().for_each(|it| it.failed.retain(|other| *other != id));
     }
 
     /// The next turn and the time since which it has waited, unless one has yet to [end](Self::end_turn).
@@ -52,7 +89,7 @@ impl Paths {
         let it = self.0.get_mut(&grant).filter(|it| !it.is_busy)?;
         let turn = it.turns.pop_front();
         it.is_busy = turn.is_some();
-        if !it.is_busy && it.path.is_none() {
+        if !it.is_busy && it.path.is_none() && it.failed.is_empty() {
             self.0.swap_remove(&grant);
         }
         turn

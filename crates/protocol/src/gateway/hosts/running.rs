@@ -84,6 +84,15 @@ impl Running {
         self.requests.iter().any(|(_, it)| it.permit.writes())
     }
 
+    pub(super) fn has(&self, tag: Tag) -> bool {
+        self.requests.get(&tag).is_some()
+    }
+
+    pub(super) fn writes_to(&self, volume: VolumeId) -> Vec<Tag> {
+        let is_meant = |it: &Request| it.permit.writes() && it.permit.volume() == volume;
+        Vec::from_iter(self.requests.iter().filter(|(_, it)| is_meant(it)).map(|(tag, _)| *tag))
+    }
+
     /// A write's bytes, and how many probes its connection had passed when it was sent.
     pub(super) fn size_and_probes(&self, tag: Tag) -> (u64, usize) {
         let request = &self.requests[&tag];

@@ -74,9 +74,8 @@ pub(super) struct Stamps {
 }
 
 impl Stamps {
-    /// The `token` has the stamp that the shard has named during the handshake.
-    pub(super) fn new(shared: &mut Shared, link: Link, token: FencingToken) -> Stamps {
-        *shared.newest_stamp(link) = token.stamp;
+    /// The `token` has the stamp that the shard has named during the handshake, or else a random one.
+    pub(super) fn new(shared: &mut Shared, token: FencingToken) -> Stamps {
         Stamps {
             token,
             nonce: ConnectionNonce(shared.rng.next_u64()),

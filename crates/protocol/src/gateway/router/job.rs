@@ -39,6 +39,8 @@ struct Job {
     /// When the request arrived, or the driver last checked its host.
     host_seen: Instant,
     host_checks: u8,
+    /// Whether the driver wants to check the host, however lately it was seen.
+    is_doubted: bool,
     /// Whether a part has been sent.
     has_begun: bool,
     /// When a part was last placed after other writes of its blocks.
@@ -92,6 +94,7 @@ impl Jobs {
             stamp: None,
             host_seen: arrived,
             host_checks: 0,
+            is_doubted: false,
             has_begun: false,
             overtaken_at: arrived,
             unconfirmed: Vec::new(),
@@ -132,7 +135,15 @@ impl Jobs {
     /// How long the host had been unseen when the write was `rerouted` or overtaken, whichever is longer.
     pub(super) fn host_unseen_for(&self, tag: Tag, rerouted: Instant) -> Duration {
         let job = self.get(tag).expect("a part without a job");
-        rerouted.max(job.overtaken_at).since(job.host_seen)
+        if job.is_doubted {
+            Duration::MAX
+        } else {
+            rerouted.max(job.overtaken_at).since(job.host_seen)
+        }
+    }
+
+    pub(super) fn doubt(&mut self, tag: Tag) {
+        self.update(tag, |job| job.is_doubted = true);
     }
 
     /// How long the write has waited, if it has been neither sent in part nor checked.
@@ -147,7 +158,8 @@ impl Jobs {
 
     pub(super) fn note_host_seen(&mut self, tag: Tag, now: Instant) {
         self.update(tag, |job| {
-            (job.host_seen, job.host_checks) = (now, job.host_checks.saturating_add(1))
+            (job.host_seen, job.host_checks) = (now, job.host_checks.saturating_add(1));
+            job.is_doubted = false;
         });
     }
 

@@ -123,6 +123,8 @@ pub enum RouterInput {
     Abandon(Tag),
     /// The host was still waiting for this write after the driver had heard of this stamp.
     Confirmed(Tag, WriterStamp),
+    /// Send no more of this write until its host has been checked.
+    Doubt(Tag),
     /// The host still waits for this write.
     HostChecked(Tag),
     /// The driver has carried out the oldest unanswered [`RouterOutput::SavePoints`], or waits no longer for its disk.
@@ -366,6 +368,7 @@ impl Router {
                 self.jobs.confirm(tag, stamp);
                 self.release(tag);
             }
+            RouterInput::Doubt(tag) => self.jobs.doubt(tag),
             RouterInput::HostChecked(tag) => {
                 self.jobs.note_host_seen(tag, now);
                 self.release(tag);

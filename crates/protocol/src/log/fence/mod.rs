@@ -89,7 +89,9 @@ impl Fences {
     /// There is none for a volume that has nothing to report.
     pub(crate) fn status(&self) -> Option<FenceStatus> {
         let refused = self.refused.map(|(_, refusal)| refusal);
-        Some(FenceStatus { policy: self.policy.clone(), seats: self.seats.status(), refused })
+        let last_fence = self.detached.values().copied().fold(self.seats.highest_floor(), Ord::max);
+        let (policy, seats) = (self.policy.clone(), self.seats.status());
+        Some(FenceStatus { policy, seats, refused, last_fence })
             .filter(|status| *status != FenceStatus::default())
     }
 
@@ -251,7 +253,9 @@ impl Fences {
         self.format_12 = None;
         let issued = GrantId { era: now.era, number: now.index };
         match *change {
-            FenceChange::Issue(ref applicant) => self.check_applicant(now, applicant, issued),
+            FenceChange::Issue { ref applicant, born } => {
+                self.check_applicant(now, applicant, born.unwrap_or(issued))
+            }
             FenceChange::Claim { ref applicant, is_handover } => {
                 self.check_applicant(now, applicant, issued)?;
                 self.claim(applicant, issued, is_handover)
@@ -339,11 +343,15 @@ impl Fences {
             return Ok(());
         }
         let seat = self.seats.get(id);
-        let Taker::Process { host, seat: name, first_use, has_waited, is_inherited } = taker else {
+        let Taker::Process { host, seat: name, first_use, has_waited, is_inherited, born } = taker
+        else {
             return self.seat(now, id, None, seat.heir(grant, path)?);
         };
-        // Its grant is new, but the process is older than every other that has one.
-        if *is_inherited && (seat.has_been_taken() || self.had_replaced_processes_of(gateway)) {
+        // Its grant may be newer than the process. An inherited one is older than all that have one.
+        let born = if *is_inherited { Some(Index(0)) } else { *born };
+        if born.is_some_and(|it| seat.has_changed_hands_since(it))
+            || *is_inherited && self.had_replaced_processes_of(gateway)
+        {
             return Err(Fenced::Replaced.into());
         }
         seat.check_free(grant, *first_use, *has_waited)?;

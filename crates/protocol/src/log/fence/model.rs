@@ -10,7 +10,7 @@ use serde::Serialize;
 use twox_hash::XxHash3_64;
 
 use self::Op::*;
-use super::tests::{Shard, VOLUME, taker};
+use super::tests::{Shard, VOLUME, late_taker};
 use crate::log::Log;
 use crate::types::fence::{
     Access, Applicant, Attachment, AttachmentEpoch, FenceChange, FencePolicy, FencingToken,
@@ -21,6 +21,8 @@ use crate::types::position::Index;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Op {
+    /// A local process connects while its gateway cannot reach the log. It starts later.
+    Arrive,
     /// A local process connects.
     Start,
     Anonymous,
@@ -66,6 +68,11 @@ struct Host {
     is_process: bool,
     token: Option<FencingToken>,
     first_use: Option<Index>,
+    /// What the manager had heard of the log when it arrived, and when that was.
+    arrival: Option<GrantId>,
+    arrived: Time,
+    /// Whether an older host has been seated since, which the log may take for a newer one.
+    may_yield: bool,
     has_waited: bool,
     held: Option<(FencingToken, Time)>,
     last_value: u8,
@@ -160,8 +167,17 @@ impl World {
         let (now, shard, host) = (self.now, &mut self.shard, &mut self.hosts[at]);
         host.next += 1;
         match (op, host.token) {
+            (Arrive, _) => {
+                let (era, number) = (shard.log.end().view.era, shard.status().last_fence);
+                (host.arrival, host.arrived, host.born) = (Some(GrantId { era, number }), now, now);
+            }
             (Start, _) => {
-                let (grant, token) = shard.start(&applicant);
+                let issue = FenceChange::Issue { applicant: applicant.clone(), born: host.arrival };
+                let Ok(grant) = shard.change(issue) else {
+                    return require(host.is_ended, "a host could not connect");
+                };
+                require(!host.is_ended, "a host connected after its grant had ended")?;
+                let token = applicant.token(grant, grant.number, Default::default());
                 (host.grant, host.token, host.is_process) = (Some(grant), Some(token), true);
                 (host.born, host.path, host.is_connected) = (now, now, true);
             }
@@ -257,7 +273,7 @@ impl World {
         let host = &mut self.hosts[at];
         let first_use = *host.first_use.get_or_insert(self.shard.now());
         let taker = match host.is_process {
-            true => taker(who, first_use, host.has_waited),
+            true => late_taker(who, first_use, host.has_waited, host.arrival.map(|it| it.number)),
             false => Taker::Claimed,
         };
         let is_barred = host.is_ended
@@ -274,16 +290,21 @@ impl World {
             Err(Failure::Held) if !host.has_waited => {
                 (host.next, host.has_waited) = (host.next - 1, true)
             }
-            Err(_) => require(is_barred, "a rightful host was not seated")?,
+            Err(_) => require(is_barred || host.may_yield, "a rightful host was not seated")?,
         }
         Ok(())
     }
 
     fn note_seated(&mut self, scenario: &Scenario, at: usize) {
         let born = self.hosts[at].born;
-        self.hosts[at].seated.get_or_insert(self.now);
+        let is_new = *self.hosts[at].seated.get_or_insert(self.now) == self.now;
         for rival in scenario.rivals(&mut self.hosts, at) {
-            rival.is_replaced |= rival.born < born || rival.grant.is_none();
+            let is_late = rival.arrival.is_some() && rival.seated.is_none();
+            rival.may_yield |= is_late && is_new;
+            rival.is_replaced |= match is_late {
+                true => rival.arrived < born,
+                false => rival.born < born || rival.grant.is_none(),
+            };
         }
         if scenario.access != Access::Shared {
             self.holder = Some(at);
@@ -352,6 +373,7 @@ impl World {
 
 const GUEST: &[Op] = &[Start, Read, Take, Write, Hold, Connect, Take, Write];
 const BRIEF: &[Op] = &[Start, Read, Take, Write];
+const LATE: &[Op] = &[Arrive, Start, Read, Take, Write, Connect, Take, Write];
 const STRAY: &[Op] = &[Start, Take, Hold, Leave];
 const OVER_TCP: &[Op] = &[Claim, Connect, Take, Hold, Connect, Take, Write];
 const NAMELESS: &[Op] = &[Anonymous, Write, Read, Write];
@@ -405,6 +427,16 @@ const SCENARIOS: &[Scenario] = &[
             (None, BRIEF),
         ],
     },
+    Scenario { access: Access::Auto, actors: &[(None, LATE), (None, GUEST)] },
+    Scenario { access: Access::Auto, actors: &[(None, LATE), (None, LATE)] },
+    Scenario {
+        access: Access::Auto,
+        actors: &[(None, LATE), (None, &[Start, Take]), (None, &[Detach, Split, Promote])],
+    },
+    Scenario {
+        access: Access::Auto,
+        actors: &[(None, LATE), (None, &[Claim]), (None, &[OrderRelease, DeliverRelease])],
+    },
 ];
 
 #[test]
@@ -433,6 +465,7 @@ fn every_planted_bug_is_caught() {
         (Mutant::ReadUnchecked, 7, "read after its grant had ended"),
         (Mutant::ReleaseAnyHolder, 6, "a rightful writer was refused"),
         (Mutant::ApplyResend, 11, "a repeat landed on another's write"),
+        (Mutant::ForgetArrival, 13, "was seated that had no right to"),
     ] {
         plant(Some(bug));
         let history = SCENARIOS[scenario].explore().err().unwrap_or_default();

@@ -86,9 +86,8 @@ impl Seat {
         self.holder.is_some()
     }
 
-    /// Whether any grant has ever held it.
-    pub(super) fn has_been_taken(&self) -> bool {
-        self.floor > Index(0)
+    pub(super) fn has_changed_hands_since(&self, entry: Index) -> bool {
+        self.floor > entry && !mutants::active(Mutant::ForgetArrival)
     }
 
     /// Says whether `grant` holds the seat. It fails if that path of the grant can never write.
@@ -214,6 +213,10 @@ impl Seats {
 
     fn all_mut(&mut self) -> impl Iterator<Item = &mut Seat> {
         std::iter::once(&mut self.plain).chain(self.named.iter_mut().map(|(_, seat)| seat))
+    }
+
+    pub(super) fn highest_floor(&self) -> Index {
+        self.all().map(|seat| seat.floor).fold(self.unlisted.floor, Ord::max)
     }
 
     pub(super) fn note_write(&mut self, index: Index, authority: Authority) {

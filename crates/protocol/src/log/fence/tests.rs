@@ -23,9 +23,18 @@ pub(in crate::log) struct Shard {
     requests: u64,
 }
 
-pub(super) fn taker(who: &Applicant, first_use: Index, has_waited: bool) -> Taker {
+fn taker(who: &Applicant, first_use: Index, has_waited: bool) -> Taker {
+    late_taker(who, first_use, has_waited, None)
+}
+
+pub(super) fn late_taker(
+    who: &Applicant,
+    first_use: Index,
+    has_waited: bool,
+    born: Option<Index>,
+) -> Taker {
     let Applicant { host, seat, .. } = who.clone();
-    Taker::Process { host, seat, first_use, has_waited, is_inherited: false }
+    Taker::Process { host, seat, first_use, has_waited, is_inherited: false, born }
 }
 
 impl Shard {
@@ -94,7 +103,7 @@ impl Shard {
     }
 
     pub(in crate::log) fn start(&mut self, who: &Applicant) -> (GrantId, FencingToken) {
-        let grant = self.change(FenceChange::Issue(who.clone())).unwrap();
+        let grant = self.change(FenceChange::Issue { applicant: who.clone(), born: None }).unwrap();
         (grant, who.token(grant, grant.number, WriterStamp::default()))
     }
 
@@ -137,7 +146,7 @@ impl Shard {
         self.commit(Entry::Write(write)).map(|it| assert!(matches!(it, Some(Applied::Write(..)))))
     }
 
-    fn status(&self) -> FenceStatus {
+    pub(super) fn status(&self) -> FenceStatus {
         self.log.fences()[&VOLUME].status().unwrap()
     }
 }
@@ -325,7 +334,7 @@ fn an_attachment_counts_only_once_the_log_has_the_detachment_before_it() {
 #[test]
 fn reads_wait_for_a_detachment_and_descriptions_for_all_that_another_member_may_have_answered() {
     let mut shard = Shard::new(Access::Auto);
-    let (origin, change) = (shard.origin(), FenceChange::Issue(local()));
+    let (origin, change) = (shard.origin(), FenceChange::Issue { applicant: local(), born: None });
     let write = Entry::Write(shard.request(FencingToken::default(), 99, 1));
     shard.log.append(Entry::Fence { volume: VOLUME, policy: Box::default() });
     let policy = shard.log.end().index;
@@ -368,8 +377,14 @@ fn a_process_from_before_the_upgrade_that_returns_after_a_detachment_cannot_writ
     let attachment = Attachment::Gateway(AttachmentEpoch(2), name, Detachment(1));
     for (is_inherited, verdict) in [(true, Fenced::Detached.into()), (false, Failure::Shared)] {
         let (token, first_use) = (shard.start(&Applicant { attachment, ..local() }).1, shard.now());
-        let taker =
-            Taker::Process { host: None, seat: None, first_use, has_waited: true, is_inherited };
+        let taker = Taker::Process {
+            host: None,
+            seat: None,
+            first_use,
+            has_waited: true,
+            is_inherited,
+            born: None,
+        };
         assert_eq!(shard.change(FenceChange::Take { token, taker }), Err(verdict));
     }
 }

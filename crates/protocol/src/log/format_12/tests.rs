@@ -38,8 +38,14 @@ fn after_a_takeover(name: Option<&str>) -> Shard {
 fn inherited_process_takes(shard: &mut Shard, gateway: GatewayId) -> Result<(), Failure> {
     shard.gateway = gateway;
     let (token, first_use) = (shard.start(&local()).1, shard.now());
-    let taker =
-        Taker::Process { host: None, seat: None, first_use, has_waited: true, is_inherited: true };
+    let taker = Taker::Process {
+        host: None,
+        seat: None,
+        first_use,
+        has_waited: true,
+        is_inherited: true,
+        born: None,
+    };
     shard.change(FenceChange::Take { token, taker }).map(drop)
 }
 

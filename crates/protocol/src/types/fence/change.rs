@@ -40,8 +40,9 @@ impl Applicant {
 /// The first four are answered with a description, whose `now` names the new grant or path.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FenceChange {
-    /// Gives a local process a grant and its first path. It disturbs nobody.
-    Issue(Applicant),
+    /// Gives a local process a grant and its first path. It disturbs nobody. See
+    /// [`ProcessRecord::born`](super::ProcessRecord::born).
+    Issue { applicant: Applicant, born: Option<GrantId> },
     /// Issues a grant for a host to show. It takes the seat at once or, for a handover, when it asks to.
     Claim { applicant: Applicant, is_handover: bool },
     /// Gives a process a new path, and ends its earlier ones. One that has been replaced may still read.
@@ -86,6 +87,8 @@ pub enum Taker {
         first_use: Index,
         has_waited: bool,
         is_inherited: bool,
+        /// It is also refused if the seat has changed hands since this entry.
+        born: Option<Index>,
     },
 }
 
@@ -97,7 +100,7 @@ impl FenceChange {
 
     fn applicant(&self) -> Option<&Applicant> {
         match self {
-            FenceChange::Issue(applicant)
+            FenceChange::Issue { applicant, .. }
             | FenceChange::Claim { applicant, .. }
             | FenceChange::Reopen { applicant, .. }
             | FenceChange::Show { applicant, .. } => Some(applicant),

@@ -72,6 +72,26 @@ pub struct ProcessRecord {
     pub first_use: Option<Index>,
     /// Whether it may have used the volume under release 0.3, which had no grants.
     pub is_inherited: bool,
+    /// An entry from before it connected, if the log was out of reach then. Its grant is issued late,
+    /// and so would pass for newer than those that have replaced it. Until then `grant` has this id.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub born: Option<GrantId>,
+}
+
+impl ProcessRecord {
+    pub fn has_grant(&self) -> bool {
+        self.born != Some(self.grant.id)
+    }
+
+    /// What to keep of this and a `new` record of the same process. The first grant and the first use
+    /// stand. There is none if the two contradict each other.
+    pub fn updated(self, new: ProcessRecord) -> Option<ProcessRecord> {
+        let is_same_arrival = self.born.is_some() && self.born == new.born;
+        match self.grant == new.grant {
+            true => Some(ProcessRecord { first_use: self.first_use.or(new.first_use), ..self }),
+            false => is_same_arrival.then_some(if self.has_grant() { self } else { new }),
+        }
+    }
 }
 
 #[cfg(test)]

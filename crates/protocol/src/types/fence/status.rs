@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Client, FencePolicy, Fenced, GrantId, SEATS_MAX};
 use crate::types::ids::GatewayId;
+use crate::types::position::Index;
 use crate::types::validate::{Validate, Validity, at_most, host_name, seat_name};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -13,6 +14,8 @@ pub struct FenceStatus {
     pub seats: Vec<SeatStatus>,
     /// The writer that was last refused, until the holder or the access changes.
     pub refused: Option<Refusal>,
+    /// No takeover, release or detachment has ended a grant that is newer than this entry.
+    pub last_fence: Index,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,8 +45,8 @@ pub struct Refusal {
 
 impl Validate for FenceStatus {
     fn validate(&self) -> Validity {
-        let FenceStatus { policy, seats, refused: _ } = self;
-        at_most(seats.len(), SEATS_MAX + 1).and(policy.validate())?;
+        let FenceStatus { policy, seats, refused: _, last_fence } = self;
+        at_most(seats.len(), SEATS_MAX + 1).and(policy.validate()).and(last_fence.validate())?;
         seats.iter().try_for_each(|SeatStatus { name, holder, heir }| {
             seat_name(name).and(holder.validate()).and(heir.validate())
         })

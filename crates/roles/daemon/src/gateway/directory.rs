@@ -5,10 +5,11 @@ use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout, timeout_at};
-use twinsite_api::sync::{self, Contact, Directory, GatewayStatus, Listing, SyncThread};
-use twinsite_protocol::gateway::ConnectionId;
+use twinsite_api::sync::{self, Contact, Directory, GatewayStatus, Listing, SyncThread, Vouchers};
+use twinsite_protocol::gateway::{ConnectionId, VolumeAddress, Voucher};
 use twinsite_protocol::types::ids::VolumeId;
 use twinsite_settings::GatewaySettings;
 
@@ -23,11 +24,19 @@ const CACHE_REFRESH_WAIT: Duration = Duration::from_millis(500);
 /// has not heard from, such as one that has only just started or been reconnected.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// How long a handshake waits for the manager's voucher, and how many threads wait for one at a time.
+const VOUCHER_TIMEOUT: Duration = Duration::from_secs(2);
+static VOUCHER_THREADS: Semaphore = Semaphore::const_new(16);
+
+/// Blocks until the manager has answered.
+pub(super) type Vouch = Arc<dyn Fn(VolumeAddress) -> Option<Voucher> + Send + Sync>;
+
 /// A handle on the current directory.
 #[derive(Clone)]
 pub(super) struct Volumes {
     directory: watch::Receiver<Directory>,
     refresh_wait_until: Instant,
+    vouch: Vouch,
     /// The volume of each connection, which the thread reports to the manager.
     open: Arc<Mutex<HashMap<ConnectionId, VolumeId>>>,
 }
@@ -48,7 +57,8 @@ impl Volumes {
                 tracing::warn!(%error, "cannot cache the directory");
             }
         };
-        let volumes = Volumes::new(directory);
+        let vouchers = Vouchers::new(manager);
+        let volumes = Volumes::new(directory, Arc::new(move |volume| vouchers.ask(volume)));
         let (has_socket, serves_unattached) =
             (settings.socket().is_some(), settings.serve_unattached);
         let reported = volumes.clone();
@@ -59,9 +69,10 @@ impl Volumes {
         Ok((volumes, sync::gateway(manager, settings.id, cached, publish, status)))
     }
 
-    pub(super) fn new(directory: watch::Receiver<Directory>) -> Volumes {
+    pub(super) fn new(directory: watch::Receiver<Directory>, vouch: Vouch) -> Volumes {
         Volumes {
             directory,
+            vouch,
             refresh_wait_until: Instant::now() + CACHE_REFRESH_WAIT,
             open: Arc::default(),
         }
@@ -91,6 +102,14 @@ impl Volumes {
         timeout(LOOKUP_TIMEOUT, listed).await.ok()?.ok()?.volumes.get(name).cloned()
     }
 
+    pub(super) async fn voucher(&self, volume: VolumeAddress) -> Option<Voucher> {
+        let ask = async {
+            let (thread, vouch) = (VOUCHER_THREADS.acquire().await.ok()?, self.vouch.clone());
+            spawn_blocking(move || (vouch(volume), thread).0).await.ok()?
+        };
+        timeout(VOUCHER_TIMEOUT, ask).await.ok()?
+    }
+
     /// Waits for the next change. Returns false if there will be none.
     pub(super) async fn changed(&mut self) -> bool {
         self.directory.changed().await.is_ok()
@@ -99,7 +118,6 @@ impl Volumes {
 
 #[cfg(test)]
 pub(super) mod tests {
-    use twinsite_protocol::gateway::VolumeAddress;
     use twinsite_protocol::types::ids::{GroupId, ShardIndex, VolumeId};
 
     use super::*;
@@ -126,7 +144,7 @@ pub(super) mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_lookup_gives_the_manager_a_moment_but_works_without_it() {
         let (publisher, directory) = watch::channel(directory_of(&[("v", 1)]));
-        let volumes = Volumes::new(directory);
+        let volumes = Volumes::new(directory, Arc::new(|_| None));
         let id_after = async |name, news| {
             let publish = async {
                 tokio::time::sleep(Duration::from_millis(50)).await;
@@ -141,6 +159,6 @@ pub(super) mod tests {
         assert_eq!(volumes.find("v", |_| true).await, None);
 
         let (_silent, cached) = watch::channel(directory_of(&[("v", 1)]));
-        assert!(Volumes::new(cached).find("v", |_| true).await.is_some());
+        assert!(Volumes::new(cached, Arc::new(|_| None)).find("v", |_| true).await.is_some());
     }
 }

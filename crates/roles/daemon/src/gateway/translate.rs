@@ -75,6 +75,9 @@ pub(super) fn reason(failure: Failure) -> &'static str {
              overwritten it since"
         }
         Failure::Unrecorded => "the gateway cannot record this process's grant; see its log",
+        Failure::Outgrown => {
+            "the volume is larger than this connection was told during an outage; connect again"
+        }
         Failure::TooManySeats => {
             "this volume has too many seats; free one with `twinsite volume release`"
         }

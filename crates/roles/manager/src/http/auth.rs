@@ -43,6 +43,10 @@ impl Caller {
         }
     }
 
+    pub(super) fn must_be_a_gateway(&self) -> Result<(), Error> {
+        self.require(matches!(self.role(), Role::Gateway(..)), "speak for a gateway")
+    }
+
     fn require(&self, allowed: bool, act: &'static str) -> Result<(), Error> {
         if allowed { Ok(()) } else { Err(Error::Forbidden { caller: self.identity.clone(), act }) }
     }

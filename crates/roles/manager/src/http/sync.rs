@@ -44,6 +44,18 @@ pub(super) fn routes() -> Router<Manager> {
         .route(wire::GATEWAY_PATH, post(exchange::<Gateways>))
         .route(wire::WITNESS_PATH, post(exchange::<Witnesses>))
         .route(wire::EXPORT_CHUNK_PATH, post(receive_upload))
+        .route(wire::VOUCHER_PATH, post(vouch))
+}
+
+async fn vouch(
+    State(manager): State<Manager>,
+    ConnectInfo(caller): ConnectInfo<Caller>,
+    body: Body,
+) -> Result<Vec<u8>, Error> {
+    caller.must_be_a_gateway()?;
+    let (address, _) = read(&manager, &caller, body).await?;
+    let voucher = crate::rules::vouchers::vouch(&manager.state(), address);
+    Ok(postcard::to_stdvec(&voucher).expect("replies are plain data"))
 }
 
 async fn receive_upload(

@@ -15,4 +15,5 @@ pub(crate) mod revisions;
 pub(crate) mod spare;
 pub(crate) mod unlisted;
 mod volumes;
+pub(crate) mod vouchers;
 pub(crate) mod warnings;

@@ -106,6 +106,9 @@ impl Hosts {
                 connect(world, evidence, guest);
             }
             (18..22, Some(source)) => self.migrate(world, evidence, address, source),
+            (22..26, Some(guest)) if evidence.connections.guests[guest].has_claimed() => {
+                reconnect_unnoticed(world, evidence, guest);
+            }
             (22..29, Some(guest)) => _ = connect(world, evidence, guest),
             (29..35, Some(guest)) => {
                 if let Some(id) = world.rng.pick(connections_of(evidence, guest)) {
@@ -256,6 +259,17 @@ fn connect(world: &mut World, evidence: &mut Evidence, guest: usize) -> Option<C
     };
     (may_connect && world.is_up(Peer::Gateway(it.gateway)))
         .then(|| sockets::connect(world, evidence, guest))
+}
+
+/// The gateway never sees the old connection end, and gets a write by it after the new handshake has begun.
+fn reconnect_unnoticed(world: &mut World, evidence: &mut Evidence, guest: usize) {
+    let left = connections_of(evidence, guest);
+    if connect(world, evidence, guest).is_some() {
+        for id in left {
+            Clients::issue(world, evidence, id, Verb::Write, Extent { offset: 0, len: SECTOR });
+            evidence.connections.get_mut(id).ended = world.now;
+        }
+    }
 }
 
 /// Uses any of the guest's connections, or else reconnects as QEMU does.

@@ -1,16 +1,17 @@
 //! How every host opens and closes a connection, and answers its gateway.
 
 use twinsite_protocol::gateway::{
-    Accepted, CheckId, ConnectionId, GatewayInput, Handshake, HostEvent, Identity,
+    Accepted, CheckId, ConnectionId, GatewayInput, Handshake, HostEvent, Identity, Voucher,
 };
-use twinsite_protocol::types::fence::ProcessRecord;
+use twinsite_protocol::types::fence::{GrantId, ProcessRecord};
 use twinsite_protocol::types::ids::{GatewayId, Peer, VolumeId};
 use twinsite_protocol::types::outcome::Failure;
+use twinsite_protocol::types::status::ReplicaState;
 
 use crate::agenda::NEVER;
 use crate::check::p10_fences;
 use crate::coverage::Mark;
-use crate::evidence::{Connection, Evidence};
+use crate::evidence::{Connection, Evidence, Guest};
 use crate::trace::trace;
 use crate::world::{Input, World};
 
@@ -23,7 +24,15 @@ fn tell(world: &mut World, evidence: &Evidence, id: ConnectionId, event: HostEve
 pub(super) fn connect(world: &mut World, evidence: &mut Evidence, guest: usize) -> ConnectionId {
     let (id, requested) = (ConnectionId(evidence.connections.all.len() as u64), world.now);
     let [opened, ended, superseded] = [NEVER; 3];
-    evidence.connections.all.push(Connection { id, guest, requested, opened, ended, superseded });
+    evidence.connections.all.push(Connection {
+        id,
+        guest,
+        requested,
+        opened,
+        ended,
+        superseded,
+        is_vouched: false,
+    });
     let it = evidence.connections.guest_mut(id);
     it.started = it.started.min(requested);
     let handshake = Handshake {
@@ -92,10 +101,9 @@ pub(crate) fn on_greeting(
 ) {
     trace!(world, "fence", "{id:?} is greeted with {greeting:?}");
     let Ok(accepted) = greeting else { return close(world, evidence, id) };
-    evidence.connections.get_mut(id).opened = world.now;
+    evidence.connections.note_greeting(id, world.now);
     p10_fences::on_open(world, evidence, id);
     let guest = evidence.connections.guest_mut(id);
-    guest.accepted = guest.accepted.min(world.now);
     if let Identity::Claim { seat, .. } = guest.identity.clone() {
         guest.identity =
             Identity::Token { seat, grant: accepted.grant.expect("it has claimed one") };
@@ -103,20 +111,47 @@ pub(crate) fn on_greeting(
     }
 }
 
+/// As a manager does that has heard every copy's last report. At times it is out of reach.
+pub(crate) fn vouch(world: &mut World, evidence: &mut Evidence, id: ConnectionId) {
+    let volume = evidence.history.volume(evidence.connections.guest(id).volume);
+    let (address, size) = (volume.address, volume.size);
+    let era = evidence.membership(address.group).newest().era;
+    let nodes = evidence.layout(address.group).placements.iter().map(|it| it.node);
+    let current = nodes.filter_map(|node| evidence.copy(address.group, node)).filter(|copy| {
+        copy.state != ReplicaState::Out && copy.config.as_ref().is_some_and(|it| it.era == era)
+    });
+    let fences = current.flat_map(|copy| &copy.fences).filter(|it| it.0 == address.volume);
+    let number = fences.map(|it| it.1.last_fence).max().unwrap_or_default();
+    let voucher = Voucher { size, is_sure: true, last_fence: GrantId { era, number } };
+    let is_answered = world.rng.chance(0.7);
+    if is_answered {
+        world.coverage.count(Mark::new("host", "Vouched"));
+        evidence.connections.get_mut(id).is_vouched = true;
+    }
+    tell(world, evidence, id, HostEvent::Vouched(is_answered.then_some(voucher)));
+}
+
 /// The record outlives the gateway.
 pub(crate) fn record(
     world: &mut World,
     evidence: &mut Evidence,
     id: ConnectionId,
-    record: ProcessRecord,
+    mut record: ProcessRecord,
 ) {
-    let identity = &mut evidence.connections.guest_mut(id).identity;
+    let Guest { identity, granted_late, .. } = evidence.connections.guest_mut(id);
+    let known = if let Identity::Process { record, .. } = identity { Some(*record) } else { None };
+    if let Some(known) = known {
+        record = known.updated(record).expect("a process has one grant");
+        if !known.has_grant() {
+            *granted_late = Some(world.now);
+        }
+    }
     let (Identity::NewProcess { seat, .. } | Identity::Process { seat, .. }) = identity.clone()
     else {
         panic!("only a process has a record, and not {identity:?}");
     };
     *identity = Identity::Process { seat, record };
-    tell(world, evidence, id, HostEvent::Recorded(true));
+    tell(world, evidence, id, HostEvent::Recorded(Some(record)));
 }
 
 pub(crate) fn check(world: &mut World, evidence: &Evidence, id: ConnectionId, check: CheckId) {

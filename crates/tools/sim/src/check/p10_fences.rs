@@ -15,7 +15,7 @@ use super::{Verdict, require, unless};
 use crate::agenda::{NEVER, Time};
 use crate::coverage::Mark;
 use crate::evidence::sector::{self, Value, sectors};
-use crate::evidence::{Cause, Evidence, Fence, Guest, Request, Verb};
+use crate::evidence::{Cause, Connection, Evidence, Fence, Guest, Request, Verb};
 use crate::trace::trace;
 use crate::world::World;
 
@@ -60,17 +60,25 @@ pub(crate) fn on_open(world: &mut World, evidence: &mut Evidence, id: Connection
     }
 }
 
-/// A write under a shown grant ends that grant's older connections.
-fn supersede(world: &mut World, evidence: &mut Evidence, id: ConnectionId) {
+/// A connection writes under a shown grant only if the older ones have written nothing since it opened.
+fn supersede(world: &mut World, evidence: &mut Evidence, write: &Request) -> Verdict {
+    let Connection { id, guest, opened, .. } = *evidence.connections.get(write.connection);
+    let overtaking = requests(evidence, write, true).find(|it| {
+        it.connection < id && it.is_write() && it.issued > opened && succeeded_at(it) < NEVER
+    });
+    unless(
+        "P10 two connections wrote with one grant",
+        overtaking.map(|it| format!("{it}, {write}")),
+    )?;
     let connections = &mut evidence.connections;
-    let guest = connections.get(id).guest;
     let older = connections.all.iter_mut().filter(|it| it.guest == guest && it.id < id);
-    for old in older.filter(|it| it.superseded == NEVER) {
-        old.superseded = world.now;
+    for old in older.filter(|it| it.superseded > opened) {
+        old.superseded = opened;
         if old.ended == NEVER {
             world.coverage.count(Mark::of("fence", &Cause::Reconnection));
         }
     }
+    Ok(())
 }
 
 /// Anonymous writers have no seat, so only the holder of a volume that is not shared replaces them.
@@ -101,6 +109,7 @@ pub(crate) fn on_success(
     request: &Request,
     outcome: &Outcome,
 ) -> Verdict {
+    evidence.connections.note_service(request.connection, world.now);
     let fence = fence_before(evidence, request);
     if !request.is_write() {
         require!(fence.is_none(), "P10 a fenced read was answered", "{request}: {fence:?}");
@@ -117,7 +126,7 @@ pub(crate) fn on_success(
         unless("P10 a guest took over although it had read old data", missed)?;
     }
     if guest.has_claimed() {
-        supersede(world, evidence, request.connection);
+        supersede(world, evidence, request)?;
     }
     let index = evidence.connections.get(request.connection).guest;
     let guest = &mut evidence.connections.guests[index];
@@ -253,7 +262,12 @@ pub(crate) fn on_refusal(evidence: &Evidence, request: &Request, fenced: Fenced)
     let (connection, guest) = (connections.get(id), connections.guest(id));
     let is_contested = connections.volume == Some(guest.volume);
     let rival_writes = || requests(evidence, request, false).filter(|it| it.is_write());
-    let may_be_newer = |it: &Guest| !it.is_anonymous() && it.accepted > guest.started;
+    let may_be_newer = |it: &Guest| {
+        // One that gets its grant late yields to every holder that the manager had not heard of.
+        !it.is_anonymous()
+            && (it.granted_late.unwrap_or(it.accepted) > guest.started
+                || guest.granted_late.is_some())
+    };
     let possible = match fenced {
         Fenced::Detached => {
             guest.attachment.epoch().is_some_and(|it| connections.revoked.contains(it))
@@ -273,7 +287,10 @@ pub(crate) fn on_refusal(evidence: &Evidence, request: &Request, fenced: Fenced)
             !guest.has_claimed() && rival_writes().any(|it| !it.acknowledged_before(first_use))
         }
         Fenced::OldPath => {
-            let mut older = requests(evidence, request, true).filter(|it| it.connection < id);
+            // A connection that its host had left by then must not shut this one out.
+            let mut older = requests(evidence, request, true).filter(|it| {
+                it.connection < id && connections.get(it.connection).ended > connection.requested
+            });
             connection.ended < NEVER
                 || guest.has_claimed()
                     && older

@@ -129,6 +129,7 @@ pub(crate) fn on_failure(evidence: &Evidence, request: &Request, failure: Failur
         | Failure::NotSeated
         | Failure::TooManySeats
         | Failure::Unrecorded
+        | Failure::Outgrown
         | Failure::IdReused
         | Failure::StampHeld(..)
         | Failure::NotReserved => false,

@@ -35,6 +35,8 @@ pub(crate) struct Guest {
     /// When its first handshake began, and when one first succeeded.
     pub(crate) started: Time,
     pub(crate) accepted: Time,
+    /// When it got its grant, if the manager had vouched for its first handshake.
+    pub(crate) granted_late: Option<Time>,
     /// When a write that was issued to the guarded volume was first acknowledged.
     pub(crate) became_writer: Time,
     pub(crate) replaced: Option<Fence>,
@@ -49,8 +51,10 @@ pub(crate) struct Connection {
     pub(crate) requested: Time,
     pub(crate) opened: Time,
     pub(crate) ended: Time,
-    /// When its guest had shown its grant on a newer connection.
+    /// When its guest had shown its grant on a newer connection, by which it has since written.
     pub(crate) superseded: Time,
+    /// Whether the manager has vouched for it. It then counts as opened only at its first success.
+    pub(crate) is_vouched: bool,
 }
 
 /// No write of the connection may take effect after `since`.
@@ -103,6 +107,7 @@ impl Connections {
             identity,
             started,
             accepted,
+            granted_late: None,
             became_writer,
             replaced: None,
             outdated,
@@ -124,6 +129,20 @@ impl Connections {
 
     pub(crate) fn guest_mut(&mut self, id: ConnectionId) -> &mut Guest {
         &mut self.guests[self.all[id.0 as usize].guest]
+    }
+
+    /// An anonymous guest that has never been served is no older than one that reconnects.
+    pub(crate) fn note_greeting(&mut self, id: ConnectionId, now: Time) {
+        if !self.get(id).is_vouched {
+            self.note_service(id, now);
+        } else if !self.guest(id).is_anonymous() {
+            self.guest_mut(id).accepted = self.guest(id).accepted.min(now);
+        }
+    }
+
+    pub(crate) fn note_service(&mut self, id: ConnectionId, now: Time) {
+        self.get_mut(id).opened = self.get(id).opened.min(now);
+        self.guest_mut(id).accepted = self.guest(id).accepted.min(now);
     }
 
     /// The connections that their hosts still use, the oldest first.

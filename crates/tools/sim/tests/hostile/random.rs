@@ -96,7 +96,7 @@ fn any_fence_change(rng: &mut StdRng) -> FenceChange {
     let token = *[<_>::default(), applicant.token(grant, path, stamp)].choose(rng).unwrap();
     let (connection, flag) = (ConnectionNonce(rng.random_range(0..3)), rng.random());
     match rng.random_range(0..10) {
-        0 => FenceChange::Issue(applicant),
+        0 => FenceChange::Issue { applicant, born: flag.then_some(grant) },
         1 => {
             let waited = rng.random_bool(0.5).then_some((stamp, StampHold::Short));
             FenceChange::StartWriting { token, known: Some(stamp), stamp, waited }
@@ -110,7 +110,9 @@ fn any_fence_change(rng: &mut StdRng) -> FenceChange {
         8 => FenceChange::Take { token, taker: Taker::Claimed },
         _ => {
             let (Applicant { host, seat, .. }, is_inherited) = (applicant, rng.random_bool(0.2));
-            let taker = Taker::Process { host, seat, first_use, has_waited: flag, is_inherited };
+            let born = flag.then_some(grant.number);
+            let taker =
+                Taker::Process { host, seat, first_use, has_waited: flag, is_inherited, born };
             FenceChange::Take { token, taker }
         }
     }
@@ -277,7 +279,9 @@ impl Attack {
             }
             100..130 => submit(Command::Read(extent, <_>::default())),
             130..150 => submit(Command::Map(extent, <_>::default())),
-            150..160 => submit(Command::Change(FenceChange::Issue(<_>::default()).into())),
+            150..160 => submit(Command::Change(
+                FenceChange::Issue { applicant: <_>::default(), born: None }.into(),
+            )),
             160..163 => cluster.isolate(node),
             163..173 => cluster.isolated.clear(),
             173 => cluster.restart(node),

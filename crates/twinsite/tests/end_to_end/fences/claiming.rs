@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use socket2::{Domain, Type};
+use socket2::{Domain, SockFilter, Type};
 
 use super::*;
 use crate::harness::{MIB, TWINSITE};
@@ -58,6 +58,22 @@ fn a_grant_has_one_path_and_stays_with_the_first_host_and_gateway_that_show_it()
     );
     expect_block(&mut second, 2);
     write(&mut second, 4).unwrap();
+}
+
+#[test]
+fn a_write_that_was_left_on_an_old_connection_does_not_shut_the_new_one_out() {
+    let lab = Lab::with_volume("8MiB");
+    let (host, mut old) = writer(&lab, Way::Grant, "a", 0);
+    // It takes nothing more from the gateway, which never sees it close.
+    old.socket.attach_filter(&[SockFilter::new(0x06, 0, 0, 0)]).unwrap();
+    let mut new = host.connect();
+    expect_block(&mut new, 0);
+    old.send(WRITE, 0, BLOCK, &noise(1, BLOCK)).unwrap();
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    write(&mut new, 2).unwrap();
+    old.socket.detach_filter().unwrap();
+    assert_eq!(old.reply().unwrap().1, EIO);
+    expect_block(&mut new, 2);
 }
 
 #[test]

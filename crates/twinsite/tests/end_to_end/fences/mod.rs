@@ -18,6 +18,7 @@ macro_rules! for_each_way {
 mod claiming;
 mod detaching;
 mod libvirt;
+mod outages;
 mod processes;
 mod promotions;
 mod reconnecting;

@@ -116,7 +116,7 @@ impl Lab {
         self.try_connect(site, volume).unwrap()
     }
 
-    /// A site that does not serve refuses the handshake.
+    /// A site that neither serves nor reaches the manager refuses the handshake.
     pub(crate) fn try_connect(&self, site: &str, volume: &str) -> Result<Connection, Failure> {
         Connection::open(&self.gateway(site), volume)
     }

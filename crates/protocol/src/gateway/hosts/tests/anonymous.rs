@@ -17,7 +17,7 @@ fn writing(len: u64) -> (Fixture, ConnectionId, Tag) {
 }
 
 #[test]
-fn a_handshake_names_the_shards_size_or_none() {
+fn without_the_manager_a_handshake_names_the_shards_size_or_none() {
     let mut fixture = Fixture::new(Access::Shared);
     fixture.is_served = false;
     let [refused, patient] = [(); 2].map(|()| fixture.connect(Identity::Anonymous));

@@ -3,14 +3,14 @@
 use super::*;
 use crate::types::fence::{Fenced, QUIET};
 
-const NEW_PROCESS: Identity = Identity::NewProcess { seat: None, is_inherited: false };
-const DONE: Option<Result<(), Failure>> = Some(Ok(()));
+pub(super) const NEW_PROCESS: Identity = Identity::NewProcess { seat: None, is_inherited: false };
+pub(super) const DONE: Option<Result<(), Failure>> = Some(Ok(()));
 
-fn refused(fenced: Fenced) -> Option<Result<(), Failure>> {
+pub(super) fn refused(fenced: Fenced) -> Option<Result<(), Failure>> {
     Some(Err(fenced.into()))
 }
 
-fn with_holder() -> (Fixture, ConnectionId) {
+pub(super) fn with_holder() -> (Fixture, ConnectionId) {
     let mut fixture = Fixture::new(Access::Auto);
     let holder = fixture.connect(NEW_PROCESS);
     assert_eq!(fixture.write(holder), DONE);
@@ -18,11 +18,11 @@ fn with_holder() -> (Fixture, ConnectionId) {
 }
 
 impl Fixture {
-    fn process_of(&mut self, id: ConnectionId) -> Identity {
+    pub(super) fn process_of(&mut self, id: ConnectionId) -> Identity {
         Identity::Process { seat: None, record: self.socket(id).record.unwrap() }
     }
 
-    fn claim(&mut self) -> Identity {
+    pub(super) fn claim(&mut self) -> Identity {
         let id = self.connect(Identity::Claim { seat: None, is_handover: false });
         self.tell(id, HostEvent::Gone { answered: true });
         let grant = self.socket(id).greeting.unwrap().unwrap().grant.unwrap();
@@ -45,7 +45,8 @@ fn a_handshake_ends_only_once_the_grant_has_been_recorded() {
         fixture.records = None;
         let id = fixture.connect(NEW_PROCESS);
         assert_eq!(fixture.socket(id).greeting, None);
-        fixture.tell(id, HostEvent::Recorded(has_succeeded));
+        let kept = fixture.socket(id).record.filter(|_| has_succeeded);
+        fixture.tell(id, HostEvent::Recorded(kept));
         assert_eq!(fixture.socket(id).greeting.unwrap().is_ok(), has_succeeded);
     }
 }
@@ -146,30 +147,58 @@ fn a_tool_that_only_reads_costs_the_log_one_entry() {
     let tool = fixture.connect(NEW_PROCESS);
     assert_eq!(fixture.request(tool, read_of(1)), DONE);
     fixture.tell(tool, HostEvent::Gone { answered: true });
-    assert!(matches!(fixture.changes[..], [FenceChange::Issue(_)]));
+    assert!(matches!(fixture.changes[..], [FenceChange::Issue { .. }]));
 }
 
 #[test]
-fn a_shown_grant_needs_no_check_because_only_one_of_two_connections_goes_on_writing() {
-    for is_new_first in [true, false] {
+fn a_shown_grant_needs_no_check_or_stamp_and_its_old_connection_cannot_follow_the_new() {
+    let mut fixture = Fixture::new(Access::Auto);
+    let token = fixture.claim();
+    let old = fixture.connect(token.clone());
+    let held = fixture.start_write(old);
+    fixture.hold(held, Need::Check);
+    assert_eq!((fixture.deliver(held), fixture.socket(old).checks), (DONE, 0));
+    let new = fixture.connect(token);
+    assert_eq!(fixture.write(new), DONE);
+    let late = fixture.start_write(old);
+    fixture.answer_check(old, true, 1);
+    assert_eq!(fixture.deliver(late), refused(Fenced::OldPath));
+    fixture.tell(old, HostEvent::Gone { answered: false });
+    assert_eq!((fixture.write(new), fixture.socket(new).checks), (DONE, 0));
+    assert!(!fixture.changes.iter().any(|it| matches!(it, FenceChange::StartWriting { .. })));
+}
+
+#[test]
+fn a_write_that_is_under_way_when_its_host_reconnects_does_not_shut_the_host_out() {
+    let mut fixture = Fixture::new(Access::Auto);
+    let token = fixture.claim();
+    let old = fixture.connect(token.clone());
+    let late = fixture.start_write(old);
+    let new = fixture.connect(token);
+    assert_eq!(fixture.deliver(late), DONE);
+    fixture.wait(TICK);
+    assert_eq!(fixture.write(new), DONE);
+}
+
+#[test]
+fn a_later_write_of_the_old_connection_shuts_the_new_one_out_only_if_its_host_is_there() {
+    for is_there in [false, true] {
         let mut fixture = Fixture::new(Access::Auto);
         let token = fixture.claim();
-        let old = fixture.connect(token.clone());
+        let [old, new] = [(); 2].map(|()| fixture.connect(token.clone()));
         let late = fixture.start_write(old);
-        fixture.hold(late, Need::Check);
-        let new = fixture.connect(token);
-        let answers = match is_new_first {
-            true => {
-                let (first, late) = (fixture.start_write(new), fixture.deliver(late));
-                (fixture.deliver(first), late)
-            }
-            false => (fixture.deliver(late), fixture.write(new)),
-        };
-        assert_eq!(answers, (DONE, refused(Fenced::OldPath)));
-        fixture.tell(old, HostEvent::Gone { answered: false });
-        let next = if is_new_first { DONE } else { refused(Fenced::OldPath) };
-        assert_eq!((fixture.write(new), fixture.socket(old).checks), (next, 0));
-        assert!(!fixture.changes.iter().any(|it| matches!(it, FenceChange::StartWriting { .. })));
+        fixture.answer_check(old, is_there, 1);
+        if is_there {
+            assert_eq!((fixture.deliver(late), fixture.write(old)), (DONE, DONE));
+            assert_eq!(
+                (fixture.write(new), fixture.socket(old).checks),
+                (refused(Fenced::OldPath), 1)
+            );
+        } else {
+            assert_eq!(fixture.abandoned, [late]);
+            fixture.finish(late, Err(Failure::Unavailable));
+            assert_eq!(fixture.write(new), DONE);
+        }
     }
 }
 

@@ -2,11 +2,13 @@
 
 mod anonymous;
 mod grants;
+mod outages;
 
 use std::collections::BTreeMap;
 
 use super::*;
-use crate::gateway::interface::{Accepted, CheckId, HostRequest, Identity};
+use crate::gateway::interface::{Accepted, CheckId, Handshake, HostRequest, Identity, Voucher};
+use crate::gateway::router::Command;
 use crate::log::{Applied, Entry, FenceUpdate, Log, Write};
 use crate::types::extent::{Content, Extent, Piece, SECTOR};
 use crate::types::fence::{Access, FencePolicy, ProcessRecord};
@@ -39,6 +41,8 @@ struct Fixture {
     /// Whether the shard answers the gateway's own requests, and the driver's records succeed.
     is_served: bool,
     records: Option<bool>,
+    /// What the manager says.
+    voucher: Option<Voucher>,
     unanswered: Vec<(Tag, Command)>,
     changes: Vec<FenceChange>,
     /// The hosts' requests that the router has. They stay there until the test delivers them.
@@ -67,6 +71,7 @@ impl Fixture {
             tags: 0,
             is_served: true,
             records: Some(true),
+            voucher: None,
             unanswered: Vec::new(),
             changes: Vec::new(),
             sent: BTreeMap::new(),
@@ -138,6 +143,7 @@ impl Fixture {
                     self.unanswered.push((tag, it));
                 }
                 RouterInput::Request(tag, _, command, _) => _ = self.sent.insert(tag, command),
+                RouterInput::Doubt(tag) => self.hold(tag, Need::Check),
                 RouterInput::Abandon(tag) => self.abandoned.push(tag),
                 RouterInput::Confirmed(tag, stamp) => match self.sent.get_mut(&tag) {
                     Some(Command::Write(_, token)) => token.stamp = stamp,
@@ -161,9 +167,13 @@ impl Fixture {
         match effect {
             HostEffect::Greet(greeting) => assert!(socket.greeting.replace(greeting).is_none()),
             HostEffect::Record(record) => {
-                socket.record = Some(record);
-                self.records.into_iter().for_each(|it| self.tell(id, HostEvent::Recorded(it)));
+                let kept = socket.record.map_or(Some(record), |it| it.updated(record));
+                socket.record = kept;
+                for has_succeeded in self.records.into_iter() {
+                    self.tell(id, HostEvent::Recorded(kept.filter(|_| has_succeeded)));
+                }
             }
+            HostEffect::AskManager => self.tell(id, HostEvent::Vouched(self.voucher)),
             HostEffect::Admitted => {
                 let (tag, request) = socket.announced.take().unwrap();
                 self.tell(id, HostEvent::Sent(tag, request, Duration::ZERO));

@@ -26,9 +26,9 @@ use crate::gateway::directory::Volumes;
 /// The connections that the state machine knows of.
 pub(super) type Connections = Rc<RefCell<HashMap<ConnectionId, Rc<Connection>>>>;
 
-/// Saves a process's record for as long as the process lives.
+/// Saves a process's record for as long as the process lives, and returns what is kept.
 pub(in crate::gateway) type Recorder =
-    Box<dyn Fn(ProcessRecord) -> Pin<Box<dyn Future<Output = io::Result<()>>>> + Send>;
+    Box<dyn Fn(ProcessRecord) -> Pin<Box<dyn Future<Output = io::Result<ProcessRecord>>>> + Send>;
 
 /// A volume that the directory lets a client use.
 #[derive(Clone)]
@@ -128,13 +128,20 @@ impl Connection {
             let saved = saving.await.inspect_err(|error| {
                 tracing::error!(%error, "cannot record a grant for volume {}", this.target.name);
             });
-            this.tell(HostEvent::Recorded(saved.is_ok()));
+            this.tell(HostEvent::Recorded(saved.ok()));
+        });
+    }
+
+    pub(super) fn ask_manager(self: &Rc<Self>, volumes: &Volumes) {
+        let (this, volumes) = (self.clone(), volumes.clone());
+        spawn_local(async move {
+            this.tell(HostEvent::Vouched(volumes.voucher(this.target.address).await));
         });
     }
 
     /// Most clients show only the error's number, so the first refusal goes into the gateway's log.
     pub(super) fn note_failure(&self, failure: Failure) {
-        if matches!(failure, Failure::Fenced(_) | Failure::InDoubt)
+        if matches!(failure, Failure::Fenced(_) | Failure::InDoubt | Failure::Outgrown)
             && !self.has_been_fenced.replace(true)
         {
             let Target { name, host, client_address, .. } = &self.target;

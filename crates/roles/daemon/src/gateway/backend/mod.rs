@@ -198,6 +198,7 @@ impl<'a> Environment<&'a SharedMachine> for &NbdBackend {
                 it.greet(greeting);
             }),
             HostEffect::Record(record) => if_open(&|it| it.record(record)),
+            HostEffect::AskManager => if_open(&|it| it.ask_manager(&self.volumes)),
             effect => self.affect_request(id, effect),
         }
     }

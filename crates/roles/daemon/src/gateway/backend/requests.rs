@@ -105,7 +105,9 @@ impl NbdBackend {
                 table.reply(running.ticket, answer);
                 self.busy_poll.borrow_mut().worked();
             }
-            HostEffect::Greet(_) | HostEffect::Record(_) => unreachable!("they concern no request"),
+            HostEffect::Greet(_) | HostEffect::Record(_) | HostEffect::AskManager => {
+                unreachable!("they concern no request")
+            }
         }
     }
 }

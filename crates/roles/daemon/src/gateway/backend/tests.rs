@@ -8,7 +8,7 @@ use tokio::sync::mpsc;
 use tokio::task::{LocalSet, spawn_local};
 use twinsite_api::sync::Directory;
 use twinsite_nbd::{Limits, accept};
-use twinsite_protocol::gateway::{CheckId, Owners, Proof};
+use twinsite_protocol::gateway::{CheckId, Owners, Proof, VolumeAddress, Voucher};
 use twinsite_protocol::types::config::LogPoint;
 use twinsite_protocol::types::ids::{GatewayId, NodeId, Peer, ShardIndex, Site, VolumeId};
 use twinsite_protocol::types::layout::Placement;
@@ -115,7 +115,11 @@ async fn run(backend: Rc<NbdBackend>, requests: mpsc::UnboundedSender<(RequestId
 async fn with_scene(test: impl AsyncFnOnce(Scene)) {
     let scene = async {
         let (manager, directory) = watch::channel(directory(&[("v", 1)]));
-        let (volumes, dir) = (Volumes::new(directory), tempfile::tempdir().unwrap());
+        // The manager vouches only for volume 7.
+        let voucher = Voucher { size: 2048, is_sure: true, last_fence: Default::default() };
+        let vouch = move |it: VolumeAddress| (it.volume == VolumeId(7)).then_some(voucher);
+        let volumes = Volumes::new(directory, std::sync::Arc::new(vouch));
+        let dir = tempfile::tempdir().unwrap();
         let acl = ExportAcl { gateway: "gateway".into(), serve_unattached: true };
         let services = Services {
             volumes: volumes.clone(),
@@ -197,11 +201,23 @@ async fn failures_are_eio_and_the_connection_goes_on() {
 }
 
 #[tokio::test]
-async fn a_handshake_names_the_shards_size_or_fails_although_the_volume_is_listed() {
+async fn a_handshake_names_the_shards_size_or_the_managers_and_never_a_remembered_one() {
     with_scene(async |mut scene| {
         assert!(scene.connect(Err(Failure::Unavailable)).await.is_none());
         assert_eq!(scene.backend.monitor.borrow().vitals.unserved, 1);
         assert_eq!(scene.connect(described(8192)).await.unwrap().size, 8192);
+        assert!(scene.connect(Err(Failure::Unavailable)).await.is_none());
+
+        scene.list(&[("v", 7)]).await;
+        let mut client = scene.connect(Err(Failure::Unavailable)).await.unwrap();
+        assert_eq!(client.size, 2048);
+        client.send(READ).await;
+        scene.answer(Err(Failure::Unavailable)).await;
+        assert_eq!(client.errno().await, EIO);
+        client.send(WRITE).await;
+        scene.answer(described(2048)).await;
+        scene.answer(Ok(Outcome::Written)).await;
+        assert_eq!(client.errno().await, 0);
     })
     .await;
 }

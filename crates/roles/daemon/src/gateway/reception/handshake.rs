@@ -163,7 +163,7 @@ fn export(name: &ExportName, (volume, accepted): (Berth, Accepted)) -> Export<Be
         size: accepted.size,
         volume,
         alias_of: Some(name.volume.to_string()),
-        // Each connection that shows a grant ends the last one's path.
+        // Only one of the connections that show a grant may write.
         allows_several_connections: name.grant.is_none(),
         // The log does not order a late write of one seat against the writes of another.
         fences_late_writes: name.grant.is_some() && name.seat.is_none(),

@@ -169,24 +169,24 @@ impl Records {
         self.table.borrow().get(key).is_none().then_some(turn)
     }
 
-    /// Once this has succeeded, the record outlives the gateway.
+    /// Once this has succeeded, the record that it returns outlives the gateway.
     pub(super) async fn save(
         self: Rc<Self>,
         key: Key,
         mut record: ProcessRecord,
-    ) -> io::Result<()> {
+    ) -> io::Result<ProcessRecord> {
         let mut is_whole = self.is_file_whole.lock().await;
         let known = self.table.borrow().get(&key);
         match known {
-            Some(known) if known.grant != record.grant => {
-                return Err(io::Error::other("the process has another grant"));
+            Some(known) => {
+                let contradiction = || io::Error::other("the process has another grant");
+                record = known.updated(record).ok_or_else(contradiction)?;
             }
-            Some(known) => record.first_use = known.first_use.or(record.first_use),
             None if self.table.borrow().has_room_for(key.0) => {}
             None => return Err(io::Error::other("the process, or this machine, has too many")),
         }
         if known == Some(record) {
-            return Ok(());
+            return Ok(record);
         }
         let line = Line::new(key, record);
         let (path, added) = (self.path.clone(), line.clone());
@@ -196,7 +196,7 @@ impl Records {
             *is_whole = true;
         }
         self.table.borrow_mut().insert(line);
-        Ok(())
+        Ok(record)
     }
 
     async fn rewrite(&self, added: Option<Line>) -> io::Result<()> {

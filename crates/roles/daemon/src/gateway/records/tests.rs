@@ -47,7 +47,7 @@ fn young(export: &str) -> Key {
 
 fn record(number: u64, first_use: Option<u64>) -> ProcessRecord {
     let grant = format!("{:016x}-0-{number:x}", 7).parse().unwrap();
-    ProcessRecord { grant, first_use: first_use.map(Index), is_inherited: false }
+    ProcessRecord { grant, first_use: first_use.map(Index), is_inherited: false, born: None }
 }
 
 #[tokio::test]

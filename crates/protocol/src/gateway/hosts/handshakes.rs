@@ -1,0 +1,252 @@
+//! Takes each handshake to the volume's shard, and to the manager if the shard does not serve.
+//!
+//! The gateway's own memory never names a size, because the volume may have grown since. A connection that
+//! the manager has vouched for has no token. Each of its requests asks the shard again, and fails if that does.
+
+use std::time::Duration;
+
+use super::calls::Call;
+use super::connection::Connection;
+use super::greeting::{Attempt, Fallback, Greeting};
+use super::paths::Turn;
+use super::{Hosts, description};
+use crate::gateway::interface::{Accepted, ConnectionId, Handshake, HostEffect, Identity, Voucher};
+use crate::gateway::router::Command;
+use crate::types::fence::{Grant, ProcessRecord};
+use crate::types::outcome::{Description, Failure, Outcome};
+use crate::types::time::Instant;
+
+/// How long an anonymous handshake waits for the shard before it asks the manager too. One with a grant
+/// waits until the shard has failed it, since a grant that is issued late has fewer rights.
+pub(super) const ANONYMOUS_WAIT: Duration = Duration::from_millis(500);
+
+impl Hosts {
+    pub(super) fn connect(&mut self, now: Instant, id: ConnectionId, handshake: Handshake) {
+        let greeting = Greeting::new(id, handshake);
+        let link = greeting.link;
+        let grant = greeting.grant().or(greeting.arrival().map(|it| it.grant));
+        // Its volume has been deleted, and the name has passed to another.
+        if grant.is_some_and(|it| it.volume != link.address.volume) {
+            return self.shared.effects.push((id, HostEffect::Greet(Err(Failure::OutOfRange))));
+        }
+        if greeting.identity == Identity::Anonymous {
+            self.shared.wake_at(now + ANONYMOUS_WAIT, link);
+        }
+        if let Some(shown) = greeting.shown()
+            && let Some(volume) = self.shared.volumes.get(&link.address.volume)
+        {
+            for other in &volume.connections {
+                if self.connections[other].shown == Some(shown) {
+                    self.connections[other].raise_doubt();
+                }
+            }
+        }
+        assert!(self.greetings.insert(id, greeting).is_none(), "a connection's id is reused");
+        self.begin_attempt(now, id);
+    }
+
+    fn begin_attempt(&mut self, now: Instant, id: ConnectionId) {
+        let Some(grant) = self.greetings[&id].grant() else { return self.ask_shard(now, id, now) };
+        self.shared.paths.enqueue(now, grant, Turn::Open(id));
+        self.take_turn(now, grant);
+    }
+
+    /// Asks the shard again, if the connection has no token and is not waiting for one already.
+    pub(super) fn retry(&mut self, now: Instant, id: ConnectionId) {
+        let Some(greeting @ Greeting { attempt: Attempt::Idle, .. }) = self.greetings.get(&id)
+        else {
+            return;
+        };
+        let Some(grant) = greeting.grant() else { return self.ask_shard(now, id, now) };
+        self.shared.paths.retry(now, grant);
+        self.take_turn(now, grant);
+    }
+
+    pub(super) fn take_turn(&mut self, now: Instant, grant: Grant) {
+        while let Some((turn, since)) = self.shared.paths.begin_turn(grant) {
+            match turn {
+                Turn::Open(id) if self.greetings.contains_key(&id) => {
+                    self.ask_shard(now, id, since)
+                }
+                Turn::Open(_) => self.shared.paths.end_turn(grant),
+                Turn::Leave(address, change) => {
+                    let call = Call { asker: None, turn_of: Some(grant) };
+                    self.shared.call(call, address, Command::Change(change), now.since(since));
+                }
+            }
+        }
+    }
+
+    /// A shown grant's new path follows the writes that are under way. One of an older connection
+    /// would shut it out if it landed later, although its host may have left that connection.
+    fn ask_shard(&mut self, now: Instant, id: ConnectionId, since: Instant) {
+        let (greeting, running) = (&mut self.greetings[&id], &self.shared.running);
+        let mut writes = match std::mem::replace(&mut greeting.attempt, Attempt::Idle) {
+            Attempt::Draining(_, writes) => writes,
+            _ if greeting.shown().is_some() => running.writes_to(greeting.link.address.volume),
+            _ => Vec::new(),
+        };
+        writes.retain(|it| running.has(*it));
+        if writes.is_empty() {
+            let (call, command) = greeting.question(&mut self.shared);
+            self.shared.call(call, greeting.link.address, command, now.since(since));
+        } else {
+            greeting.attempt = Attempt::Draining(since, writes);
+            self.shared.wake_at(now + Duration::from_millis(1), greeting.link);
+        }
+    }
+
+    pub(super) fn wake_greeting(&mut self, now: Instant, id: ConnectionId) {
+        match self.greetings.get(&id) {
+            Some(&Greeting { attempt: Attempt::Draining(since, _), .. }) => {
+                self.ask_shard(now, id, since);
+            }
+            Some(Greeting { identity: Identity::Anonymous, .. }) => self.ask_manager(id),
+            _ => {}
+        }
+    }
+
+    fn ask_manager(&mut self, id: ConnectionId) {
+        let greeting = &mut self.greetings[&id];
+        if greeting.fallback == Fallback::Unasked && !greeting.has_gone {
+            greeting.fallback = Fallback::Asking;
+            self.shared.effects.push((id, HostEffect::AskManager));
+        }
+    }
+
+    pub(super) fn take_shards_answer(
+        &mut self,
+        now: Instant,
+        id: ConnectionId,
+        answer: Result<Outcome, Failure>,
+    ) {
+        let greeting = &mut self.greetings[&id];
+        greeting.attempt = Attempt::Idle;
+        let failure = match answer {
+            Ok(outcome) => return self.take_description(now, id, description(outcome)),
+            Err(failure) => failure,
+        };
+        let (address, grant) = (greeting.link.address, greeting.grant());
+        let is_open = matches!(greeting.fallback, Fallback::Used(_));
+        if let Some(token) = greeting.take_joined_path() {
+            self.leave(now, address, (token, false), true);
+        }
+        let may_pass =
+            failure == Failure::Unavailable || is_open && !matches!(failure, Failure::Fenced(_));
+        match grant {
+            _ if !may_pass || self.greetings[&id].has_gone => self.refuse(now, id, failure),
+            Some(grant) => {
+                for id in self.shared.paths.fail(grant, id, |it| self.greetings.contains_key(&it)) {
+                    self.note_failure(now, id, failure);
+                }
+            }
+            None => self.note_failure(now, id, failure),
+        }
+    }
+
+    fn note_failure(&mut self, now: Instant, id: ConnectionId, failure: Failure) {
+        match self.greetings.get(&id).map(|it| it.fallback) {
+            Some(Fallback::Used(_)) => self.update(now, id, |it, _| it.fail_next(failure)),
+            Some(Fallback::Denied | Fallback::Given(_)) => self.refuse(now, id, failure),
+            Some(Fallback::Unasked | Fallback::Asking) => self.ask_manager(id),
+            None => {}
+        }
+    }
+
+    fn refuse(&mut self, now: Instant, id: ConnectionId, failure: Failure) {
+        match self.remove_greeting(now, id).fallback {
+            Fallback::Used(_) => self.update(now, id, |it, _| it.refuse(failure)),
+            _ => self.shared.effects.push((id, HostEffect::Greet(Err(failure)))),
+        }
+    }
+
+    pub(super) fn remove_greeting(&mut self, now: Instant, id: ConnectionId) -> Greeting {
+        let greeting = self.greetings.swap_remove(&id).expect("a handshake ends once");
+        if let Some(grant) = greeting.grant() {
+            self.shared.paths.forget(grant, id);
+            self.take_turn(now, grant);
+        }
+        greeting
+    }
+
+    fn take_description(&mut self, now: Instant, id: ConnectionId, description: Description) {
+        let greeting = &mut self.greetings[&id];
+        let grant = greeting.grant_after(description);
+        // Another of its connections may have got a grant first, so it goes on with the one that is kept.
+        if let Some(record) = greeting.arrival() {
+            if greeting.has_gone {
+                return drop(self.remove_greeting(now, id));
+            }
+            greeting.attempt = Attempt::Recording;
+            let record = ProcessRecord { grant, ..record };
+            return self.shared.effects.push((id, HostEffect::Record(record)));
+        }
+        let greeting = self.remove_greeting(now, id);
+        if let Identity::Claim { .. } = greeting.identity {
+            let accepted = Accepted { size: description.size, grant: Some(grant) };
+            return self.shared.effects.push((id, HostEffect::Greet(Ok(accepted))));
+        }
+        let (is_open, has_gone) = (self.connections.contains_key(&id), greeting.has_gone);
+        if !is_open {
+            let connection = Connection::new(&mut self.shared, greeting.link, greeting.shown());
+            self.add(connection);
+        }
+        let connection = &mut self.connections[&id];
+        let accepted = greeting.bind(&mut self.shared, connection, description);
+        match (is_open, has_gone) {
+            (_, true) => self.disconnect(now, id, false),
+            (true, _) => connection.advance(now, &mut self.shared),
+            (false, _) => self.shared.effects.push((id, connection.greet(accepted))),
+        }
+    }
+
+    pub(super) fn take_voucher(
+        &mut self,
+        now: Instant,
+        id: ConnectionId,
+        voucher: Option<Voucher>,
+    ) {
+        let Some(greeting) = self.greetings.get_mut(&id).filter(|it| !it.has_gone) else { return };
+        let Some(voucher) = voucher else {
+            greeting.fallback = Fallback::Denied;
+            if matches!(greeting.attempt, Attempt::Idle) {
+                self.refuse(now, id, Failure::Unavailable);
+            }
+            return;
+        };
+        let Identity::NewProcess { is_inherited, .. } = greeting.identity else {
+            return self.use_voucher(id, voucher);
+        };
+        // Without a record it would pass for a new process when it reconnects.
+        (greeting.attempt, greeting.fallback) = (Attempt::Recording, Fallback::Given(voucher));
+        let grant = Grant { volume: greeting.link.address.volume, id: voucher.last_fence };
+        let record = ProcessRecord { grant, first_use: None, is_inherited, born: Some(grant.id) };
+        self.shared.effects.push((id, HostEffect::Record(record)));
+    }
+
+    fn use_voucher(&mut self, id: ConnectionId, voucher: Voucher) {
+        let greeting = &mut self.greetings[&id];
+        greeting.fallback = Fallback::Used(voucher);
+        let accepted = Accepted { size: voucher.size, grant: greeting.grant() };
+        let connection = Connection::new(&mut self.shared, greeting.link, greeting.shown());
+        self.add(connection);
+        self.shared.effects.push((id, HostEffect::Greet(Ok(accepted))));
+    }
+
+    pub(super) fn take_record(
+        &mut self,
+        now: Instant,
+        id: ConnectionId,
+        kept: Option<ProcessRecord>,
+    ) {
+        let greeting = &mut self.greetings[&id];
+        greeting.attempt = Attempt::Idle;
+        kept.into_iter().for_each(|record| greeting.take_record(record));
+        match (kept, greeting.fallback) {
+            (Some(_), Fallback::Given(voucher)) => self.use_voucher(id, voucher),
+            (Some(_), _) => self.begin_attempt(now, id),
+            (None, Fallback::Used(_)) => self.note_failure(now, id, Failure::Unrecorded),
+            (None, _) => self.refuse(now, id, Failure::Unrecorded),
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! Hosts that connect at a site which does not serve their group.
+
+use super::*;
+use crate::harness::MIB;
+
+for_each_way! {
+    the_connection_gets_errors_and_works_afterwards: process grant anonymous;
+}
+
+fn heal(lab: &Lab) {
+    control(lab, &["heal"]);
+    lab.wait_in_sync();
+}
+
+fn the_connection_gets_errors_and_works_afterwards(way: Way) {
+    let lab = lab_with("auto");
+    lab.wait_in_sync();
+    let (_former, connection) = writer(&lab, way, "a", 0);
+    disconnect(connection);
+    let host = Host::start(&lab, way, "b", "v");
+    lab.split(&[("g", "a")]);
+    let mut connection = Connection::negotiate(host.dial().unwrap(), &host.export).unwrap();
+    assert_eq!([connection.read(0, BLOCK).map(drop), write(&mut connection, 1)], [REFUSED; 2]);
+    lab.admin("volume grow v --size 16MiB").succeeds();
+    heal(&lab);
+    expect_block(&mut connection, 0);
+    write(&mut connection, 2).unwrap();
+}
+
+#[test]
+fn a_process_that_was_replaced_meanwhile_does_not_take_over() {
+    let lab = lab_with("auto");
+    lab.wait_in_sync();
+    lab.split(&[("g", "a")]);
+    let (old, mut connection) = reader(&lab, Way::Process, "b");
+    let (unused, _) = reader(&lab, Way::Process, "b");
+    let (_new, mut new) = writer(&lab, Way::Process, "a", 1);
+    heal(&lab);
+    assert_eq!(write(&mut connection, 2), REFUSED);
+    restart_gateway(&lab, "b");
+    [old, unused].iter().for_each(expect_fenced);
+    expect_block(&mut new, 1);
+    write(&mut new, 3).unwrap();
+}
+
+#[test]
+fn no_old_size_is_named_when_the_catalog_has_gone_back_or_is_out_of_reach() {
+    let lab = Lab::up("--catalog embedded");
+    lab.add_volume("v", "g", "a", "8MiB");
+    lab.wait_in_sync();
+    assert_eq!(lab.connect("b", "v").size, 8 * MIB);
+    let catalog = lab.process("manager-0")["dir"].as_str().unwrap().to_owned();
+    control(&lab, &["pause manager-0"]);
+    lab.run("cp", &format!("-a {catalog} catalog.old")).succeeds();
+    control(&lab, &["resume manager-0"]);
+    lab.split(&[("g", "a")]);
+    control(&lab, &["cut b-gateway-0 manager-0"]);
+    lab.admin("volume grow v --size 16MiB").succeeds();
+    assert!(lab.try_connect("b", "v").is_err());
+
+    control(&lab, &["kill manager-0", "kill a-node-0", "heal b-gateway-0 manager-0"]);
+    lab.run("rm", &format!("-r {catalog}")).succeeds();
+    lab.run("mv", &format!("catalog.old {catalog}")).succeeds();
+    control(&lab, &["start manager-0"]);
+    eventually("the manager answers", || lab.admin("status").output().unwrap().status.success());
+    assert!(lab.try_connect("b", "v").is_err());
+    control(&lab, &["start a-node-0"]);
+    assert_eq!(lab.await_connection("b", "v").size, 16 * MIB);
+}
