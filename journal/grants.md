@@ -59,8 +59,8 @@ a fenced write, and checking only the last takeover differs for a session that w
 The clients that they had fenced go into the policy, and write only with a claimed grant or from a new process, until a release.
 
 ## How it is checked
-`log/fence/model.rs` runs thirteen scenarios of two or three actors against the real log in every order, with writes that land at any later step. It requires that no wrong host gets in, and that no rightful
-one is refused. It has about 4 million states, and catches each of twelve planted bugs. It leaves out stamps, the gateway and faults, which the simulator has.
+`log/fence/model.rs` runs seventeen scenarios of two or three actors against the real log in every order, with writes that land at any later step. It requires that no wrong host gets in, and that no rightful
+one is refused. It has about 5 million states, and catches each of thirteen planted bugs. It leaves out stamps, the gateway and faults, which the simulator has.
 
 It found one fault. An anonymous client that had connected and read under a holder could write after a release, with what it had read before. A release now ends those connections too.
 
@@ -74,8 +74,29 @@ That alone would let a held write of a connection that its host had given up tak
 To close the old connection instead would have let two guests with one name take turns.
 The other was that a lock word which is set again after a restart of the gateway was refused as a repeat until the guest restarted.
 
+### A write that was left on the old connection
+That refusal of the switch was itself an outage with one fault: a guest reconnected, a write that it had left landed first, and the new connection got `EIO` for good.
+
+| Option | Why not |
+|---|---|
+| The newest writer always wins | A second guest with the same name reads its journal, the first commits, and the second overwrites that. |
+| Count from the new connection's first read | QEMU sends its unanswered reads and writes again together, so the outage would stay. |
+| Lift the refusal when the old connection ends | A second guest that was refused would take over, with old caches, whenever the first reconnects. |
+
+A claimed grant has one gateway, which sees both connections. So a new handshake waits for the volume's running writes, and the older connections' next write waits for a probe of their host. A write that lands after the new path
+has thus come from a host that was there after it, which is a second client. The log is unchanged. A tool that reads by a guest's name costs that guest one probe. A proxy that delivers the write and withholds the close still passes for a second client.
+
+The tests had been loosened for the switch, and two are now stricter than that.
+
+| Test | What it had lost | Now |
+|---|---|---|
+| The simulator's check of P10 | It ended the old connection only when the new one's first write was acknowledged, so an old write could have landed on that one, or just before it. | That write ends the old connection as from the new handshake, as at first. |
+| The same | It excused the outage. | Only an old connection that its host still had open may shut the new one out, and guests now leave connections unnoticed. |
+| `claiming.rs` | No write was held across a handshake. | One is. |
+| The model | An old path may write until the new one asks for the seat. | Unchanged. That is the design, and the model still requires that the new path is then refused. It has no gateway, so it cannot see the probe. |
+
 ## Cost
-- A process's handshake is an entry of the log, so it needs the group to serve. Its first use takes one more round trip, and its first write another.
+- A process's handshake is an entry of the log, [unless its site does not serve](connecting-during-an-outage.md). Its first use takes one more round trip, and its first write another.
 - Logging and applying a write, in the optimised test build and at the best of 30 rounds, took 250 ns for a holder and 272 ns for an anonymous client. The checks allocate nothing.
   On a shared volume the search for repeats raised that to 624 ns with two grants, and to 2.5 µs with 16.
 - A guest is stopped by any promotion of a stale copy, even if the survivor had not written its volume.

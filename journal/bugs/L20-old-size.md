@@ -23,6 +23,8 @@ vouched for the old size, because it [withheld the listing](X8-detachment-goes-b
 The full tests then showed that the fix had [made handshakes slow](new-slow-handshakes-during-an-outage.md).
 
 ## Only the shard names a size
+This was replaced before the release: see [connecting during an outage](../connecting-during-an-outage.md).
+
 Release 0.4 drops the manager's word, and with it both remainders and [the closed connection](new-growth-closes-a-connection.md). A grant needs the shard in the handshake anyway, and the directory no longer has a size.
 A handshake waits out a failover as a request does, and is refused when a request would be. So **no client can connect while no current copy serves its site**, even if the manager answers. QEMU tries again by itself, and open connections stay open.
 The tests are `a_handshake_names_the_shards_size_or_none` and `a_handshake_names_the_shards_size_or_fails_although_the_volume_is_listed`. They replace those above.

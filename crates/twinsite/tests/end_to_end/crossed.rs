@@ -5,7 +5,7 @@ use std::path::Path;
 
 use serde_json::{Value, json};
 
-use crate::harness::{Expect, KIB, Lab, Load, MIB, SITES, eventually};
+use crate::harness::{Expect, Host, KIB, Lab, Load, MIB, SITES, Way, eventually};
 
 const PROMOTE: &str = "group promote g --site a --accept-data-loss";
 
@@ -121,6 +121,17 @@ fn a_crossed_group_is_shown_as_it_is_and_can_be_administered() {
     lab.admin("resync resume").succeeds();
     lab.wait_in_sync();
     loads.into_iter().for_each(|load| load.finish(lab));
+}
+
+#[test]
+fn a_process_or_a_claimed_grant_can_read_a_group_that_refuses_writes() {
+    let scene = Scene::start("--nodes-per-site 2");
+    let claimed = Host::start(&scene.lab, Way::Grant, "a", "v");
+    scene.cross();
+    scene.expect_writes_to_be_refused();
+    for host in [claimed, Host::start(&scene.lab, Way::Process, "b", "v")] {
+        assert!(host.connect().read(0, MIB).unwrap() == scene.v[..MIB as usize]);
+    }
 }
 
 #[test]

@@ -259,9 +259,10 @@ impl Hosts {
     }
 
     pub(super) fn is_overdue(&self, now: Instant, id: ConnectionId, demand: Demand) -> bool {
-        let link = self.connections.get(&id).map_or_else(|| self.greetings[&id].link, |it| it.link);
-        let address = link.address;
-        !self.shared.is_stopping && self.shared.admission.is_overdue(now, address, demand)
+        let link = self.connections.get(&id).map(|it| it.link);
+        let link = link.or_else(|| Some(self.greetings.get(&id)?.link));
+        !self.shared.is_stopping
+            && link.is_some_and(|it| self.shared.admission.is_overdue(now, it.address, demand))
     }
 
     pub(super) fn has_writes_under_way(&self) -> bool {

@@ -266,6 +266,10 @@ fn reconnect_unnoticed(world: &mut World, evidence: &mut Evidence, guest: usize)
     let left = connections_of(evidence, guest);
     if connect(world, evidence, guest).is_some() {
         for id in left {
+            if evidence.connections.get(id).opened == NEVER {
+                sockets::close(world, evidence, id);
+                continue;
+            }
             Clients::issue(world, evidence, id, Verb::Write, Extent { offset: 0, len: SECTOR });
             evidence.connections.get_mut(id).ended = world.now;
         }

@@ -115,6 +115,9 @@ pub(crate) fn on_greeting(
 pub(crate) fn vouch(world: &mut World, evidence: &mut Evidence, id: ConnectionId) {
     let volume = evidence.history.volume(evidence.connections.guest(id).volume);
     let (address, size) = (volume.address, volume.size);
+    if evidence.is_deleted(address.group) {
+        return tell(world, evidence, id, HostEvent::Vouched(None));
+    }
     let era = evidence.membership(address.group).newest().era;
     let nodes = evidence.layout(address.group).placements.iter().map(|it| it.node);
     let current = nodes.filter_map(|node| evidence.copy(address.group, node)).filter(|copy| {
