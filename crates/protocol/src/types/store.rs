@@ -143,6 +143,9 @@ pub enum Query<Volume = ImageId> {
     /// Reads and fingerprints the blocks of the image, from block `from` on, that are not all
     /// zeros. It looks at about `limit` blocks that hold data, and always makes progress.
     Digest { volume: Volume, from: u64, limit: u32 },
+    /// Lists those blocks as [`Query::Digest`] does, but from the index wherever it can. So the
+    /// fingerprints mean nothing, and a block that has rotted may have one too.
+    Inventory { volume: Volume, from: u64, limit: u32 },
 }
 
 impl Query<VolumeId> {
@@ -161,6 +164,9 @@ impl Query<VolumeId> {
             Query::Map { volume, extent } => Query::Map { volume: image(volume), extent },
             Query::Digest { volume, from, limit } => {
                 Query::Digest { volume: image(volume), from, limit }
+            }
+            Query::Inventory { volume, from, limit } => {
+                Query::Inventory { volume: image(volume), from, limit }
             }
         }
     }

@@ -63,3 +63,15 @@ fn hosts_that_keep_trimming_do_not_keep_their_group_on_one_site() {
         cluster.step();
     }
 }
+
+#[test]
+fn nothing_is_hashed_for_a_joiner_that_has_no_data() {
+    let mut cluster = Cluster::in_sync();
+    cluster.write(Site::A, 0..40_000, 1);
+    cluster.run_for(100);
+    cluster.block_time = Duration::from_secs(3600);
+    cluster.stop(B);
+    cluster.place(&[A, SPARE_B], &[]);
+    cluster.await_members(&[A, SPARE_B]);
+    assert!(cluster.holds(SPARE_B, 0..40_000, 1));
+}

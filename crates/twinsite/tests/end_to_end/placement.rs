@@ -186,6 +186,24 @@ fn wait_until_short_of_room(scene: &Scene) {
 }
 
 #[test]
+fn a_rebuild_that_runs_out_of_room_goes_to_a_node_that_has_some() {
+    let scene = Scene::start("--nodes-per-site 3 --repair-after 2s", 1, 1);
+    scene.lab.admin("volume create bulk --group g0 --size 4MiB").succeeds();
+    scene.lab.fill("a", "bulk", 0, 4 << 20);
+    let old = scene.holder();
+    scene.lab.admin("resync pause").succeeds();
+    scene.lab.control(&format!("kill {old}")).succeeds();
+    eventually("another node has the placement", || scene.holder() != old);
+    let tight = scene.holder();
+    scene.lab.control(&format!("disk-fault {tight} low-space")).succeeds();
+    eventually("it has no room", || scene.node(&tight).unwrap()["free_bytes"].as_u64() < Some(4 << 20));
+    scene.lab.admin("resync resume").succeeds();
+    scene.lab.wait_in_sync();
+    assert!(![old, tight].contains(&scene.holder()));
+    scene.expect_identical_copies();
+}
+
+#[test]
 fn a_node_that_returns_gets_its_placement_back_if_its_replacement_is_lost() {
     let scene = Scene::start("--nodes-per-site 2 --repair-after 2s", 1, 1);
     let (before, old) = (scene.holders(), scene.holder());

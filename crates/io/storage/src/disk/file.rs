@@ -10,12 +10,13 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
+use bytes::Bytes;
 use rustix::fs::{Advice, FallocateFlags, FsWord, Mode, OFlags};
 use rustix::io::{Errno, ReadWriteFlags, preadv2};
 use twinsite_protocol::types::extent::BLOCK;
 
 use super::health::Access;
-use super::{Disk, DiskError, FileId, FileKind, Health, ReadDisk};
+use super::{Disk, DiskError, FileId, FileKind, Health, ReadDisk, Wanted, batch};
 use crate::folder::LANE_PREFIX;
 
 /// The alignment in bytes that direct I/O requires of buffers, offsets and lengths.
@@ -59,6 +60,10 @@ impl FileDisk {
         open.retain(|id, _| matches!(id, FileId::Ring | FileId::JournalEnd));
         let open = Arc::new(Mutex::new(open));
         self.is_in_memory.then(|| FileDisk { open, health: None, ..self.clone() })
+    }
+
+    pub(crate) fn is_in_memory(&self) -> bool {
+        self.is_in_memory
     }
 
     fn watch<T>(
@@ -178,6 +183,14 @@ impl ReadDisk for FileDisk {
             })?;
         }
         Ok(())
+    }
+
+    fn read_all(&mut self, wanted: &[Wanted], depth: usize) -> Vec<Option<Bytes>> {
+        let place = |it: &Wanted| Ok((self.open(it.file, OFlags::empty())?, it.offset, it.len));
+        match self.watch(Access::Other, || wanted.iter().map(place).collect::<io::Result<Vec<_>>>()) {
+            Ok(places) => batch::read_all(&places, depth, &|wait| self.watch(Access::Other, wait)),
+            Err(_) => vec![None; wanted.len()],
+        }
     }
 
     /// Errors are ignored here, because the read that follows will report them.

@@ -1,5 +1,6 @@
 //! The interface to a node's folder, with a real and a simulated implementation.
 
+mod batch;
 mod file;
 mod health;
 mod retry;
@@ -8,6 +9,8 @@ mod sim;
 
 use std::fmt;
 use std::time::Duration;
+
+use bytes::Bytes;
 
 pub(crate) use file::DIRECT_ALIGN;
 pub use file::FileDisk;
@@ -21,6 +24,16 @@ pub use sim::{FileFault, ReadFault, SimDisk};
 pub trait ReadDisk {
     fn read_at(&mut self, file: FileId, offset: u64, buffer: &mut [u8]) -> Result<(), DiskError>;
 
+    /// Reads all these places, with up to `depth` reads in flight. It may give `None` for any of them,
+    /// and does if a read fails. [`read_at`](ReadDisk::read_at) then tells why.
+    fn read_all(&mut self, wanted: &[Wanted], _depth: usize) -> Vec<Option<Bytes>> {
+        let read = |&Wanted { file, offset, len }| {
+            let mut buffer = vec![0; len];
+            self.read_at(file, offset, &mut buffer).ok().map(|()| buffer.into())
+        };
+        wanted.iter().map(read).collect()
+    }
+
     /// A hint that the block at `offset` will soon be read.
     fn prefetch(&mut self, _file: FileId, _offset: u64) {}
 
@@ -31,6 +44,14 @@ pub trait ReadDisk {
     fn failed_reads(&self) -> u64 {
         0
     }
+}
+
+/// A run of whole blocks in a file.
+#[derive(Clone, Copy, Debug)]
+pub struct Wanted {
+    pub file: FileId,
+    pub offset: u64,
+    pub len: usize,
 }
 
 /// Read and write access to a folder's files.

@@ -7,10 +7,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use bytes::Bytes;
 use twinsite_protocol::types::extent::BLOCK;
 
 use super::retry::{retry, try_read};
-use super::{Disk, DiskError, FileId, Patience, ReadDisk};
+use super::{Disk, DiskError, FileId, Patience, ReadDisk, Wanted};
 
 /// A disk on which the bad blocks read as zeros, and so fail their checksums at once.
 pub(crate) struct Tolerant<'a, D> {
@@ -76,6 +77,10 @@ impl<D: ReadDisk> ReadDisk for Tolerant<'_, D> {
             }
         }
         Ok(())
+    }
+
+    fn read_all(&mut self, wanted: &[Wanted], depth: usize) -> Vec<Option<Bytes>> {
+        self.disk.read_all(wanted, depth)
     }
 
     fn prefetch(&mut self, file: FileId, offset: u64) {

@@ -28,7 +28,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use twinsite_protocol::node::{DurableState, NodeInput, Record};
 use twinsite_protocol::types::ids::{Lsn, NodeId};
-use twinsite_protocol::types::store::{StoreOp, Unencoded};
+use twinsite_protocol::types::store::{Change, StoreOp, Unencoded};
 
 use self::ballast::Ballast;
 use self::checkpointer::Checkpointer;
@@ -103,7 +103,12 @@ impl Engine {
         let mut store = lock(&self.store);
         for op in ops {
             match op {
-                StoreOp::Change(change) => store.apply(change),
+                StoreOp::Change(change) => {
+                    if matches!(change, Change::Write { .. }) {
+                        self.readers.note_host();
+                    }
+                    store.apply(change);
+                }
                 StoreOp::Query(id, query, asker) => {
                     self.readers.answer(id, store.read(query).asked_by(asker), asker)
                 }

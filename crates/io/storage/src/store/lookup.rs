@@ -15,7 +15,7 @@ use super::patches::{Patch, Patches};
 use super::root::Root;
 use super::stacks::LayerId;
 use crate::checksum;
-use crate::disk::{DiskError, Patience, ReadDisk, salvage};
+use crate::disk::{DiskError, FileId, Patience, ReadDisk, salvage};
 use crate::ranges::Ranges;
 
 /// A reader of one volume, which caches the last index page of each layer.
@@ -92,6 +92,11 @@ impl Span {
     pub(super) fn is_hole(&self) -> bool {
         matches!(self.found, Found::Content(Content::Zero(_)))
     }
+
+    /// Its blocks, if they are on the disk.
+    pub(super) fn entries(&self) -> &[Entry] {
+        if let Found::Blocks(entries) = &self.found { entries } else { &[] }
+    }
 }
 
 impl<'a> Lookup<'a> {
@@ -154,6 +159,11 @@ impl<'a> Lookup<'a> {
             }
         }
         Ok(Span { found: Found::Content(Content::Zero(bytes.end - bytes.start)), bytes })
+    }
+
+    /// Where the span's blocks start, if they are on the disk.
+    pub(super) fn locate(&self, span: &Span) -> Option<(FileId, u64)> {
+        span.entries().first().map(|first| self.root.data.locate(first.address))
     }
 
     /// Reads the second copies of the pages that the last span was looked up in.

@@ -29,6 +29,7 @@ mod mask;
 mod overlay;
 mod patches;
 mod query;
+mod read_ahead;
 mod root;
 #[cfg(test)]
 mod scale;

@@ -12,9 +12,11 @@ use twinsite_protocol::types::validate::PART_MAX;
 
 use super::lookup::{Damage, Lookup};
 use super::patches::Patches;
+use super::read_ahead::{Plan, ReadAhead};
 use super::root::Root;
 use super::stacks::LayerId;
 use super::{Generation, Store};
+use crate::checksum;
 use crate::disk::{DiskError, Patience, ReadDisk, with_shared_wait, without_wait};
 
 /// The most spans that one `Query::Map` examines.
@@ -43,12 +45,14 @@ enum QueryKind {
     Read { budget: u64 },
     Map,
     Digest { limit: u32 },
+    Inventory { limit: u32 },
 }
 
 impl PendingRead {
     pub(super) fn new(store: &Store, query: Query) -> PendingRead {
         let is_staged = matches!(query, Query::ReadStaged { .. });
-        let mut kept = None;
+        let (mut kept, end) = (None, VOLUME_SIZE_MAX / BLOCK);
+        let rest = |from: u64| vec![Extent::of_blocks(from.min(end)..end)];
         let (volume, mut extents, kind) = match query {
             Query::Read { volume, extents, budget }
             | Query::ReadStaged { volume, extents, budget } => {
@@ -59,10 +63,8 @@ impl PendingRead {
                 (volume, extents, QueryKind::Read { budget })
             }
             Query::Map { volume, extent } => (volume, vec![extent], QueryKind::Map),
-            Query::Digest { volume, from, limit } => {
-                let end = VOLUME_SIZE_MAX / BLOCK;
-                (volume, vec![Extent::of_blocks(from.min(end)..end)], QueryKind::Digest { limit })
-            }
+            Query::Digest { volume, from, limit } => (volume, rest(from), QueryKind::Digest { limit }),
+            Query::Inventory { volume, from, limit } => (volume, rest(from), QueryKind::Inventory { limit }),
         };
         let (mut stack, mut patches) = (store.stacks.to_read(volume, is_staged), &store.active);
         let mut frozen = store.frozen.clone();
@@ -96,6 +98,31 @@ impl PendingRead {
         self.extents.iter().map(|extent| extent.len).sum()
     }
 
+    /// About the most bytes of data that the answer takes from the disk.
+    pub(crate) fn cost(&self) -> u64 {
+        match self.kind {
+            QueryKind::Read { budget } => budget.min(self.reach()),
+            QueryKind::Digest { limit } => u64::from(limit) * BLOCK,
+            QueryKind::Map | QueryKind::Inventory { .. } => 0,
+        }
+    }
+
+    /// Fetches what these queries will read, with up to `depth` reads in flight. Returns the disk from
+    /// which to answer them.
+    pub(crate) fn read_ahead<'a, 'b, D: ReadDisk>(
+        all: impl Iterator<Item = &'b PendingRead>,
+        disk: &'a mut D,
+        depth: usize,
+    ) -> ReadAhead<'a, D> {
+        let plans = all.filter(|it| it.cost() > 0).map(|it| Plan {
+            lookup: it.lookup(),
+            extents: it.extents.clone(),
+            budget: it.cost(),
+            checks_copies: matches!(it.kind, QueryKind::Digest { .. }),
+        });
+        ReadAhead::fetch(disk, plans.collect(), depth)
+    }
+
     pub fn answer(&self, disk: &mut impl ReadDisk) -> Result<Answer, DiskError> {
         with_shared_wait(disk, self.patience(), |disk| self.look_up(disk))
     }
@@ -114,13 +141,17 @@ impl PendingRead {
         with_shared_wait(disk, patience, |disk| all.iter().map(|it| it.look_up(disk)).collect())
     }
 
-    fn look_up(&self, disk: &mut impl ReadDisk) -> Result<Answer, DiskError> {
+    fn lookup(&self) -> Lookup<'_> {
         let generations: Vec<_> =
             [&self.active].into_iter().chain(self.frozen.as_deref()).collect();
-        let lookup = &mut match self.kept {
+        match self.kept {
             Some(key) => Lookup::of_kept(key, &self.root, self.patience()),
             None => Lookup::new(&self.stack, &generations, &self.root, self.patience()),
-        };
+        }
+    }
+
+    fn look_up(&self, disk: &mut impl ReadDisk) -> Result<Answer, DiskError> {
+        let lookup = &mut self.lookup();
         match self.kind {
             QueryKind::Read { budget } => {
                 lookup.lost_sums = (self.asker == Asker::Source).then(Vec::new);
@@ -134,8 +165,9 @@ impl PendingRead {
                 })
             }
             QueryKind::Map => holes(disk, lookup, self.extents[0]).map(Answer::Map),
-            QueryKind::Digest { limit } => {
-                digest(disk, lookup, self.extents[0], limit).map(Answer::Digest)
+            QueryKind::Digest { limit } | QueryKind::Inventory { limit } => {
+                let trusts_index = matches!(self.kind, QueryKind::Inventory { .. });
+                digest(disk, lookup, self.extents[0], limit, trusts_index).map(Answer::Digest)
             }
         }
     }
@@ -213,7 +245,10 @@ fn digest(
     lookup: &mut Lookup,
     extent: Extent,
     limit: u32,
+    trusts_index: bool,
 ) -> Result<Digests, DiskError> {
+    // Only a block with this checksum can be all zeros, which takes a read to tell.
+    let zero_sum = checksum::of_block(&[0; BLOCK as usize]);
     let (mut blocks, mut offset) = (Vec::new(), extent.offset);
     let mut left = u64::from(limit.max(1));
     while offset < extent.end() && left > 0 {
@@ -234,7 +269,12 @@ fn digest(
             offset = end * BLOCK;
         } else {
             let (end, mut pieces) = (end.min(first + left), Vec::new());
-            lookup.fetch(disk, span, end * BLOCK, &mut pieces)?;
+            let entries = span.entries().iter().take_while(|it| it.block < end);
+            if trusts_index && !span.entries().is_empty() && entries.clone().all(|it| it.sum != zero_sum) {
+                blocks.extend(entries.map(|it| (it.block, (it.lost == 0).then_some([0; _]))));
+            } else {
+                lookup.fetch(disk, span, end * BLOCK, &mut pieces)?;
+            }
             pieces.iter().for_each(|piece| fingerprint_all(piece, &mut blocks));
             (offset, left) = (end * BLOCK, left - (end - first));
         }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::auto_converge::AutoConverge;
-use super::digest_compare::{self, DigestCompare};
+use super::digest_compare::DigestCompare;
 use super::lockstep::ShardLockstep;
 use super::map_transfer::MapTransfer;
 use super::path::QueuedChunk;
@@ -129,6 +129,8 @@ pub(super) struct Source {
     reading: VecDeque<PendingChunk>,
     sent: VecDeque<PendingChunk>,
     comparison: Option<DigestCompare>,
+    /// Whether the joiner listed no block in the last step of the comparison, or there has been none.
+    expects_blank: bool,
     map_transfer: MapTransfer,
     pub(super) auto_converge: AutoConverge,
 }
@@ -166,6 +168,7 @@ impl Source {
             reading: VecDeque::new(),
             sent: VecDeque::new(),
             comparison: None,
+            expects_blank: true,
             map_transfer: MapTransfer::default(),
             auto_converge: AutoConverge::default(),
         };
@@ -428,10 +431,10 @@ impl Source {
         match self.dirty_log(cx).next_to_compare().filter(|_| self.comparison.is_none()) {
             Some((volume, from)) => {
                 cx.shared.resync.window.take(COMPARISON_COST);
-                self.comparison =
-                    Some(DigestCompare { volume, began: cx.now, ours: None, theirs: None });
+                let (step, query) = DigestCompare::begin(cx.now, (volume, from), self.expects_blank);
+                self.comparison = Some(step);
                 self.send(cx, ResyncMessage::Survey { volume, from });
-                self.query(cx, digest_compare::query(volume, from), SourceQuery::DigestCompare);
+                query.into_iter().for_each(|it| self.query(cx, it, SourceQuery::DigestCompare));
             }
             None => self.read_chunk(cx),
         }
@@ -590,8 +593,9 @@ impl Source {
             }
             (_, ResyncMessage::Room(room)) => cx.shared.resync.path(self.joiner).room = room,
             (Phase::Copying, ResyncMessage::Surveyed(theirs)) => {
-                if let Some(comparison) = &mut self.comparison {
-                    comparison.theirs = Some(theirs);
+                self.expects_blank = theirs.blocks.is_empty();
+                if let Some(query) = self.comparison.as_mut().and_then(|it| it.hear(theirs)) {
+                    self.query(cx, query, SourceQuery::DigestCompare);
                 }
             }
             (Phase::Copying, ResyncMessage::Staged { id, room }) => {

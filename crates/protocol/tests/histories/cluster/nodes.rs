@@ -8,7 +8,7 @@ use twinsite_protocol::types::extent::Piece;
 use twinsite_protocol::types::ids::{NodeId, Peer};
 use twinsite_protocol::types::scrub::Completeness;
 use twinsite_protocol::types::status::ReplicaStatus;
-use twinsite_protocol::types::store::{Answer, Asker, StoreOp};
+use twinsite_protocol::types::store::{Answer, Asker, Query, StoreOp};
 use twinsite_protocol::{Event, Machine};
 
 use super::store::{self, Store};
@@ -175,6 +175,7 @@ impl Cluster {
                 Some(NodeOutput::Store(StoreOp::Query(query_id, query, asker))) => {
                     let start = host.answers.back().map_or(self.now, |(ready, _)| *ready);
                     let is_told = host.fails_reads && asker == Asker::Export;
+                    let reads_data = !matches!(query, Query::Inventory { .. });
                     let answer = match host.store.answer(query) {
                         Answer::Read(pieces) if is_told && pieces.iter().any(Piece::is_lost) => {
                             Answer::ReadInPart(pieces)
@@ -184,7 +185,10 @@ impl Cluster {
                         }
                         answer => answer,
                     };
-                    let blocks = if let Answer::Digest(it) = &answer { it.blocks.len() } else { 0 };
+                    let blocks = match &answer {
+                        Answer::Digest(it) if reads_data => it.blocks.len(),
+                        _ => 0,
+                    };
                     let took = self.query_time + host.query_delay + self.block_time * blocks as u32;
                     host.answers.push_back((start + took, NodeInput::Answer(query_id, answer)));
                 }

@@ -138,7 +138,9 @@ pub(crate) fn moves(state: &State) -> Vec<(Group, Vec<Move>)> {
                 placer.give_back(group, placement, to);
                 Some(Move { from: placement, to, reason })
             }
-            (None, MoveReason::NoRoom | MoveReason::LostBlocks) => None,
+            (None, MoveReason::LostBlocks) => None,
+            (None, MoveReason::NoRoom) => room_wanted(state, &GroupHealth::of(state, original), original, placement)
+                .and_then(|bytes| placer.relocate_for_room(group, placement, bytes, &former)),
             (None, _) => placer.relocate(group, placement, reason, &former),
         };
         let Some(step) = step else { continue };
@@ -303,8 +305,10 @@ fn move_candidates(state: &State) -> Vec<(MoveReason, &Group, Placement)> {
                     && predecessor(state, group, placement)
                         .is_some_and(|node| config.fallback.contains(&node));
                 let must_go = must_go.or(would_lose.then_some(MoveReason::LostBlocks));
-                let is_stuck = blocks_its_site(config, &health, placement)
-                    && predecessor(state, group, placement).is_some();
+                let is_stuck = (blocks_its_site(config, &health, placement)
+                    && predecessor(state, group, placement).is_some())
+                    || (room_wanted(state, &health, group, placement).is_some()
+                    && predecessor(state, group, placement).is_none());
                 let shared_host = (shares_host(state, group, placement)
                     && health.is_fully_in_sync())
                 .then_some(MoveReason::SharedHost);
@@ -366,6 +370,19 @@ fn blocks_its_site(config: &Config, health: &GroupHealth, placement: Placement) 
     is_site_out(config, placement)
         && !has_last_image(config, placement)
         && health.has_no_room(placement.node)
+}
+
+/// The bytes that the copies on `placement`'s node need, if they lack room there and have never been
+/// members, so that nothing is lost if they start again elsewhere.
+fn room_wanted(
+    state: &State,
+    health: &GroupHealth,
+    group: &Group,
+    placement: Placement,
+) -> Option<u64> {
+    let mut known = state.config(group.id)?.placements();
+    let bytes = health.room_wanted_on(placement.node)?;
+    known.all(|it| !it.node.shares_disk_with(placement.node)).then_some(bytes)
 }
 
 #[cfg(test)]

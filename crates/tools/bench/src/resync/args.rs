@@ -28,6 +28,12 @@ pub(crate) struct ResyncArgs {
     /// How many pairs of nodes share the link.
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u32).range(1..=32))]
     pub(super) pairs: u32,
+    /// How many volumes each group has. They are dealt to the lanes in turn.
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u32).range(1..=64))]
+    pub(super) volumes: u32,
+    /// Evict the lab's files from the page cache before each heal.
+    #[arg(long)]
+    pub(super) cold: bool,
     /// How much is written during a cut, as the time that an idle link needs for it.
     #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = backlog)]
     pub(super) backlog: Duration,

@@ -23,6 +23,9 @@ struct Progress {
 
 impl<'a> Monitor<'a> {
     pub(super) fn heal(scenario: &'a Scenario<'a>) -> anyhow::Result<Monitor<'a>> {
+        if scenario.args.cold {
+            scenario.testbed.evict();
+        }
         let first = scenario.testbed.read_link()?;
         scenario.testbed.lab("heal")?;
         Ok(Monitor { scenario, first, readings: Vec::new(), groups: BTreeMap::new() })

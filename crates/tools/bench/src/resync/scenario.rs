@@ -42,8 +42,9 @@ pub(super) struct Scenario<'a> {
     stop: &'a AtomicBool,
 }
 
-/// Volumes of one size, each in a group of the same name.
+/// Groups with equally many volumes, all of one size.
 pub(super) struct VolumeSet {
+    groups: Vec<String>,
     volumes: Vec<u32>,
     blocks: u64,
 }
@@ -67,8 +68,8 @@ impl<'a> Scenario<'a> {
         let scenario = Scenario {
             args,
             testbed: Testbed::start(args)?,
-            stale: VolumeSet::add_to(&mut volumes, "stale", groups, blocks),
-            bystanders: VolumeSet::add_to(&mut volumes, "bystander", args.pairs, BYSTANDER_BLOCKS),
+            stale: VolumeSet::add_to(&mut volumes, args, "stale", groups, blocks),
+            bystanders: VolumeSet::add_to(&mut volumes, args, "bystander", args.pairs, BYSTANDER_BLOCKS),
             checker: Checker::new(&volumes, 1.0, Initial::Zeros),
             volumes,
             skew,
@@ -80,10 +81,11 @@ impl<'a> Scenario<'a> {
     }
 
     pub(super) fn create(&self, set: &VolumeSet) -> anyhow::Result<()> {
-        for Volume { name, used, .. } in set.volumes.iter().map(|volume| self.volumes.get(*volume))
-        {
-            self.testbed.admin(&format!("group create {name} --prefer a"))?;
-            self.testbed.admin(&format!("volume create {name} --group {name} --size {used}"))?;
+        for (group, volumes) in set.groups.iter().zip(set.volumes.chunks(self.args.volumes as usize)) {
+            self.testbed.admin(&format!("group create {group} --prefer a"))?;
+            for Volume { name, used, .. } in volumes.iter().map(|it| self.volumes.get(*it)) {
+                self.testbed.admin(&format!("volume create {name} --group {group} --size {used}"))?;
+            }
         }
         self.await_state(set, "in-sync")
     }
@@ -189,10 +191,9 @@ impl<'a> Scenario<'a> {
     }
 
     fn await_state(&self, set: &VolumeSet, state: &str) -> anyhow::Result<()> {
-        let in_set = |name: &str| set.volumes.iter().any(|it| self.volumes.get(*it).name == name);
         self.poll(&format!("the groups to be {state}"), || {
             let groups = self.testbed.groups()?;
-            Ok(groups.iter().all(|group| group.state == state || !in_set(&group.name)))
+            Ok(groups.iter().all(|group| group.state == state || !set.groups.contains(&group.name)))
         })
     }
 
@@ -215,14 +216,17 @@ impl<'a> Scenario<'a> {
 }
 
 impl VolumeSet {
-    fn add_to(volumes: &mut Volumes, prefix: &str, count: u32, blocks: u64) -> VolumeSet {
+    /// Adds `groups` groups of `blocks` blocks each.
+    fn add_to(volumes: &mut Volumes, args: &ResyncArgs, prefix: &str, groups: u32, blocks: u64) -> VolumeSet {
+        let (count, blocks) = (groups * args.volumes, blocks.div_ceil(args.volumes.into()));
+        let groups = (0..groups).map(|it| format!("{prefix}-{it}")).collect();
         let (first, used) = (volumes.all.len() as u32, blocks * u64::from(BLOCK));
         volumes.all.extend((0..count).map(|it| Volume {
             name: format!("{prefix}-{it}"),
             used,
             cell: BLOCK,
         }));
-        VolumeSet { volumes: (first..first + count).collect(), blocks }
+        VolumeSet { groups, volumes: (first..first + count).collect(), blocks }
     }
 }
 

@@ -6,6 +6,7 @@ use std::time::Instant;
 use std::{fs, thread};
 
 use anyhow::{Context, ensure};
+use rustix::fs::{Advice, fadvise};
 use serde::Deserialize;
 use tempfile::TempDir;
 
@@ -78,6 +79,20 @@ impl Testbed {
         Ok(serde_json::from_slice(&self.lab("link-stats --json")?)?)
     }
 
+    /// Takes the lab's files out of the page cache. One that has just been replaced is passed over.
+    pub(super) fn evict(&self) {
+        let files = self.files().filter(|path| path.is_file());
+        for file in files.filter_map(|path| fs::File::open(path).ok()) {
+            file.sync_data().ok();
+            fadvise(file, 0, None, Advice::DontNeed).ok();
+        }
+    }
+
+    fn files(&self) -> impl Iterator<Item = PathBuf> + use<> {
+        let files = entries(self.dir.path()).flat_map(|folder| entries(&folder));
+        files.flat_map(|file_or_lane| entries(&file_or_lane).chain([file_or_lane]))
+    }
+
     /// Runs `twinsite lab WORDS`.
     pub(super) fn lab(&self, words: &str) -> anyhow::Result<Vec<u8>> {
         self.run(&format!("lab {words}"), "--dir")
@@ -105,8 +120,7 @@ impl Drop for Testbed {
         }
         // A file system that discards each extent as it frees it takes minutes over scattered
         // blocks, so the files are deleted in parallel.
-        let files = entries(self.dir.path()).flat_map(|folder| entries(&folder));
-        let files = files.flat_map(|file_or_lane| entries(&file_or_lane).chain([file_or_lane]));
+        let files = self.files();
         thread::scope(|scope| files.for_each(|file| _ = scope.spawn(|| fs::remove_file(file))));
     }
 }

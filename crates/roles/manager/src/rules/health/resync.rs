@@ -40,6 +40,18 @@ impl<'a> GroupHealth<'a> {
         self.resyncs().any(|resync| resync.joiner == node && self.shortage(resync).is_some())
     }
 
+    /// If some lane of `node` is short of space, the bytes that all its lanes have staged and are known
+    /// to need.
+    pub(crate) fn room_wanted_on(&self, node: NodeId) -> Option<u64> {
+        let all = || self.resyncs().filter(|resync| resync.joiner.shares_disk_with(node));
+        let needed = |resync: &ResyncStatus| match resync.state {
+            ResyncState::NoRoom { needed, .. } => Some(needed),
+            _ => None,
+        };
+        let needed = all().filter_map(needed).reduce(u64::saturating_add)?;
+        Some(needed.saturating_add(reading(all()).copied_bytes))
+    }
+
     /// Whether a source lists `node` as away. The source's report may be older than the joiner's,
     /// so the resync may have begun all the same.
     pub(crate) fn may_have_begun_to_catch_up(&self, node: NodeId) -> bool {

@@ -12,7 +12,8 @@ use crate::catalog::Group;
 pub(crate) enum MoveReason {
     Repair,
     Drain,
-    /// The new node has no room for the copy, and the node that it was to replace can take it back.
+    /// The new node has no room for the copy. The node that it was to replace takes it back, or else one
+    /// with more room takes it.
     NoRoom,
     /// The site's other copy is on the same machine. The copy moves only if that parts them.
     SharedHost,
@@ -89,6 +90,24 @@ impl Placer {
         self.add_incoming(new?, weight);
         self.loads.shift(from.node, self.nodes[new?].node, load);
         Some(Move { from, to: self.nodes[new?].node, reason })
+    }
+
+    /// The same for a new copy whose node cannot hold its `bytes`. The next node must have that much
+    /// more room, so that the copy never moves in a circle.
+    pub(crate) fn relocate_for_room(
+        &mut self,
+        group: &Group,
+        from: Placement,
+        bytes: u64,
+        former: &[NodeId],
+    ) -> Option<Move> {
+        let least = self.nodes[self.index(from.node)?].free_bytes.saturating_add(bytes);
+        let tight = self.nodes.iter().filter(|it| it.free_bytes <= least).map(|it| it.node);
+        let barred = Vec::from_iter(tight.chain(former.iter().copied()));
+        let step = self.relocate(group, from, MoveReason::NoRoom, &barred)?;
+        let to = self.index(step.to)?;
+        self.nodes[to].free_bytes -= bytes;
+        Some(step)
     }
 
     /// Updates the loads for a placement that goes back to the node that it was to replace.

@@ -44,6 +44,7 @@ const CASES: &[Case] = &[
     case("copy-uniform", UNIFORM, Kind::Copy),
     case("copy-skewed", SKEWED, Kind::Copy),
     case("copy-crash", SKEWED, Kind::CopyAfterCrash),
+    case("share-25-uniform", UNIFORM, Kind::Share { live: 0.25 }),
     case("share-50-uniform", UNIFORM, Kind::Share { live: 0.50 }),
     case("share-50-skewed", SKEWED, Kind::Share { live: 0.50 }),
     case("share-82-uniform", UNIFORM, Kind::Share { live: 0.82 }),
