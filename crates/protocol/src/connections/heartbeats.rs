@@ -8,6 +8,7 @@
 //! a heartbeat when the round is nearly due. Processes thus synchronise their rounds, and an idle
 //! one wakes for a few batches of heartbeats instead of for each.
 
+use std::ops::Bound::{Excluded, Included};
 use std::time::Duration;
 
 use super::path_test::{own_verdict, padding};
@@ -44,6 +45,11 @@ impl Connections {
             state.last_heard = now;
         }
         connection.handle_heartbeat(now, heartbeat);
+        let checks = &mut connection.checks;
+        let newly_passed = (Excluded(checks.woken), Included(checks.passed));
+        self.woken.extend(self.awaiting_echo.extract_if(newly_passed, |_, _| true).map(|it| it.1));
+        checks.woken = checks.passed;
+        let is_urgent = checks.take_turn() || is_urgent;
         state.pace.note_announced(now, heartbeat.sent);
         state.peer_verdict = heartbeat.verdict;
         if now + ROUND_EARLY_MAX >= self.next_round {

@@ -45,14 +45,29 @@ impl Connections {
         self.last_check
     }
 
-    /// Sends `peer` the latest check, at once unless an earlier one is unanswered.
-    pub(crate) fn send_check(&mut self, now: Instant, peer: Peer) {
+    /// Sends `peer` the latest check, unless it has been sent `needed`. If too many are unanswered, the
+    /// check goes out with the next echo.
+    pub(crate) fn send_check(&mut self, now: Instant, peer: Peer, needed: LeaseCheck) {
         let Some(state) = self.peers.get_mut(&peer) else { return };
         let Some(Connection { checks, up: true, .. }) = &mut state.connection else { return };
+        if checks.sent >= needed {
+            return;
+        }
         checks.wanted = self.last_check;
-        if checks.echoed == checks.sent && checks.sent < checks.wanted {
+        if checks.take_turn() {
             state.heartbeat(now, peer, &mut self.outgoing);
         }
+    }
+
+    /// Has `group` woken once, when any peer has echoed `check` or else at the next tick. The tick lets
+    /// it send the check again on a new connection.
+    pub(crate) fn await_echo(&mut self, check: LeaseCheck, group: GroupId) {
+        self.awaiting_echo.insert(check, group);
+    }
+
+    /// The next group that [`Connections::await_echo`] has woken.
+    pub(crate) fn next_woken(&mut self) -> Option<GroupId> {
+        self.woken.pop_front()
     }
 
     pub(crate) fn has_passed_check(&self, peer: Peer, check: LeaseCheck) -> bool {

@@ -14,7 +14,7 @@ mod peer;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use self::dialling::LINGER;
@@ -61,6 +61,9 @@ pub(crate) struct Connections {
     last_tick: Instant,
     next_round: Instant,
     last_check: LeaseCheck,
+    /// The groups that wait for a check. An echo wakes only those whose check it answers.
+    awaiting_echo: BTreeMap<LeaseCheck, GroupId>,
+    woken: VecDeque<GroupId>,
     /// When this process last started, resumed from a pause, withdrew or came back.
     awake_since: Instant,
     withdrawn: bool,
@@ -81,6 +84,8 @@ impl Connections {
             last_tick: now,
             next_round: now,
             last_check: LeaseCheck(0),
+            awaiting_echo: BTreeMap::new(),
+            woken: VecDeque::new(),
             awake_since: now,
             withdrawn: false,
             changes: Vec::new(),
@@ -262,6 +267,7 @@ impl Connections {
     fn tick(&mut self, now: Instant) {
         let span = now.since(std::mem::replace(&mut self.last_tick, now));
         self.new_verdicts.clear();
+        self.woken.extend(std::mem::take(&mut self.awaiting_echo).into_values());
         for (peer, state) in &mut self.peers {
             state.pace.tick(now, span, state.connection.as_ref().map(|it| it.received));
             if state.connection.as_ref().is_some_and(|it| it.has_stalled(now)) {

@@ -1,5 +1,6 @@
 //! The state of one peer, and of the present connection to it.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::pace::PathPace;
@@ -9,6 +10,10 @@ use crate::wire::heartbeat::{Heartbeat, LeaseCheck, PathVerdict};
 /// A connection is closed if messages are outstanding on its data channel and none arrives for this
 /// long.
 const DATA_CHANNEL_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The most lease checks that may be unanswered on a connection. It bounds their cost, and a read that
+/// finds no room waits about this fraction of a round trip.
+pub(super) const UNANSWERED_CHECKS_MAX: usize = 16;
 
 /// The state of one connection to a peer.
 #[derive(Default)]
@@ -41,11 +46,23 @@ pub(super) struct Connection {
 pub(super) struct Checks {
     pub(super) wanted: LeaseCheck,
     pub(super) sent: LeaseCheck,
-    pub(super) echoed: LeaseCheck,
+    /// Those that got a heartbeat of their own and have no echo yet, the oldest first.
+    unanswered: VecDeque<LeaseCheck>,
     /// Its echo counted as a lease.
     pub(super) passed: LeaseCheck,
+    /// The group that waited for it has been woken.
+    pub(super) woken: LeaseCheck,
     /// The peer's own.
     pub(super) received: LeaseCheck,
+}
+
+impl Checks {
+    /// Whether the caller must send a heartbeat now, for a check that is wanted and has room.
+    pub(super) fn take_turn(&mut self) -> bool {
+        let is_due = self.sent < self.wanted && self.unanswered.len() < UNANSWERED_CHECKS_MAX;
+        self.unanswered.extend(is_due.then_some(self.wanted));
+        is_due
+    }
 }
 
 impl Connection {
@@ -53,7 +70,7 @@ impl Connection {
         self.peer_clock = Some((heartbeat.clock, now));
         self.checks.received = self.checks.received.max(heartbeat.check);
         let check = heartbeat.check_echo.min(self.checks.sent);
-        self.checks.echoed = self.checks.echoed.max(check);
+        self.checks.unanswered.retain(|it| *it > check);
         (self.announced, self.owes_padding) = (heartbeat.sent, heartbeat.wants_padding);
         if heartbeat.sent > self.received {
             self.data_stalled_since.get_or_insert(now);

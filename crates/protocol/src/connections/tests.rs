@@ -76,3 +76,32 @@ fn the_connection_after_a_stall_is_tested_until_padding_has_arrived() {
     connections.handle::<()>(now, Event::Message(peer, padding));
     assert_eq!(asks(&mut connections, 1), Some(false));
 }
+
+#[test]
+fn unanswered_checks_are_bounded_and_an_echo_wakes_only_its_own_groups() {
+    let (now, peer) = (Instant(0), Peer::Node(NodeId(1)));
+    let connections = &mut Connections::new(now);
+    let echo = |connections: &mut Connections, check| {
+        let heartbeat = Heartbeat { check_echo: LeaseCheck(check), ..heartbeat(now, 0) };
+        connections.handle::<()>(now, Event::Message(peer, Message::Heartbeat(heartbeat)));
+    };
+    let sent = |connections: &mut Connections| {
+        Vec::from_iter(connections.outgoing.drain(..).filter_map(|it| match it {
+            Outgoing::Send(_, Message::Heartbeat(heartbeat)) => Some(heartbeat.check.0),
+            _ => None,
+        }))
+    };
+    connections.handle::<()>(now, Event::Connected(peer));
+    echo(connections, 0);
+    sent(connections);
+
+    for group in (1..=100).map(GroupId) {
+        let check = connections.begin_check();
+        connections.send_check(now, peer, check);
+        connections.await_echo(check, group);
+    }
+    assert_eq!(sent(connections), Vec::from_iter(1..=peer::UNANSWERED_CHECKS_MAX as u64));
+    echo(connections, 2);
+    assert_eq!(sent(connections), [100]);
+    assert_eq!(connections.woken, [GroupId(1), GroupId(2)]);
+}

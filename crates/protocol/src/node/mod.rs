@@ -464,11 +464,10 @@ impl Machine for Node {
                 self.handle_input(now, input);
                 self.handle_changes(now);
             }
-            None => {
-                while let Some(group) = self.shared.checking.pop() {
-                    self.shared.touched.push(group);
-                }
-            }
+            None => {}
+        }
+        while let Some(group) = self.shared.connections.next_woken() {
+            self.shared.touched.push(group);
         }
     }
 

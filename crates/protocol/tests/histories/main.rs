@@ -23,6 +23,7 @@ mod omission;
 mod pacing;
 mod passed_over;
 mod paused_gateway;
+mod read_trips;
 mod refill;
 mod repairs;
 mod resync;

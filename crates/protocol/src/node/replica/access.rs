@@ -39,7 +39,7 @@ impl Replica {
     /// the others.
     pub(super) fn check_leases(&mut self, cx: &mut Cx) {
         let Placement { shard, site, .. } = cx.durable.placement;
-        while let Some(check) = self.view.as_ref().and_then(OpenView::awaited_check) {
+        while let Some((check, newest)) = self.view.as_ref().and_then(OpenView::awaited_checks) {
             let Some(config) = cx.membership() else { return };
             let has_passed = |peer| {
                 cx.shared.connections.has_passed_check(peer, check)
@@ -55,8 +55,10 @@ impl Replica {
                 peers.extend(witness.map(|it| Peer::Witness(it.term.witness)));
                 peers.extend(self.other_site(site));
             }
-            peers.into_iter().for_each(|peer| cx.shared.connections.send_check(cx.now, peer));
-            return cx.shared.checking.push(cx.group);
+            peers
+                .into_iter()
+                .for_each(|peer| cx.shared.connections.send_check(cx.now, peer, newest));
+            return cx.shared.connections.await_echo(check, cx.group);
         }
     }
 

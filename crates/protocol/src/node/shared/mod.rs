@@ -63,8 +63,6 @@ pub(super) struct Shared {
     // Which replica runs next.
     /// The replicas to advance at the next poll.
     pub(super) touched: ReadyQueue<GroupId>,
-    /// The replicas to advance when a heartbeat arrives, since it may echo their lease checks.
-    pub(super) checking: ReadyQueue<GroupId>,
     pub(super) timers: Timers,
     /// When the next step of the background scrub is due, for each shard that this node sequences.
     pub(super) scrubs: Timers,
@@ -115,7 +113,6 @@ impl Shared {
             disk: DiskVerdict::default(),
             outputs: Vec::new(),
             touched: ReadyQueue::default(),
-            checking: ReadyQueue::default(),
             timers: Timers::default(),
             scrubs: Timers::default(),
             writes: WriteAdmission::new(),

@@ -346,9 +346,9 @@ impl OpenView {
         self.service.unchecked.push_back((check, cx.now, caller, request));
     }
 
-    /// The lease check that the oldest request waits for.
-    pub(in crate::node) fn awaited_check(&self) -> Option<LeaseCheck> {
-        self.service.unchecked.front().map(|(check, ..)| *check)
+    /// The lease checks that the oldest and the newest request wait for.
+    pub(in crate::node) fn awaited_checks(&self) -> Option<(LeaseCheck, LeaseCheck)> {
+        Some((self.service.unchecked.front()?.0, self.service.unchecked.back()?.0))
     }
 
     pub(in crate::node) fn pass_check(&mut self, cx: &mut Cx) {
