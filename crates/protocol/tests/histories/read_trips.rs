@@ -1,14 +1,18 @@
 //! How many hops a read takes. Each takes one step of the cluster.
 
+use std::time::Duration;
+
 use twinsite_protocol::gateway::Command;
 use twinsite_protocol::types::extent::Extent;
 use twinsite_protocol::types::ids::Site;
+use twinsite_protocol::types::time::TICK;
 
-use crate::cluster::Cluster;
+use crate::cluster::{A, B, Cluster};
 
 /// Issues a read in each of `reads` steps, and returns the most steps that one takes.
-fn most_steps(reads: usize) -> usize {
+fn most_steps(reads: usize, query_time: Duration) -> usize {
     let mut cluster = Cluster::in_sync();
+    cluster.query_time = query_time;
     cluster.write(Site::A, 0..8, 1);
     cluster.run_for(1000);
     let mut all = Vec::new();
@@ -26,5 +30,28 @@ fn most_steps(reads: usize) -> usize {
 
 #[test]
 fn a_read_does_not_wait_for_the_lease_check_of_an_earlier_one() {
-    assert_eq!(most_steps(40), most_steps(1));
+    assert_eq!(most_steps(40, Duration::ZERO), most_steps(1, Duration::ZERO));
+}
+
+#[test]
+fn the_store_is_read_during_the_lease_check() {
+    // The request, the check, its echo and the reply.
+    assert_eq!([Duration::ZERO, TICK / 5 * 2].map(|it| most_steps(1, it)), [5; 2]);
+}
+
+#[test]
+fn neither_data_nor_an_error_is_given_without_the_check() {
+    for (blocks, is_rotten) in [(0..1, false), (0..1, true), (1 << 30..(1 << 30) + 1, false)] {
+        let mut cluster = Cluster::in_sync();
+        cluster.write(Site::A, 0..8, 1);
+        cluster.run_for(1000);
+        if is_rotten {
+            [A, B].into_iter().for_each(|node| cluster.rot(node, 0..8));
+        }
+        cluster.cut_link();
+        let tag =
+            cluster.request(Site::A, Command::Read(Extent::of_blocks(blocks), <_>::default()));
+        cluster.run_for(500);
+        assert_eq!(cluster.outcome(tag), None);
+    }
 }

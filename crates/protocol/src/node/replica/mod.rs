@@ -27,14 +27,14 @@ use super::other_shards::OtherShards;
 use super::peers::{PeerReplica, PeerReplicas};
 use super::proposer_client::ProposerClient;
 use super::resync::{Allowances, Joiner, SourceQuery, Sources};
-use super::shared::{Caller, Cx, Shared, Written};
-use super::view::{Damage, OpenView, ViewQuery};
+use super::shared::{Cx, Shared, Written};
+use super::view::{ClientQuery, Damage, OpenView, ViewQuery};
 use crate::connections::Change;
 use crate::membership::Fitness;
 use crate::types::claim::Claim;
 use crate::types::class::Class;
 use crate::types::config::{Config, ConfigId, LogPoint};
-use crate::types::ids::{Lsn, NodeId, Peer, Site, VolumeId, WitnessId};
+use crate::types::ids::{Lsn, NodeId, Peer, Site, WitnessId};
 use crate::types::position::View;
 use crate::types::resync::Attempt;
 use crate::types::scrub::{Completeness, Rescrub};
@@ -50,12 +50,6 @@ use crate::wire::message::{
 /// How often a copy may work out its position again with no new event. A few rounds settle it. Two
 /// rules that undid each other would go on, and queue messages until the machine had no memory left.
 const ROUNDS_MAX: u32 = 1000;
-
-/// A gateway's read or block status request that is at the store.
-pub(super) struct ClientQuery {
-    pub(super) caller: Caller,
-    pub(super) volume: VolumeId,
-}
 
 /// Why a query was sent to the store, which decides who handles the answer.
 pub(super) enum Purpose {

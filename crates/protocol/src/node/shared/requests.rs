@@ -22,6 +22,8 @@ pub(in crate::node) struct Queries {
     pub(in crate::node) pending: BTreeMap<QueryId, (GroupId, Purpose)>,
     /// How many of them are steps of a scrub.
     pub(in crate::node) scrub_steps: u32,
+    /// The bytes of the hosts' reads that have begun, and whose lease checks have not passed.
+    pub(in crate::node) read_ahead: u64,
     last: QueryId,
     /// The writes and repairs since the oldest pending query, each with the last query before it.
     writes: VecDeque<(QueryId, ImageId, Extent)>,
@@ -37,6 +39,7 @@ impl Queries {
         Queries {
             pending: BTreeMap::new(),
             scrub_steps: 0,
+            read_ahead: 0,
             last: QueryId(0),
             writes: VecDeque::new(),
             forgotten: QueryId(0),

@@ -16,7 +16,9 @@
 //! Messages between two members arrive in order, so a member matches each index that it gets back
 //! to the oldest entry that it has forwarded. A message that does not fit ends the view.
 
+mod checks;
 mod fair_queue;
+mod reads;
 mod recent_writes;
 mod repair;
 mod service;
@@ -24,10 +26,12 @@ mod verify;
 
 use std::collections::{BTreeSet, VecDeque};
 
+use self::checks::Checks;
+use self::reads::Reads;
+pub(super) use self::reads::{ClientQuery, answer_caller};
 use self::recent_writes::{Mark, RecentWrites};
 pub(super) use self::repair::Damage;
 use self::repair::Repairer;
-pub(super) use self::service::answer_caller;
 use self::service::{Admitted, Service};
 use self::verify::Verifier;
 use super::durable_state::Step;
@@ -90,6 +94,8 @@ pub(super) struct OpenView {
     follows_layout: bool,
     recent_writes: RecentWrites,
     service: Service,
+    checks: Checks,
+    reads: Reads,
     repairer: Repairer,
     /// This replica's answer to a step of the scrub. It is held until repair of the damage that it
     /// shows has been tried.
@@ -141,6 +147,8 @@ impl OpenView {
                 cx.durable.log.end().index,
             ),
             service: Service::new(cx),
+            checks: Checks::default(),
+            reads: Reads::default(),
             repairer: Repairer::default(),
             unsent_digests: None,
             verifier: Verifier::resume(&cx.durable.log),
@@ -154,7 +162,9 @@ impl OpenView {
                 admitted.cancel(cx, Reply::Retry);
             }
         }
+        self.checks.close(cx);
         self.service.close(cx);
+        self.reads.close(cx);
         self.repairer.close(cx);
         cx.shared.scrubs.cancel(cx.group);
     }
@@ -298,7 +308,7 @@ impl OpenView {
                 self.append(cx, entry, None);
             }
             ViewMessage::Fetch { id, volume, extents } => {
-                self.service.fetch(cx, from, id, volume, extents)?
+                self.reads.fetch(cx, from, id, volume, extents)?
             }
             ViewMessage::Deleted(volume) if sequencing => {
                 self.append(cx, Entry::Delete { volume }, None);
@@ -464,7 +474,7 @@ impl OpenView {
     ) {
         match (query, answer) {
             (ViewQuery::Fetch(node, id, volume), Answer::Read(pieces)) => {
-                self.service.fetches -= 1;
+                self.reads.fetches -= 1;
                 self.note_damage(cx, volume, &pieces, written);
                 self.send(cx, node, ViewMessage::Fetched(id, pieces));
             }

@@ -2,36 +2,28 @@
 //!
 //! A write waits until the replica holds its leases and the windows have room. It is then
 //! **admitted**: sent to the log, and answered when it commits.
-//!
-//! A read waits for a [check](crate::connections) of the leases that began after it arrived, and so
-//! does a write that is refused or whose group needs both sites. A read then gets a **barrier**, the index of the last uncommitted
-//! entry that overlaps it, and is answered from the store once that entry has committed. Another
-//! member may already have acknowledged that entry, so answering sooner could return stale data.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::checks::Held;
 use super::fair_queue::FairQueue;
+use super::reads::Wanted;
 use super::recent_writes::Mark;
-use super::{OpenView, OutOfStep, ViewQuery, has_expired};
+use super::{OpenView, has_expired};
 use crate::log::Entry;
 use crate::log::history::Verdict;
 use crate::mutants::{self, Mutant};
-use crate::node::replica::{ClientQuery, Purpose};
-use crate::node::shared::{Caller, Cx, Written};
+use crate::node::shared::{Caller, Cx};
 use crate::types::class::{BULK_PART, Class};
 use crate::types::config::LogPoint;
-use crate::types::extent::{Extent, Piece};
-use crate::types::fence::FencingToken;
-use crate::types::ids::{NodeId, VolumeId};
+use crate::types::ids::VolumeId;
 use crate::types::outcome::{Failure, Outcome};
 use crate::types::position::Index;
 use crate::types::scrub::Rescrub;
-use crate::types::store::{Answer, Query};
 use crate::types::time::{Instant, TICK};
-use crate::types::validate::{PART_MAX, Validate};
-use crate::wire::heartbeat::LeaseCheck;
-use crate::wire::message::{FetchId, Reply, Request};
+use crate::types::validate::Validate;
+use crate::wire::message::{Reply, Request};
 
 /// The most bytes that one replica may have admitted and not yet committed, for small and for bulk
 /// writes. It bounds the log tail that a view change must carry.
@@ -45,10 +37,7 @@ const QUEUE_MAX: usize = 1 << 16;
 
 /// This long after a write has expired or a read has got its barrier, its gateway no longer waits for
 /// it. The queues are searched for such requests at the same interval.
-const GIVEN_UP_AFTER: Duration = Duration::from_secs(10);
-
-/// The most fetches that may wait at a replica. Each other member sends only a few at a time.
-const FETCHES_MAX: usize = 64;
+pub(super) const GIVEN_UP_AFTER: Duration = Duration::from_secs(10);
 
 /// A write that has been admitted, and counts against the windows until it is answered.
 pub(super) struct Admitted {
@@ -86,34 +75,12 @@ impl Admitted {
     }
 }
 
-/// A read for a gateway, or a fetch for another member's repair.
-enum Read {
-    Data(Caller, VolumeId, Extent, FencingToken),
-    Map(Caller, VolumeId, Extent, FencingToken),
-    Describe { caller: Caller, volume: VolumeId, follows_writes: bool },
-    Fetch(NodeId, FetchId, VolumeId, Vec<Extent>),
-}
-
-impl Read {
-    fn caller(&self) -> Option<Caller> {
-        match *self {
-            Read::Data(caller, ..) | Read::Map(caller, ..) | Read::Describe { caller, .. } => {
-                Some(caller)
-            }
-            Read::Fetch(..) => None,
-        }
-    }
-}
-
-/// The requests that wait at one replica. Arrays are indexed by [`Class`].
+/// The writes that wait at one replica. Arrays are indexed by [`Class`].
 #[derive(Default)]
 pub(super) struct Service {
-    /// The requests that wait for a lease check, each with its time of arrival, the oldest first.
-    unchecked: VecDeque<(LeaseCheck, Instant, Caller, Request)>,
     new_writes: [FairQueue<QueuedWrite>; 2],
     /// When the queues were last searched for requests that have been given up.
     searched_at: Instant,
-    new_reads: Vec<Read>,
     /// The bytes of the admitted writes that are not yet answered.
     uncommitted: [u64; 2],
     /// The admitted writes that have an index, and wait for it to commit.
@@ -122,11 +89,6 @@ pub(super) struct Service {
     released: usize,
     /// The end of the tail that a survivor's view began with, and its bytes. They wait for a recorder too.
     inherited: Option<(Index, u64)>,
-    /// Reads with their barriers, and when they got those. A barrier never moves, so later writes
-    /// cannot starve a read.
-    parked: Vec<(Index, Instant, Read)>,
-    /// The other members' fetches that have not been answered.
-    pub(super) fetches: usize,
 }
 
 impl Service {
@@ -168,26 +130,8 @@ impl Service {
         admitted.cancel(cx, reply);
     }
 
-    pub(super) fn fetch(
-        &mut self,
-        cx: &Cx,
-        from: NodeId,
-        id: FetchId,
-        volume: VolumeId,
-        extents: Vec<Extent>,
-    ) -> Result<(), OutOfStep> {
-        if self.fetches == FETCHES_MAX {
-            return Err(OutOfStep);
-        }
-        self.fetches += 1;
-        let barrier = cx.durable.log.barrier(volume, &extents);
-        self.parked.push((barrier, cx.now, Read::Fetch(from, id, volume, extents)));
-        Ok(())
-    }
-
     pub(super) fn close(self, cx: &mut Cx) {
         cx.shared.writes.unrecorded -= self.inherited.map_or(0, |(_, bytes)| bytes);
-        self.unchecked.into_iter().for_each(|(_, _, caller, _)| cx.reply(caller, Reply::Retry));
         for (at, (_, admitted)) in self.numbered.into_iter().enumerate() {
             match at < self.released {
                 true => {
@@ -202,12 +146,6 @@ impl Service {
         {
             cx.reply(caller, Reply::Retry);
         }
-        for read in self.new_reads.into_iter().chain(self.parked.into_iter().map(|(.., read)| read))
-        {
-            if let Some(caller) = read.caller() {
-                cx.reply(caller, Reply::Retry);
-            }
-        }
     }
 
     /// Pops the next volume's first unexpired write. Expired writes are answered with `Retry`, and
@@ -220,25 +158,6 @@ impl Service {
             next = queue.pop_again()?;
         }
         Some(next)
-    }
-
-    /// A gateway that gives a request up has room to send another, so its window does not bound the queues
-    /// of a shard that commits nothing.
-    fn drop_given_up(&mut self, cx: &mut Cx) {
-        let now = cx.now;
-        if now.since(self.searched_at) < GIVEN_UP_AFTER {
-            return;
-        }
-        self.searched_at = now;
-        for queue in &mut self.new_writes {
-            for write in queue.extract_if(|write| now.since(write.expires) >= GIVEN_UP_AFTER) {
-                cx.reply(write.caller, Reply::Retry);
-            }
-        }
-        self.parked.retain(|(_, since, read)| {
-            let given_up = read.caller().filter(|_| now.since(*since) >= GIVEN_UP_AFTER);
-            given_up.inspect(|caller| cx.reply(*caller, Reply::Retry)).is_none()
-        });
     }
 
     /// Gives the node's windows back what the writes up to `durable` took. The windows are for the disk
@@ -290,35 +209,17 @@ impl Service {
             cx.reply(done.caller, reply);
         }
     }
-
-    fn assign_barriers(&mut self, cx: &Cx) {
-        for read in self.new_reads.drain(..) {
-            let barrier = match read {
-                _ if mutants::active(Mutant::ReadPastTail) => Index(0),
-                Read::Data(_, volume, extent, _) | Read::Map(_, volume, extent, _) => {
-                    cx.durable.log.barrier(volume, &[extent])
-                }
-                Read::Describe { volume, follows_writes, .. } => {
-                    cx.durable.log.barrier_of_description(volume, follows_writes)
-                }
-                Read::Fetch(..) => unreachable!("a fetch is parked when it arrives"),
-            };
-            self.parked.push((barrier, cx.now, read));
-        }
-    }
 }
 
 impl OpenView {
     /// Queues a gateway's request, or rejects it if it is malformed or the queues are full.
     pub(in crate::node) fn accept(&mut self, cx: &mut Cx, mut caller: Caller, request: Request) {
         caller.next_stage(cx.now);
-        self.service.drop_given_up(cx);
-        let Service { unchecked, new_writes, new_reads, parked, .. } = &mut self.service;
-        let writes: usize = new_writes.iter().map(FairQueue::len).sum();
-        if unchecked.len() + writes + new_reads.len() + parked.len() >= QUEUE_MAX {
+        self.drop_given_up(cx);
+        let writes: usize = self.service.new_writes.iter().map(FairQueue::len).sum();
+        if self.checks.len() + writes + self.reads.len() >= QUEUE_MAX {
             return cx.reply(caller, Reply::Retry);
         }
-        // A write cannot commit without its shard's members, but it can without the other shards'.
         let needs_check = match &request {
             // Its refusal is not logged, so it is a read of the volume's size.
             Request::Write { write, .. }
@@ -326,40 +227,45 @@ impl OpenView {
             {
                 true
             }
-            Request::Read(..) | Request::Map(..) | Request::Describe(_) | Request::Date(_) => {
-                !mutants::active(Mutant::ReadOnLease)
-            }
+            // A write cannot commit without its shard's members, but it can without the other shards'.
             Request::Write { .. } | Request::Change { .. } | Request::Reserve { .. } => {
                 cx.durable.at_risk.is_exposed()
                     && cx.membership().is_some_and(|config| config.is_crossed())
                     && !mutants::active(Mutant::WriteCrossedOnLease)
             }
+            // These go on while they are checked.
+            Request::Read(..) | Request::Map(..) | Request::Describe(_) | Request::Date(_) => false,
         };
         match needs_check {
-            true => self.await_check(cx, caller, request),
+            true => _ = self.checks.begin(cx, Held::Write(caller, request), 0),
             false => self.enqueue(cx, caller, request, false),
         }
     }
 
-    fn await_check(&mut self, cx: &mut Cx, caller: Caller, request: Request) {
-        let check = cx.shared.connections.begin_check();
-        self.service.unchecked.push_back((check, cx.now, caller, request));
-    }
-
-    /// The lease checks that the oldest and the newest request wait for.
-    pub(in crate::node) fn awaited_checks(&self) -> Option<(LeaseCheck, LeaseCheck)> {
-        Some((self.service.unchecked.front()?.0, self.service.unchecked.back()?.0))
-    }
-
-    pub(in crate::node) fn pass_check(&mut self, cx: &mut Cx) {
-        if let Some((_, arrived, mut caller, request)) = self.service.unchecked.pop_front() {
-            caller.times.peer_wait += cx.now.since(arrived);
-            self.enqueue(cx, caller, request, true);
+    /// A gateway that gives a request up has room to send another, so its window does not bound the queues
+    /// of a shard that commits nothing.
+    fn drop_given_up(&mut self, cx: &mut Cx) {
+        let now = cx.now;
+        if now.since(self.service.searched_at) < GIVEN_UP_AFTER {
+            return;
         }
+        self.service.searched_at = now;
+        for queue in &mut self.service.new_writes {
+            for write in queue.extract_if(|write| now.since(write.expires) >= GIVEN_UP_AFTER) {
+                cx.reply(write.caller, Reply::Retry);
+            }
+        }
+        self.reads.drop_given_up(cx);
     }
 
-    fn enqueue(&mut self, cx: &mut Cx, caller: Caller, request: Request, is_checked: bool) {
-        let Service { new_writes, new_reads, .. } = &mut self.service;
+    pub(super) fn enqueue(
+        &mut self,
+        cx: &mut Cx,
+        caller: Caller,
+        request: Request,
+        is_checked: bool,
+    ) {
+        let new_writes = &mut self.service.new_writes;
         let mut enqueue = |volume, entry: Entry, expires, mark| {
             if entry.validate().is_err() {
                 return cx.reply(caller, Reply::Failed(Failure::OutOfRange));
@@ -378,17 +284,16 @@ impl OpenView {
             Request::Reserve { reservation, expires } => {
                 enqueue(reservation.volume, Entry::Reserve(reservation), expires, None);
             }
-            Request::Read(volume, extent, token) if extent.len <= PART_MAX => {
-                new_reads.push(Read::Data(caller, volume, extent, token));
+            Request::Read(volume, extent, token) => {
+                self.accept_read(cx, caller, volume, Wanted::Data(extent, token))
             }
             Request::Map(volume, extent, token) => {
-                new_reads.push(Read::Map(caller, volume, extent, token))
+                self.accept_read(cx, caller, volume, Wanted::Map(extent, token))
             }
             Request::Describe(volume) | Request::Date(volume) => {
                 let follows_writes = matches!(request, Request::Date(_));
-                new_reads.push(Read::Describe { caller, volume, follows_writes })
+                self.accept_read(cx, caller, volume, Wanted::Description { follows_writes })
             }
-            Request::Read(..) => cx.reply(caller, Reply::Failed(Failure::OutOfRange)),
         }
     }
 
@@ -398,18 +303,17 @@ impl OpenView {
         // Without the delay, all the busy groups would wake in the same tick.
         let delay = Duration::from_millis(cx.group.0 as u64 % 1000);
         self.recent_writes.forget_old(cx.now).into_iter().for_each(|due| cx.wake_at(due + delay));
-        let service = &mut self.service;
-        service.acknowledge(cx);
-        service.drop_given_up(cx);
+        self.service.acknowledge(cx);
+        self.drop_given_up(cx);
+        let service = &self.service;
         if may_serve {
-            service.assign_barriers(cx);
+            self.reads.assign_barriers(cx);
             for class in Class::BOTH.into_iter().filter(|it| !service.new_writes[*it].is_empty()) {
                 cx.shared.writes.waiting[class].push(cx.group);
             }
         }
         // A lease is renewed for all groups at once, without waking them, so this one must poll.
-        let wanted =
-            !service.new_writes.iter().all(FairQueue::is_empty) || !service.new_reads.is_empty();
+        let wanted = !service.new_writes.iter().all(FairQueue::is_empty) || self.reads.has_new();
         let has_changes_to_log = self.sequencer == cx.shared.id
             || !cx.durable.log.deleted_early().is_empty()
             || cx.durable.rescrub == Rescrub::Wanted;
@@ -417,40 +321,7 @@ impl OpenView {
         {
             cx.wake_at(cx.now + TICK);
         }
-
-        let committed = cx.durable.log.committed().index;
-        for (.., read) in service.parked.extract_if(.., |(barrier, ..)| *barrier <= committed) {
-            if let Read::Data(caller, volume, _, token) | Read::Map(caller, volume, _, token) = read
-                && let Err(failure) = cx.durable.log.check_read(volume, token)
-            {
-                cx.reply(caller, Reply::Failed(failure));
-                continue;
-            }
-            match read {
-                Read::Data(caller, volume, extent, _) | Read::Map(caller, volume, extent, _)
-                    if !cx.durable.log.holds(volume, extent) =>
-                {
-                    cx.reply(caller, Reply::Failed(Failure::OutOfRange));
-                }
-                Read::Data(caller, volume, extent, _) => {
-                    cx.query(read_query(volume, vec![extent]), for_client(caller, volume));
-                }
-                Read::Map(caller, volume, extent, _) => {
-                    cx.query(Query::Map { volume, extent }, for_client(caller, volume));
-                }
-                Read::Describe { caller, volume, .. } => {
-                    let outcome = cx.durable.log.describe(volume).map(Outcome::Described);
-                    cx.reply(
-                        caller,
-                        outcome.map_or(Reply::Failed(Failure::OutOfRange), Reply::Done),
-                    );
-                }
-                Read::Fetch(node, id, volume, extents) => {
-                    let purpose = Purpose::View(self.id, ViewQuery::Fetch(node, id, volume));
-                    cx.query(read_query(volume, extents), purpose);
-                }
-            }
-        }
+        self.start_reads(cx);
     }
 
     pub(in crate::node) fn uncommitted(&self) -> u64 {
@@ -503,7 +374,8 @@ impl OpenView {
                 match entry {
                     // This refusal is not logged either, and the others may have gone on with room.
                     Entry::Write(write) if !is_checked => {
-                        self.await_check(cx, caller, Request::Write { write, expires, mark })
+                        let request = Request::Write { write, expires, mark };
+                        self.checks.begin(cx, Held::Write(caller, request), 0);
                     }
                     _ => cx.reply(caller, Reply::Failed(Failure::NoSpace)),
                 }
@@ -534,40 +406,6 @@ impl OpenView {
                 admitted.caller.times.queue_micros = admitted.caller.next_stage(cx.now);
                 self.submit(cx, admitted, entry, expires, mark.map(|_| cx.durable.log.end().index));
             }
-        }
-    }
-}
-
-fn for_client(caller: Caller, volume: VolumeId) -> Purpose {
-    Purpose::Client(ClientQuery { caller, volume })
-}
-
-fn read_query(volume: VolumeId, extents: Vec<Extent>) -> Query<VolumeId> {
-    Query::Read { volume, extents, budget: 2 * PART_MAX }
-}
-
-/// Sends the store's answer to the gateway, or starts a repair if it has lost sectors. The answer
-/// is valid even if the view has ended since the query.
-pub(in crate::node) fn answer_caller(
-    cx: &mut Cx,
-    view: Option<&mut OpenView>,
-    ClientQuery { caller, volume }: ClientQuery,
-    answer: Answer,
-    written: &Written,
-) {
-    match answer {
-        Answer::Read(pieces) if pieces.iter().any(Piece::is_lost) => {
-            let lost = pieces.iter().filter(|piece| piece.is_lost()).map(Piece::extent);
-            let is_still_lost = |it| written.sectors.within(volume, it).next().is_none();
-            match view.filter(|_| written.is_complete && lost.clone().all(is_still_lost)) {
-                Some(view) => view.repair_for(cx, caller, (volume, lost.collect())),
-                None => cx.reply(caller, Reply::Retry),
-            }
-        }
-        Answer::Read(pieces) => cx.reply(caller, Reply::Done(Outcome::Read(pieces))),
-        Answer::Map(runs) => cx.reply(caller, Reply::Done(Outcome::Map(runs))),
-        Answer::Digest(_) | Answer::ReadInPart(_) | Answer::ReadWithSums(..) => {
-            unreachable!("the answer does not match the query")
         }
     }
 }
