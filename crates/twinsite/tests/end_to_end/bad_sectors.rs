@@ -13,7 +13,8 @@ const RING: Range<u64> = 12 * KIB..64 * MIB;
 fn killed_survivor() -> (Lab, Vec<u8>) {
     let lab = Lab::with_volume("1GiB");
     fs::write(lab.path("bad_sectors.c"), include_str!("bad_sectors.c")).unwrap();
-    lab.run("cc", "-shared -fPIC -O1 bad_sectors.c -o bad_sectors.so").succeeds();
+    fs::write(lab.path("no_io_uring.c"), include_str!("no_io_uring.c")).unwrap();
+    lab.run("cc", "-shared -fPIC -O1 no_io_uring.c bad_sectors.c -o bad_sectors.so").succeeds();
     lab.wait_in_sync();
     lab.control("kill b-node-0").succeeds();
     lab.wait_alone_at("g", "a");
