@@ -113,6 +113,11 @@ impl Shape {
         8 * self.leaf_entries
     }
 
+    /// The most leaves of a map that is saved in the checkpoint file itself.
+    pub(crate) fn small_map_leaves(&self) -> usize {
+        2 * self.leaf_entries
+    }
+
     pub(crate) fn zone_of(&self, block: u64) -> Range<u64> {
         let start = block - block % self.zone_blocks;
         start..start + self.zone_blocks

@@ -9,7 +9,6 @@ use twinsite_protocol::types::ids::GroupId;
 use twinsite_protocol::types::store::ImageId;
 use twinsite_protocol::types::summed::SummedBlock;
 
-use super::FrozenStore;
 use super::heap::{Address, BlockWriter, Cause, READS_AT_ONCE, SegmentsToPunch};
 use super::kept::Kept;
 use super::layer::{Edits, Layer};
@@ -20,6 +19,7 @@ use super::overlay::{Overlays, Room};
 use super::patches::{Patch, Patches};
 use super::root::{Layers, Root};
 use super::stacks::LayerId;
+use super::{FrozenStore, loose};
 use crate::checksum;
 use crate::disk::{Disk, DiskError, Patience};
 use crate::geometry::Shape;
@@ -47,6 +47,7 @@ pub(super) struct CheckpointContext<'a, D> {
     pub(super) overlay_room: Room,
     /// The pages to rewrite even if nothing changes in them.
     pub(super) worn: &'a BTreeSet<Address>,
+    pub(super) loose_allowance: usize,
     leaks: Leaks,
     kept: Kept,
     /// The index pages that `kept` refers to.
@@ -68,6 +69,7 @@ impl NewRoot {
             found_loss: false,
             overlay_room: Room::default(),
             worn: &frozen.worn,
+            loose_allowance: loose::allowance(frozen),
             leaks,
             kept_pages: kept.pages(),
             kept,
@@ -77,6 +79,7 @@ impl NewRoot {
         let named: BTreeSet<LayerId> = stacks.layers().collect();
         for (_, dropped) in layers.extract_if(.., |id, _| !named.contains(id)) {
             context.to_free.extend(dropped.all_leaves());
+            dropped.loose.iter().for_each(|it| context.data.free(it.address, Cause::Dropped));
         }
         // The budget grows with the writes to upper layers, so that folding always outpaces them.
         let mut fold_budget = context.shape().fold_entries;

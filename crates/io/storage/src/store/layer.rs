@@ -8,6 +8,7 @@ use super::edit::CheckpointContext;
 use super::heap::{Address, Cause, READS_AT_ONCE};
 use super::leaf::{Entry, Leaf};
 use super::lookup::Damage;
+use super::loose;
 use super::overlay::Overlays;
 use crate::disk::{Disk, DiskError};
 use crate::geometry::Shape;
@@ -15,17 +16,20 @@ use crate::ranges::Ranges;
 
 /// The limit on block numbers. It is far above any volume's size, and its byte offset cannot
 /// overflow.
-const BLOCKS_MAX: u64 = 1 << 50;
+pub(super) const BLOCKS_MAX: u64 = 1 << 50;
 
 /// How many pages' worth of entries are laid out together.
 const PAGES_AT_ONCE: usize = 8;
 
-/// A layer as it is saved in a root. A block has an entry in a leaf, or is zero, or is lost. If
+/// A layer as it is saved in a root. A block has an entry, or is zero, or is lost. If
 /// it is none of these, its contents come from the layer below. The overlays come before all three.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Layer {
     /// The leaves in block order. They do not overlap.
     pub(super) leaves: Vec<Leaf>,
+    /// The entries of the zones that have no leaf, in block order. Only a chain saves them.
+    #[serde(skip)]
+    pub(super) loose: Vec<Entry>,
     pub(super) zeros: Ranges,
     pub(super) lost: Ranges,
     pub(super) overlays: Overlays,
@@ -45,12 +49,16 @@ impl Layer {
         self.has_only_overlays() && self.overlays.is_empty()
     }
 
+    fn has_entries(&self) -> bool {
+        !self.leaves.is_empty() || !self.loose.is_empty()
+    }
+
     pub(super) fn has_only_overlays(&self) -> bool {
-        self.leaves.is_empty() && self.zeros.is_empty() && self.lost.is_empty()
+        !self.has_entries() && self.zeros.is_empty() && self.lost.is_empty()
     }
 
     pub(super) fn has_only_zeros(&self) -> bool {
-        self.leaves.is_empty() && self.lost.is_empty() && self.overlays.is_empty()
+        !self.has_entries() && self.lost.is_empty() && self.overlays.is_empty()
     }
 
     /// Every page that the layer refers to.
@@ -81,10 +89,18 @@ impl Layer {
                 .for_each(|page| context.index.heap.prefetch(context.disk, page));
         };
         prefetch(context, READS_AT_ONCE);
-        let (old, mut new) = (std::mem::take(&mut self.leaves), &edits.entries[..]);
+        let free = |context: &mut CheckpointContext<D>, gone: Entry, replaced| {
+            context.data.free(gone.address, if replaced { cause } else { Cause::Dropped });
+        };
+        let (shape, was_loose) = (context.shape(), std::mem::take(&mut self.loose));
+        let unpaged = merge(was_loose, &edits.entries, &cleared, |gone, replaced| {
+            free(context, gone, replaced)
+        });
+        let paged;
+        (self.loose, paged) = loose::divide(&unpaged, &self.leaves, shape, context.loose_allowance);
+        let (old, mut new) = (std::mem::take(&mut self.leaves), &paged[..]);
         let mut builder =
             LeafBuilder { leaves: Vec::with_capacity(old.len()), pending: Vec::new() };
-        let shape = context.shape();
         for (leaf, next) in old.iter().zip(old.iter().skip(1).map(Some).chain([None])) {
             let zone = shape.zone_of(leaf.blocks().start);
             builder.add(context, take_below(&mut new, zone.start))?;
@@ -103,7 +119,7 @@ impl Layer {
                 let held = self.unpack_and_free(context, leaf, Cause::Rewritten)?;
                 damaged.extend(held.is_none().then_some(*leaf));
                 let merged = merge(held.unwrap_or_default(), added, &cleared, |gone, replaced| {
-                    context.data.free(gone.address, if replaced { cause } else { Cause::Dropped });
+                    free(context, gone, replaced)
                 });
                 builder.add(context, &merged)?;
             }
@@ -137,7 +153,7 @@ impl Layer {
     }
 
     /// Removes whole leaves from the front of the layer until `budget` entries are used up, and
-    /// returns them as edits for the layer below. It takes at most as many runs of zeros, since each
+    /// returns them as edits for the layer below. It takes at most as many loose entries, and runs of zeros, since each
     /// may have a page rewritten there. The leaves do not reduce that number, because a write that
     /// adds an entry may also split a run.
     pub(super) fn take_front<D: Disk>(
@@ -157,6 +173,10 @@ impl Layer {
             edits.entries.extend(entries.unwrap_or_default());
         }
         let end = self.leaves.first().map_or(u64::MAX, |leaf| leaf.blocks().start);
+        let loose_count = self.loose.partition_point(|entry| entry.block < end).min(runs_max);
+        *budget = budget.saturating_sub(loose_count as u64);
+        edits.entries.extend(self.loose.drain(..loose_count));
+        edits.entries.sort_by_key(|entry| entry.block);
         let runs = self.zeros.iter().take_while(|run| run.start < end).take(runs_max);
         for run in runs.collect::<Vec<_>>() {
             *budget = budget.saturating_sub(1);
@@ -196,6 +216,7 @@ impl Layer {
             && self.overlays.are_valid(shape)
             && self.leaves.iter().all(|leaf| is_valid(leaf.blocks(), shape))
             && self.leaves.is_sorted_by(|one, next| one.blocks().end <= next.blocks().start)
+            && loose::are_valid(&self.loose, &self.leaves, shape)
     }
 }
 

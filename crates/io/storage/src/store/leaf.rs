@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::extent::BLOCK;
 
 use super::heap::{Address, BlockWriter, Heap};
+use super::layer::BLOCKS_MAX;
 use crate::checksum;
 use crate::disk::{Disk, DiskError, FileId, Patience, ReadDisk, salvage};
 
@@ -26,7 +27,7 @@ const ENTRY_LEN: usize = 16;
 const ADDRESS_SHIFT: u32 = 32 + checksum::BLOCK_SUM_BITS;
 
 /// An index entry, which maps a block of the volume to its address in the data heap.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Entry {
     pub(super) block: u64,
     pub(super) address: Address,
@@ -141,6 +142,13 @@ impl Leaf {
 }
 
 impl Entry {
+    /// Whether a page could hold it.
+    pub(super) fn is_valid(&self) -> bool {
+        self.block < BLOCKS_MAX
+            && self.address.0 >> (u128::BITS - ADDRESS_SHIFT) == 0
+            && self.sum >> checksum::BLOCK_SUM_BITS == 0
+    }
+
     fn encode(&self, first: u64) -> [u8; ENTRY_LEN] {
         assert!(self.address.0 >> (u128::BITS - ADDRESS_SHIFT) == 0, "the store is too large");
         let word = u128::from(self.address.0) << ADDRESS_SHIFT

@@ -44,11 +44,12 @@ impl Leaks {
     /// The state with which the checkpoint after `root` begins.
     pub(super) fn after(root: &Root) -> Leaks {
         match &root.leaks {
-            Leaks::SearchDue => Leaks::Searching(Box::new(LeakSearch {
-                suspects: root.data.clone(),
-                unread: root.index.clone(),
-                must_repeat: false,
-            })),
+            Leaks::SearchDue => {
+                let (mut suspects, unread) = (root.data.clone(), root.index.clone());
+                let loose = root.layers.values().flat_map(|layer| &layer.loose);
+                loose.for_each(|entry| _ = suspects.release(entry.address));
+                Leaks::Searching(Box::new(LeakSearch { suspects, unread, must_repeat: false }))
+            }
             other => other.clone(),
         }
     }

@@ -361,6 +361,9 @@ impl LayerSource<'_> {
                 if reaches(layer.lost.run_from(first), bytes) {
                     return Ok(Some(Found::Content(Content::Lost(bytes.end - bytes.start))));
                 }
+                if let Some(found) = probe_entries(&layer.loose, root, bytes) {
+                    return Ok(Some(found));
+                }
                 (layer.leaf_from(first).filter(|leaf| reaches(Some(leaf.blocks()), bytes)), open)
             }
         };

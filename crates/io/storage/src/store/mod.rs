@@ -14,7 +14,7 @@
 //! None of these steps moves any data.
 //!
 //! On disk, `heap` allocates blocks, and `leaf` defines the index pages that map a layer's blocks
-//! to addresses. `edit` writes a new root, and `lookup` reads through the layers. `overlay` keeps
+//! to addresses, except for the few that are `loose`. `edit` writes a new root, and `lookup` reads through the layers. `overlay` keeps
 //! what a checkpoint could not read, and `kept` what a resync could not.
 
 mod edit;
@@ -25,6 +25,7 @@ mod layer;
 mod leaf;
 mod leak_search;
 mod lookup;
+mod loose;
 mod mask;
 mod overlay;
 mod patches;

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::heap::{Heap, HeapKind};
 use super::layer::Layer;
-use super::leaf::Leaf;
+use super::leaf::{Entry, Leaf};
 use super::mask::Mask;
 use super::overlay::Overlays;
 use super::root::Root;
@@ -33,6 +33,10 @@ enum Step {
     Heap(HeapKind),
     /// Skips this many of the selected heap's segments, and flips these bits in the next one.
     Flip(usize, Mask),
+    /// Gives the selected layer a loose entry, in place of any for the same block.
+    Loose(Entry),
+    /// Removes the selected layer's loose entry for this block.
+    DropLoose(u64),
 }
 
 impl Root {
@@ -40,7 +44,8 @@ impl Root {
     pub(crate) fn is_small(&self) -> bool {
         let leaves: usize =
             self.layers.values().map(|it| it.leaves.len() + it.overlays.len()).sum();
-        leaves + self.to_free.len() <= 2 * self.index.shape.leaf_entries
+        leaves + self.to_free.len() <= self.shape().small_map_leaves()
+            && self.layers.values().all(|it| it.loose.is_empty())
     }
 
     pub(crate) fn shape(&self) -> Shape {
@@ -69,6 +74,7 @@ impl Root {
                 let Layer { zeros, lost, overlays, .. } = &**layer;
                 emit(Step::Layer(*id, zeros.clone(), lost.clone(), overlays.clone()));
                 leaf_steps(before.map_or(&[], |it| &it.leaves), &layer.leaves, &mut emit);
+                loose_steps(before.map_or(&[], |it| &it.loose), &layer.loose, &mut emit);
             }
         }
         let kept =
@@ -97,6 +103,17 @@ impl Root {
                     layer = Some(changed);
                 }
                 Step::Leaf(leaf) => layer.as_mut()?.leaves.push(leaf),
+                Step::Loose(entry) => {
+                    let loose = &mut layer.as_mut()?.loose;
+                    match loose.binary_search_by_key(&entry.block, |it| it.block) {
+                        Ok(at) => loose[at] = entry,
+                        Err(at) => loose.insert(at, entry),
+                    }
+                }
+                Step::DropLoose(block) => {
+                    let loose = &mut layer.as_mut()?.loose;
+                    loose.remove(loose.binary_search_by_key(&block, |it| it.block).ok()?);
+                }
                 Step::DropLayer(id) => (layer, _) = (None, layers.remove(&id)),
                 Step::KeepToFree(count) => self.to_free.truncate(count),
                 Step::AddToFree(leaf) => self.to_free.push(leaf),
@@ -130,6 +147,19 @@ fn leaf_steps(old: &[Leaf], new: &[Leaf], emit: &mut impl FnMut(Step)) {
         }
     }
     old.for_each(|gone| emit(Step::Leaf(gone.emptied())));
+}
+
+fn loose_steps(old: &[Entry], new: &[Entry], emit: &mut impl FnMut(Step)) {
+    let mut old = old.iter().peekable();
+    for entry in new {
+        while let Some(gone) = old.next_if(|old| old.block < entry.block) {
+            emit(Step::DropLoose(gone.block));
+        }
+        if old.next_if(|old| old.block == entry.block) != Some(entry) {
+            emit(Step::Loose(*entry));
+        }
+    }
+    old.for_each(|gone| emit(Step::DropLoose(gone.block)));
 }
 
 /// A heap never has fewer segments than it had.
