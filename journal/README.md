@@ -24,6 +24,9 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [fresh-memory](fresh-memory.md): the tail was page faults, not the disk.
 - [gateway-as-a-state-machine](gateway-as-a-state-machine.md): the simulator runs the whole gateway that ships.
 - [one-flow-control](one-flow-control.md): **An attempt that did not ship.** One flow control in place of 21 mechanisms.
+- [lanes-in-one-process](lanes-in-one-process.md): a node runs several whole state machines behind one port.
+- [gateway-lanes](gateway-lanes.md): a gateway's lanes own whole shards, and what a request costs there.
+- [the-gateways-ring](the-gateways-ring.md): the gateway's save as one direct append.
 - [using-all-cores](using-all-cores.md): **An attempt that did not ship.** Nodes and gateways on several threads.
 - [io-uring-or-epoll](io-uring-or-epoll.md): **An attempt that did not ship.** A gateway's sockets on io_uring.
 
@@ -50,6 +53,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 ## Membership and scale
 - [membership-by-reports](membership-by-reports.md): members report, and the witness chooses.
 - [two-faults](two-faults.md): going on without the witness and one node, and the three things that no design can do.
+- [lanes-together](lanes-together.md): keeping a group on the lanes of one disk as safe as one shard.
 - [crossed-shards](crossed-shards.md): going on when each site has lost a different shard.
 - [any-member-serves](any-member-serves.md): why a site no longer depends on its lead.
 - [holds-and-handovers](holds-and-handovers.md): why a clean stop keeps no hosts out.
@@ -98,7 +102,8 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [counting-on-the-write-path](counting-on-the-write-path.md): metrics that share no memory.
 - [openapi-from-the-routes](openapi-from-the-routes.md): a document that cannot drift.
 - [unheard-nodes](unheard-nodes.md): a node that has not been heard is never spare.
-- [load-balancing](load-balancing.md): **An attempt that did not ship.** Moving copies off hot nodes.
+- [load-balancing](load-balancing.md): Moving copies off hot nodes and lanes.
+- [groups-on-lanes](groups-on-lanes.md): How groups are placed on lanes, while operators see only nodes.
 
 ## Being sure
 - [simulator-checks](simulator-checks.md): judging a run in milliseconds, and what a million seeds found.

@@ -135,9 +135,11 @@ impl FromStr for Role {
     fn from_str(text: &str) -> Result<Role, Error> {
         let parse = || {
             Some(match text.split('/').collect::<Vec<_>>()[..] {
-                ["node", site, id] => Role::Node(site.parse().ok()?, NodeId(id.parse().ok()?)),
+                ["node", site, id] => {
+                    Role::Node(site.parse().ok()?, NodeId(id.parse::<u32>().ok()?.into()))
+                }
                 ["gateway", site, id] => {
-                    Role::Gateway(site.parse().ok()?, GatewayId(id.parse().ok()?))
+                    Role::Gateway(site.parse().ok()?, GatewayId(id.parse::<u32>().ok()?.into()))
                 }
                 ["witness", id] => Role::Witness(WitnessId(id.parse().ok()?)),
                 ["manager"] => Role::Manager,

@@ -5,7 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 
 use crate::{
-    EtcdSettings, GatewaySettings, ManagerSettings, NbdAddress, NodeEntry, NodeSettings,
+    EtcdSettings, GatewaySettings, LANES_MAX, ManagerSettings, NbdAddress, NodeEntry, NodeSettings,
     WitnessSettings,
 };
 
@@ -23,6 +23,10 @@ pub enum Problem {
     Duplicate { list: &'static str, what: &'static str, value: String },
     #[error("its `nodes` must include this node, whose id is {0}")]
     Unlisted(u32),
+    #[error("an id is at most {max}, and cannot be {0}", max = u32::MAX)]
+    LargeId(u64),
+    #[error("lanes = {0} is not from 1 to {LANES_MAX}")]
+    Lanes(u8),
     #[error("it lists no `witnesses`, and no group can be made without one")]
     NoWitness,
     #[error(
@@ -42,7 +46,8 @@ impl Check for NodeSettings {
         split("listen", &self.listen)?;
         managers(&self.manager)?;
         nodes(&self.nodes)?;
-        self.site().ok_or(Problem::Unlisted(self.id.0))?;
+        lanes(self.lanes)?;
+        self.site().ok_or(Problem::Unlisted(self.id.number()))?;
         self.witnesses.first().ok_or(Problem::NoWitness)?;
         unique("witnesses", "id", self.witnesses.iter().map(|witness| witness.id.0))?;
         unique("witnesses", "address", self.witnesses.iter().map(|witness| &witness.address))?;
@@ -52,6 +57,10 @@ impl Check for NodeSettings {
 
 impl Check for GatewaySettings {
     fn check(&self) -> Result<(), Problem> {
+        if self.id != self.id.process() {
+            return Err(Problem::LargeId(self.id.0));
+        }
+        lanes(self.lanes)?;
         if let Some(socket) = self.nbd_socket.as_ref().filter(|socket| socket.is_relative()) {
             return Err(Problem::RelativeSocket(socket.clone()));
         }
@@ -93,7 +102,14 @@ fn managers(list: &str) -> Result<(), Problem> {
     list.split(',').try_for_each(|address| dialled("manager", address.trim()))
 }
 
+fn lanes(lanes: Option<u8>) -> Result<(), Problem> {
+    lanes.filter(|it| !(1..=LANES_MAX).contains(it)).map_or(Ok(()), |it| Err(Problem::Lanes(it)))
+}
+
 fn nodes(nodes: &[NodeEntry]) -> Result<(), Problem> {
+    if let Some(node) = nodes.iter().find(|node| node.id != node.id.disk()) {
+        return Err(Problem::LargeId(node.id.0));
+    }
     unique("nodes", "id", nodes.iter().map(|node| node.id.0))?;
     unique("nodes", "name", nodes.iter().map(|node| &node.name))?;
     unique("nodes", "address", nodes.iter().map(|node| &node.address))?;

@@ -39,10 +39,10 @@ pub use disk::{
 };
 pub use engine::{Engine, EngineOptions};
 pub use error::{OpenError, Senseless};
-pub use folder::{ClaimError, Folder};
+pub use folder::{ClaimError, Folder, lane_folder};
 pub use format::Format;
 pub use geometry::{Geometry, Shape};
 pub use journal::{Batch, Journal};
 pub use owner::Owner;
 pub use recovery::{Fold, Recovered, recover, recover_as};
-pub use store::{Hole, PendingRead, Store};
+pub use store::{Hole, PendingRead, Store, Usage};

@@ -11,6 +11,7 @@ pub struct NodeOptions {
     pub id: NodeId,
     pub witnesses: Vec<WitnessId>,
     /// A random number that is fresh at every start. All of the node's randomness comes from it.
+    /// The lanes of a process must be given the same one, by which they are known to be of one run.
     pub seed: u64,
 }
 
@@ -43,6 +44,8 @@ pub enum NodeInput {
     Shutdown,
     /// The node's resync limit, from the manager. The node journals it.
     ResyncLimit(ResyncLimit),
+    /// The best bid of the node's other lanes has changed.
+    RivalResync(Option<super::ResyncBid>),
     /// How many more bytes staging may take. Until it is told, the node assumes plenty.
     FreeSpace(u64),
     /// Whether the disk is nearly full. While it is, hosts may read and trim but not write. Mirrors

@@ -21,6 +21,7 @@ mod report;
 mod resync;
 mod shared;
 mod shutdown;
+mod traffic;
 mod view;
 
 use std::collections::BTreeMap;
@@ -30,9 +31,10 @@ pub use self::durable_state::{DurableState, Record, Step};
 pub use self::interface::{GiveUpId, NodeInput, NodeOptions, NodeOutput, OrderRefused};
 use self::replica::Replica;
 use self::report::Report;
-pub use self::resync::{Diverged, KeptStep, StagingStep};
+pub use self::resync::{Diverged, KeptStep, ResyncBid, StagingStep};
 use self::shared::{Cx, Shared};
 use self::shutdown::Shutdown;
+use self::traffic::TrafficCounter;
 use crate::connections::{Change, Heard};
 use crate::machine::{GROUPS_PER_POLL, Rejection};
 use crate::mutants::{self, Mutant};
@@ -40,6 +42,7 @@ use crate::types::ids::{GroupId, Lsn, Peer, VolumeId};
 use crate::types::layout::{Layout, ResyncLimit};
 use crate::types::status::{Changes, ReplicaState, ReplicaStatus, ResyncState};
 use crate::types::time::{Instant, LEASE};
+use crate::types::traffic::TrafficSample;
 use crate::types::validate::Invalid;
 use crate::util::tables::{Map, Set};
 use crate::wire::message::{CutOffIn, GroupMessage, Reply, ResyncMessage, Route};
@@ -57,6 +60,7 @@ pub struct Node {
     shared: Shared,
     /// The groups whose status may have changed.
     changed: Set<GroupId>,
+    traffic: TrafficCounter,
     report: Option<Report>,
     /// Set once the node is shutting down.
     shutdown: Option<Shutdown>,
@@ -72,6 +76,7 @@ impl Node {
             replicas: Map::default(),
             shared,
             changed: Set::default(),
+            traffic: TrafficCounter::new(now),
             report: None,
             shutdown: None,
             last_tick: now,
@@ -103,12 +108,27 @@ impl Node {
         self.report.take_if(|it| it.is_complete()).map(|it| it.changes)
     }
 
+    /// The gateways' requests since the last call, by volume.
+    pub fn take_traffic(&mut self, now: Instant) -> TrafficSample {
+        self.traffic.take(now)
+    }
+
+    /// What the node's other lanes must be told, as [`NodeInput::RivalResync`].
+    pub fn resync_bid(&self) -> Option<ResyncBid> {
+        self.shared.resync.bid()
+    }
+
     fn status_of(&self, now: Instant, group: GroupId) -> Option<ReplicaStatus> {
         Some(self.replicas.get(&group)?.status(
             now,
             self.durable_state.replica(group)?,
             &self.shared,
         ))
+    }
+
+    /// The bytes that the resyncs under way have yet to stage here.
+    pub fn reserved_for_staging(&self, now: Instant) -> u64 {
+        self.shared.space.staging.reserved(now)
     }
 
     /// After [`NodeInput::Shutdown`]: whether every group that can go on without this node does.
@@ -202,6 +222,9 @@ impl Node {
         if matches!(&message, GroupMessage::Resync(_, message) if matches!(**message, ResyncMessage::Chunk { .. }))
         {
             self.shared.connections.send(peer, group, GroupMessage::Receipt);
+        }
+        if let (Peer::Gateway(_), GroupMessage::Request(_, request)) = (peer, &message) {
+            self.traffic.count(&self.durable_state, group, request);
         }
         let known = self.replicas.contains_key(&group);
         match (peer, message) {
@@ -322,7 +345,8 @@ impl Node {
             }
             // A node with a stalled disk goes silent, since its peers already handle that failure.
             NodeInput::DiskStalled(stalled) => self.shared.connections.withdraw(now, stalled),
-            NodeInput::ResyncLimit(limit) => self.limit_resync(limit),
+            NodeInput::ResyncLimit(limit) => self.limit_resync(now, limit),
+            NodeInput::RivalResync(bid) => self.shared.resync.set_rival(bid),
             NodeInput::Shutdown => self.shutdown = Some(Shutdown::of(self.durable_state.groups())),
             NodeInput::FreeSpace(bytes) => self.shared.space.staging.free = bytes,
             NodeInput::NearlyFull(is) => {
@@ -406,11 +430,11 @@ impl Node {
         }
     }
 
-    fn limit_resync(&mut self, limit: ResyncLimit) {
+    fn limit_resync(&mut self, now: Instant, limit: ResyncLimit) {
         let before = self.durable_state.resync_limit;
         if limit != before {
             self.record(Record::ResyncLimit(limit));
-            self.shared.resync.set_limit(limit);
+            self.shared.resync.set_limit(now, limit);
         }
         if limit.paused != before.paused {
             self.replicas.keys().for_each(|group| self.shared.touched.push(*group));

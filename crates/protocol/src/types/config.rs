@@ -301,6 +301,16 @@ impl Config {
         self.members.iter().copied().filter(move |placement| placement.shard == shard)
     }
 
+    /// The members on the disk of `node`.
+    pub(crate) fn members_on(&self, node: NodeId) -> impl Iterator<Item = Placement> + '_ {
+        self.members.iter().copied().filter(move |it| it.node.shares_disk_with(node))
+    }
+
+    /// Whether another member lies on the disk of `node`.
+    pub(crate) fn has_other_lanes(&self, node: NodeId) -> bool {
+        self.members_on(node).any(|it| it.node != node)
+    }
+
     /// Whether `node` is the only member of its shard.
     pub(crate) fn is_alone(&self, node: NodeId) -> bool {
         let own = self.members.iter().find(|member| member.node == node);
@@ -312,7 +322,7 @@ impl Config {
     /// sibling.
     pub fn site_leader(&self, shard: ShardIndex, site: Site) -> Option<NodeId> {
         let draw = |node: &NodeId| {
-            Rng::new(u64::from(self.leader_seed) << 32 | u64::from(node.0)).next_u64()
+            Rng::new(u64::from(self.leader_seed) << 32 | u64::from(node.number())).next_u64()
         };
         let at_site = self.members_of(shard).filter(|placement| placement.site == site);
         at_site.map(|placement| placement.node).min_by_key(draw)

@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::util::tables::SmallVec;
+
 /// Declares an integer that cannot be mistaken for another.
 macro_rules! newtype {
     ($(#[$doc:meta])* $name:ident($inner:ty)) => {
@@ -13,13 +15,19 @@ macro_rules! newtype {
 }
 pub(crate) use newtype;
 
+/// One lane of a storage node, which is a state machine of its own. The low 32 bits are the node's
+/// number, and the [`Lane`] lies above them. The name outlives the node's disk.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct NodeId(pub u64);
+
 newtype! {
-    /// A storage node. The name outlives the node's disk.
-    NodeId(u32)
+    /// One of a process's lanes, counted from zero.
+    Lane(u8)
 }
 newtype! {
-    /// A gateway. At most one process runs under this name at a time.
-    GatewayId(u32)
+    /// One lane of a gateway, laid out like a [`NodeId`]. At most one process runs under a number at a
+    /// time. Only connections name a lane: logs and certificates name the [process](GatewayId::process).
+    GatewayId(u64)
 }
 newtype! {
     /// A witness. The lowest is tried first and the others are standbys.
@@ -40,6 +48,94 @@ newtype! {
 newtype! {
     /// The number of a record in a node's journal. The first is 1, and 0 means none.
     Lsn(u64)
+}
+
+impl NodeId {
+    pub const fn new(number: u32, lane: Lane) -> NodeId {
+        NodeId((lane.0 as u64) << u32::BITS | number as u64)
+    }
+
+    /// The number by which the operator knows the node.
+    pub const fn number(self) -> u32 {
+        self.0 as u32
+    }
+
+    pub const fn lane(self) -> Lane {
+        Lane((self.0 >> u32::BITS) as u8)
+    }
+
+    pub const fn with_lane(self, lane: Lane) -> NodeId {
+        NodeId::new(self.number(), lane)
+    }
+
+    /// The node's first lane, whose id also names the whole process and its disk.
+    pub const fn disk(self) -> NodeId {
+        self.with_lane(Lane(0))
+    }
+
+    pub const fn shares_disk_with(self, other: NodeId) -> bool {
+        self.number() == other.number()
+    }
+}
+
+/// How many disks these copies lie on. The lanes of one disk fail and go back together, so a rule that
+/// needs several copies counts this.
+pub(crate) fn count_disks(copies: impl Iterator<Item = NodeId>) -> usize {
+    let mut disks = SmallVec::<u32, 8>::new();
+    for copy in copies {
+        if !disks.contains(&copy.number()) {
+            disks.push(copy.number());
+        }
+    }
+    disks.len()
+}
+
+/// By the node first, so that every shard breaks a tie between two disks in the same way.
+impl Ord for NodeId {
+    fn cmp(&self, other: &NodeId) -> std::cmp::Ordering {
+        self.0.rotate_left(u32::BITS).cmp(&other.0.rotate_left(u32::BITS))
+    }
+}
+
+impl PartialOrd for NodeId {
+    fn partial_cmp(&self, other: &NodeId) -> Option<std::cmp::Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl std::fmt::Debug for NodeId {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "NodeId({self})")
+    }
+}
+
+impl std::fmt::Display for NodeId {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self.lane() {
+            Lane(0) => write!(f, "{}", self.number()),
+            Lane(lane) => write!(f, "{}.{lane}", self.number()),
+        }
+    }
+}
+
+impl GatewayId {
+    /// The number by which the operator knows the gateway.
+    pub const fn number(self) -> u32 {
+        self.0 as u32
+    }
+
+    pub const fn lane(self) -> Lane {
+        Lane((self.0 >> u32::BITS) as u8)
+    }
+
+    pub const fn with_lane(self, lane: Lane) -> GatewayId {
+        GatewayId((lane.0 as u64) << u32::BITS | self.number() as u64)
+    }
+
+    /// The gateway's first lane, whose id also names the whole process.
+    pub const fn process(self) -> GatewayId {
+        self.with_lane(Lane(0))
+    }
 }
 
 /// A group. It is a hash of a random [`GroupKey`], so that a group created again is a different group.
@@ -145,4 +241,28 @@ pub enum Peer {
     Node(NodeId),
     Gateway(GatewayId),
     Witness(WitnessId),
+}
+
+impl Peer {
+    pub const fn lane(self) -> Lane {
+        match self {
+            Peer::Node(id) => id.lane(),
+            Peer::Gateway(id) => id.lane(),
+            Peer::Witness(_) => Lane(0),
+        }
+    }
+
+    /// A witness has only one lane.
+    pub const fn with_lane(self, lane: Lane) -> Peer {
+        match self {
+            Peer::Node(id) => Peer::Node(id.with_lane(lane)),
+            Peer::Gateway(id) => Peer::Gateway(id.with_lane(lane)),
+            Peer::Witness(_) => self,
+        }
+    }
+
+    /// The name of the whole process, as its certificate has it.
+    pub const fn process(self) -> Peer {
+        self.with_lane(Lane(0))
+    }
 }

@@ -52,6 +52,7 @@ impl GroupMessage {
     /// Validates a message, and that it is one which `sender` may send.
     pub fn validate_from(&self, sender: Peer) -> Validity {
         let is_node = |node: NodeId| sender == Peer::Node(node);
+        let is_of = |gateway| matches!(sender, Peer::Gateway(lane) if lane.process() == gateway);
         let may_send = match self {
             GroupMessage::Watch { .. } | GroupMessage::Acknowledged(..) => {
                 matches!(sender, Peer::Gateway(_))
@@ -61,13 +62,11 @@ impl GroupMessage {
                     matches!(sender, Peer::Gateway(_))
                 }
                 Request::Write { write, .. } => {
-                    sender == Peer::Gateway(write.origin.gateway)
+                    is_of(write.origin.gateway)
                         && !matches!(write.token.authority, Authority::Format12(_))
                 }
-                Request::Reserve { reservation, .. } => {
-                    sender == Peer::Gateway(reservation.origin.gateway)
-                }
-                Request::Change { update, .. } => sender == Peer::Gateway(update.origin.gateway),
+                Request::Reserve { reservation, .. } => is_of(reservation.origin.gateway),
+                Request::Change { update, .. } => is_of(update.origin.gateway),
             },
             GroupMessage::Announcement(it) => sender == Peer::Witness(it.term.witness),
             GroupMessage::Watermark(it) => {
@@ -288,6 +287,7 @@ impl Validate for PeerStatus {
             full: _,
             disk: _,
             has_witness: _,
+            awaits_lanes: _,
             tail_limits: limits,
             heard_runs,
         } = self;
@@ -346,6 +346,7 @@ impl Validate for Report {
             reaches_other_site: _,
             met,
             joiners,
+            disk_shards,
             backlog: _,
             shutting_down: _,
             clean_exit: _,
@@ -357,7 +358,7 @@ impl Validate for Report {
         }
         at_most(trusted_members.len(), SHARD_MEMBERS_MAX).and(per_copy(laps))?;
         placement.validate().and(log_point.validate()).and(final_log_end.validate())?;
-        offered_log_end.validate()?;
+        offered_log_end.validate().and(per_copy(disk_shards))?;
         at_most(unheard_witnesses.len().max(cleared_by.len()), 1 << u8::BITS)?;
         sealed.map(|(_, log_point)| log_point).validate().and(lost.validate())?;
         active_config.validate().and(accepted.validate()).and(target.validate())
@@ -374,6 +375,7 @@ impl Validate for Announcement {
             inherits: _,
             decides: _,
             is_abandoned: _,
+            disk_trust: _,
             health_check: _,
             sealing,
             group_backlog: _,

@@ -1,24 +1,44 @@
 //! Which processes there are, and where.
 
 use std::fmt;
+use std::ops::{Index, IndexMut};
 
-use twinsite_protocol::types::ids::{GatewayId, NodeId, Peer, Site, WitnessId};
+use twinsite_protocol::types::ids::{GatewayId, Lane, NodeId, Peer, Site, WitnessId};
 
 /// Both sites are alike. Even numbers are in site a and odd ones in site b.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Topology {
     pub(crate) nodes: u32,
+    /// Of each node and gateway. Every lane is a peer of its own.
+    pub(crate) lanes: u8,
     pub(crate) gateways: u32,
     pub(crate) witnesses: u8,
 }
 
 impl Topology {
+    /// Every lane of every node.
     pub(crate) fn nodes(self) -> impl Iterator<Item = NodeId> {
-        (0..self.nodes).map(NodeId)
+        (0..self.nodes.into()).flat_map(move |number| self.lanes_of(NodeId(number)))
+    }
+
+    pub(crate) fn lanes_of(self, node: NodeId) -> impl Iterator<Item = NodeId> {
+        (0..self.lanes).map(move |lane| node.with_lane(Lane(lane)))
+    }
+
+    /// The peers that run in one process with `peer`.
+    pub(crate) fn process_of(self, peer: Peer) -> Vec<Peer> {
+        match peer {
+            Peer::Witness(_) => vec![peer],
+            _ => (0..self.lanes).map(|lane| peer.with_lane(Lane(lane))).collect(),
+        }
+    }
+
+    pub(crate) fn for_each_node<T>(self, item: impl FnMut(NodeId) -> T) -> ByNode<T> {
+        ByNode { topology: self, items: self.nodes().map(item).collect() }
     }
 
     pub(crate) fn gateways(self) -> impl Iterator<Item = GatewayId> {
-        (0..self.gateways).map(GatewayId)
+        (0..self.gateways.into()).map(GatewayId)
     }
 
     pub(crate) fn witnesses(self) -> impl Iterator<Item = WitnessId> {
@@ -27,7 +47,8 @@ impl Topology {
 
     pub(crate) fn peers(self) -> impl Iterator<Item = Peer> {
         let nodes = self.nodes().map(Peer::Node);
-        nodes.chain(self.gateways().map(Peer::Gateway)).chain(self.witnesses().map(Peer::Witness))
+        let gateways = self.gateways().flat_map(move |it| self.process_of(Peer::Gateway(it)));
+        nodes.chain(gateways).chain(self.witnesses().map(Peer::Witness))
     }
 
     /// The processes of a data site, or of the witnesses' site.
@@ -41,19 +62,47 @@ impl Topology {
 
     /// A process's place in [`Topology::peers`].
     pub(crate) fn index(self, peer: Peer) -> usize {
+        let lanes = u32::from(self.lanes);
         (match peer {
-            Peer::Node(node) => node.0,
-            Peer::Gateway(gateway) => self.nodes + gateway.0,
-            Peer::Witness(witness) => self.nodes + self.gateways + u32::from(witness.0),
+            Peer::Node(node) => node.number() * lanes + u32::from(node.lane().0),
+            Peer::Gateway(gateway) => {
+                (self.nodes + gateway.number()) * lanes + u32::from(gateway.lane().0)
+            }
+            Peer::Witness(witness) => (self.nodes + self.gateways) * lanes + u32::from(witness.0),
         }) as usize
+    }
+}
+
+/// One item for each lane of each node.
+pub(crate) struct ByNode<T> {
+    topology: Topology,
+    items: Vec<T>,
+}
+
+impl<T> ByNode<T> {
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &T> {
+        self.items.iter()
+    }
+}
+
+impl<T> Index<NodeId> for ByNode<T> {
+    type Output = T;
+
+    fn index(&self, node: NodeId) -> &T {
+        &self.items[self.topology.index(Peer::Node(node))]
+    }
+}
+
+impl<T> IndexMut<NodeId> for ByNode<T> {
+    fn index_mut(&mut self, node: NodeId) -> &mut T {
+        &mut self.items[self.topology.index(Peer::Node(node))]
     }
 }
 
 pub(crate) fn site_of(peer: Peer) -> Option<Site> {
     match peer {
-        Peer::Node(NodeId(number)) | Peer::Gateway(GatewayId(number)) => {
-            Some(Site::BOTH[number as usize % 2])
-        }
+        Peer::Node(node) => Some(Site::BOTH[node.number() as usize % 2]),
+        Peer::Gateway(gateway) => Some(site_of_gateway(gateway)),
         Peer::Witness(_) => None,
     }
 }
@@ -75,8 +124,9 @@ impl From<NodeId> for Name {
 impl fmt::Display for Name {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.0 {
-            Peer::Node(node) => write!(f, "n{}", node.0)?,
-            Peer::Gateway(gateway) => write!(f, "g{}", gateway.0)?,
+            Peer::Node(node) => write!(f, "n{node}")?,
+            Peer::Gateway(id) if id == id.process() => write!(f, "g{}", id.number())?,
+            Peer::Gateway(id) => write!(f, "g{}.{}", id.number(), id.lane().0)?,
             Peer::Witness(witness) => write!(f, "w{}", witness.0)?,
         }
         site_of(self.0).map_or(Ok(()), |site| site.fmt(f))

@@ -15,6 +15,7 @@ use twinsite_protocol::types::layout::{Layout, ResyncLimit};
 pub use twinsite_protocol::types::status::Changes;
 use twinsite_protocol::types::status::{Arbitration, GroupStatus, ReplicaStatus};
 use twinsite_protocol::types::store::KeptId;
+use twinsite_protocol::types::traffic::TrafficSample;
 use twinsite_protocol::witness::{Promotion, PromotionRefused, Recollection};
 
 use super::{
@@ -96,9 +97,25 @@ pub struct Reply<Order> {
 /// The body of a node's report.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeReport {
+    /// Every lane that the node runs, in order. Any other lane holds nothing.
+    pub lanes: Vec<LaneReport>,
+    pub disk: Option<DiskUse>,
+}
+
+/// What one of a node's lanes holds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LaneReport {
     pub copies: Changes<ReplicaStatus>,
     pub diverged: Changes<DivergedStatus>,
-    pub disk: Option<DiskUse>,
+    pub traffic: LaneTraffic,
+}
+
+/// The requests that a lane has taken since its previous report. If a report is lost, so are they.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LaneTraffic {
+    pub sample: TrafficSample,
+    /// An estimate of the data in the lane's copy of each group in the sample.
+    pub used_bytes: Vec<(GroupId, u64)>,
 }
 
 /// The space in the file system that holds a node's folder.
@@ -149,7 +166,7 @@ pub enum Notice {
     Promotion(GroupId, OrderId, Result<(), PromotionRefused>),
 }
 
-/// An instruction from the manager to a node.
+/// An instruction from the manager to one of a node's lanes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum NodeOrder {
     Layout(Layout),
@@ -195,10 +212,10 @@ pub enum WitnessOrder {
 #[test]
 fn the_format_is_pinned() {
     use twinsite_formats::pin_message;
-    use twinsite_protocol::types::ids::{GatewayId, NodeId, WitnessId};
+    use twinsite_protocol::types::ids::{GatewayId, Lane, NodeId, WitnessId};
 
     type Exchange<Id, Body, Order> = (Call<Id, Body>, Reply<Order>);
-    pin_message::<Exchange<NodeId, NodeReport, NodeOrder>>("sync-node", NODE_PATH);
+    pin_message::<Exchange<NodeId, NodeReport, (Lane, NodeOrder)>>("sync-node", NODE_PATH);
     pin_message::<Exchange<GatewayId, GatewayReport, GatewayOrder>>("sync-gateway", GATEWAY_PATH);
     pin_message::<Exchange<WitnessId, WitnessReport, WitnessOrder>>("sync-witness", WITNESS_PATH);
     pin_message::<super::Upload>("sync-excerpt", EXPORT_CHUNK_PATH);

@@ -33,7 +33,7 @@ static HANDSHAKER: LazyLock<Runtime> = LazyLock::new(|| {
     runtime.expect("a process that is starting can spawn a thread")
 });
 
-/// What the certificate of a peer says.
+/// What the certificate of a peer says. The hellos then add the peer's lane.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct AuthenticatedPeer {
     pub(crate) peer: Peer,
@@ -78,7 +78,7 @@ impl Tls {
     }
 
     fn prepare(&self, stream: TcpStream) -> io::Result<BufReader<TcpStream>> {
-        stream.set_nodelay(true)?;
+        super::tcp::tune(&stream)?;
         Ok(BufReader::with_capacity(self.read_ahead, stream))
     }
 }

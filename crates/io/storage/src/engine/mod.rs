@@ -35,13 +35,14 @@ use self::checkpointer::Checkpointer;
 use self::journal_writer::{JournalHandle, JournalJob};
 use self::readers::Readers;
 use self::threads::Threads;
-use crate::disk::DiskError;
+use crate::disk::{DiskError, FileId};
 use crate::error::OpenError;
 use crate::folder::{ClaimError, Folder};
 use crate::geometry::Geometry;
+use crate::journal::Journal;
 use crate::quarantine;
 use crate::recovery::{Recovered, recover};
-use crate::store::{FrozenStore, Store};
+use crate::store::{FrozenStore, Store, Usage};
 
 /// The settings for [`Engine::open`].
 #[derive(Clone, Debug)]
@@ -114,6 +115,12 @@ impl Engine {
         }
     }
 
+    /// Returns a function by which any thread can get the store's current [`Usage`].
+    pub fn usage_reader(&self) -> Arc<dyn Fn() -> Usage + Send + Sync> {
+        let store = self.store.clone();
+        Arc::new(move || lock(&store).usage())
+    }
+
     fn start(
         options: EngineOptions,
         deliver: threads::Deliver,
@@ -130,6 +137,8 @@ impl Engine {
         let seed = RandomState::new().hash_one(options.node);
         let Recovered { durable_state, last, damaged, losses, journal, store } =
             recover(&mut threads.context().disk, geometry, options.node, seed)?;
+        // The ring may have been larger, and recovery has made all of that one obsolete.
+        threads.context().disk.shorten(FileId::Ring, Journal::file_len(geometry))?;
         ballast.restore();
         threads.context().report_losses(losses);
         if damaged {

@@ -32,31 +32,27 @@ use std::time::Duration;
 use self::aging::Aging;
 use self::inflight_limit::{AdmissionStamp, InflightLimit};
 use self::memory_budget::MemoryBudget;
+pub(super) use self::memory_budget::Pool;
 use self::queue_timeout::QueueTimeout;
 use super::VolumeAddress;
 use super::interface::{ConnectionId, Demand};
 use crate::types::class::Class;
 use crate::types::extent::BLOCK;
-use crate::types::ids::{GroupId, ShardIndex, VolumeId};
+use crate::types::ids::{GroupId, Lane, ShardIndex, VolumeId};
 use crate::types::time::Instant;
 use crate::util::tables::Map;
-
-/// The most bytes that may be set aside. It is more than the [`MemoryBudget`] lends at one time.
-const SET_ASIDE_MAX: u64 = 128 << 20;
 
 /// The requests that wait for a permit, and the resources that admitted requests hold.
 #[derive(Default)]
 pub(super) struct Admission {
     memory_budget: MemoryBudget,
     flows: Map<FlowKey, FlowState>,
-    /// The bytes of the writes that are set aside.
-    set_aside: u64,
     resuming: bool,
     /// Those of the volumes that have any.
     abandoned_writes: Map<VolumeId, AbandonedWrites>,
     /// Each is ordered by when its requests reached the heads of their connections. A connection has at
     /// most one request here, so connections are served in round robin.
-    queues: Map<FlowKey, VecDeque<Waiter>>,
+    queues: Map<usize, VecDeque<Waiter>>,
     /// It is empty between turns, and is kept for its capacity.
     due: BinaryHeap<Reverse<(Instant, usize)>>,
 }
@@ -68,6 +64,7 @@ struct AbandonedWrites {
     blocked: Vec<Waiter>,
 }
 
+#[derive(Clone, Copy)]
 struct Waiter {
     connection: ConnectionId,
     request: Request,
@@ -96,6 +93,8 @@ struct Request {
     bytes: u64,
     writes: bool,
     since: Instant,
+    /// Its flow's place in the table, from which none is removed.
+    flow: usize,
 }
 
 /// Identifies a flow: the requests that can be expected to complete at a similar rate.
@@ -107,17 +106,15 @@ struct FlowKey {
     writes: bool,
 }
 
-impl Request {
-    fn new(address: VolumeAddress, Demand { bytes, writes, since, .. }: Demand) -> Request {
-        // A request counts as at least one block, so that a limit on bytes also limits the number
-        // of requests.
-        Request { address, bytes: bytes.max(BLOCK), writes, since }
+impl FlowKey {
+    fn of(VolumeAddress { group, shard, .. }: VolumeAddress, demand: Demand) -> FlowKey {
+        FlowKey { group, shard, class: Class::of(charge(demand)), writes: demand.writes }
     }
+}
 
-    fn flow_key(self) -> FlowKey {
-        let VolumeAddress { group, shard, .. } = self.address;
-        FlowKey { group, shard, class: Class::of(self.bytes), writes: self.writes }
-    }
+/// A request counts as at least one block, so that a limit on bytes also limits the number of requests.
+fn charge(demand: Demand) -> u64 {
+    demand.bytes.max(BLOCK)
 }
 
 /// An admitted request's share of the memory budget and of its flow's limit, until it is
@@ -149,6 +146,10 @@ impl Permit {
 }
 
 impl Admission {
+    pub(super) fn new(lane: Lane, pool: Pool) -> Admission {
+        Admission { memory_budget: MemoryBudget::new(lane, pool), ..Admission::default() }
+    }
+
     /// Returns a permit, or else queues the request for one. `last_admitted` is when its connection
     /// last got one.
     pub(super) fn ask(
@@ -159,11 +160,16 @@ impl Admission {
         demand: Demand,
         last_admitted: Instant,
     ) -> Option<Permit> {
-        let request = Request::new(address, demand);
-        if self.allows(now, request) {
-            return Some(self.issue(now, request));
-        }
+        let entry = self.flows.entry(FlowKey::of(address, demand));
+        let (flow, Demand { writes, since, .. }) = (entry.index(), demand);
+        entry.or_default();
+        let request = Request { address, bytes: charge(demand), writes, since, flow };
         let at_head = last_admitted.max(request.since);
+        if self.allows(now, request)
+            && let Some(permit) = self.issue(now, request, at_head)
+        {
+            return Some(permit);
+        }
         self.enqueue(now, Waiter { connection, request, at_head });
         None
     }
@@ -174,7 +180,7 @@ impl Admission {
             return self.abandoned_writes[&request.address.volume].blocked.push(waiter);
         }
         self.flow_of(request).aging.see(now, request.since);
-        let queue = self.queues.entry(request.flow_key()).or_default();
+        let queue = self.queues.entry(request.flow).or_default();
         queue.insert(queue.partition_point(|other| other.at_head <= waiter.at_head), waiter);
     }
 
@@ -184,7 +190,11 @@ impl Admission {
         address: VolumeAddress,
         demand: Demand,
     ) {
-        if let Some(queue) = self.queues.get_mut(&Request::new(address, demand).flow_key()) {
+        if let Some(queue) = self
+            .flows
+            .get_index_of(&FlowKey::of(address, demand))
+            .and_then(|flow| self.queues.get_mut(&flow))
+        {
             queue.retain(|waiter| waiter.connection != connection);
         }
         if let Some(abandoned) = self.abandoned_writes.get_mut(&address.volume) {
@@ -193,14 +203,14 @@ impl Admission {
     }
 
     pub(super) fn tick(&mut self, now: Instant) {
-        self.queues.retain(|key, queue| {
+        self.queues.retain(|flow, queue| {
             let oldest = queue.iter().map(|waiter| waiter.request.since).min();
-            oldest.inspect(|since| self.flows[key].aging.see(now, *since)).is_some()
+            oldest.inspect(|since| self.flows[*flow].aging.see(now, *since)).is_some()
         });
     }
 
     pub(super) fn is_overdue(&self, now: Instant, address: VolumeAddress, demand: Demand) -> bool {
-        let flow = self.flows.get(&Request::new(address, demand).flow_key());
+        let flow = self.flows.get(&FlowKey::of(address, demand));
         flow.map(|it| it.queue_timeout).unwrap_or_default().has_expired(now, demand.since)
     }
 
@@ -215,15 +225,18 @@ impl Admission {
     pub(super) fn advance(&mut self, now: Instant, permits: &mut Vec<(ConnectionId, Permit)>) {
         (0..self.queues.len()).for_each(|queue| self.offer_next(now, queue));
         while let Some(Reverse((_, queue))) = self.due.pop() {
-            // Another flow may have taken the memory meanwhile.
             let Some(place) = self.next_in(now, queue) else { continue };
-            let waiter = self.queues[queue].remove(place).expect("it has just been found");
-            match self.is_blocked(waiter.request) {
-                true => self.enqueue(now, waiter),
-                false => permits.push((waiter.connection, self.issue(now, waiter.request))),
+            let waiter @ Waiter { connection, request, at_head } = self.queues[queue][place];
+            if self.is_blocked(request) {
+                self.enqueue(now, waiter);
+            } else {
+                let Some(permit) = self.issue(now, request, at_head) else { continue };
+                permits.push((connection, permit));
             }
+            self.queues[queue].remove(place);
             self.offer_next(now, queue);
         }
+        self.memory_budget.post_waiters();
     }
 
     fn offer_next(&mut self, now: Instant, queue: usize) {
@@ -232,45 +245,45 @@ impl Admission {
         }
     }
 
-    /// The place of the request whose turn it is, if there is room for it.
+    /// The place of the request whose turn it is, if its flow has room for it.
     fn next_in(&self, now: Instant, queue: usize) -> Option<usize> {
-        let (key, queue) = self.queues.get_index(queue)?;
+        let (flow, queue) = self.queues.get_index(queue)?;
         let flow =
-            self.flows.get(key).filter(|it| self.resuming || it.inflight_limit.has_room())?;
-        let place = queue.iter().position(|it| self.resuming || flow.has_room(now, it.request))?;
-        self.memory_budget.has_room(key.group, queue[place].request.bytes).then_some(place)
+            Some(&self.flows[*flow]).filter(|it| self.resuming || it.inflight_limit.has_room())?;
+        queue.iter().position(|it| self.resuming || flow.has_room(now, it.request))
     }
 
     fn flow_of(&mut self, request: Request) -> &mut FlowState {
-        self.flows.entry(request.flow_key()).or_default()
+        &mut self.flows[request.flow]
     }
 
     fn is_blocked(&self, request: Request) -> bool {
         request.writes && self.abandoned_writes.contains_key(&request.address.volume)
     }
 
-    fn allows(&self, now: Instant, request @ Request { address, bytes, .. }: Request) -> bool {
+    fn allows(&self, now: Instant, request: Request) -> bool {
         !self.is_blocked(request)
-            && self.memory_budget.has_room(address.group, bytes)
-            && (self.resuming
-                || self.flows.get(&request.flow_key()).is_none_or(|it| it.has_room(now, request)))
+            && (self.resuming || self.flows[request.flow].has_room(now, request))
     }
 
-    fn issue(&mut self, now: Instant, request: Request) -> Permit {
-        self.memory_budget.take(request.address.group, request.bytes);
+    /// Returns none if there is no memory for the request.
+    fn issue(&mut self, now: Instant, request: Request, at_head: Instant) -> Option<Permit> {
+        if !self.memory_budget.try_take(request.address.group, request.bytes, at_head) {
+            return None;
+        }
         let flow = self.flow_of(request);
         let admitted = flow.inflight_limit.take(now, request.bytes);
         flow.aging.see(now, request.since);
-        Permit { request, admitted, abandoned: false, is_set_aside: false }
+        Some(Permit { request, admitted, abandoned: false, is_set_aside: false })
     }
 
     /// Lets other requests have this one's share of the limits, unless too much is set aside already.
     pub(super) fn set_aside(&mut self, permit: &mut Permit) {
         let request = permit.request;
-        if !permit.is_set_aside && self.set_aside + request.bytes <= SET_ASIDE_MAX {
+        if !permit.is_set_aside
+            && self.memory_budget.try_set_aside(request.address.group, request.bytes)
+        {
             permit.is_set_aside = true;
-            self.set_aside += request.bytes;
-            self.memory_budget.release(request.address.group, request.bytes);
             self.flow_of(request).inflight_limit.set_aside(request.bytes);
         }
     }
@@ -279,8 +292,7 @@ impl Admission {
     pub(super) fn take_back(&mut self, permit: &mut Permit) {
         let request = permit.request;
         if std::mem::take(&mut permit.is_set_aside) {
-            self.set_aside -= request.bytes;
-            self.memory_budget.take(request.address.group, request.bytes);
+            self.memory_budget.take_back(request.address.group, request.bytes);
             self.flow_of(request).inflight_limit.take_back(request.bytes);
         }
     }
@@ -298,7 +310,7 @@ impl Admission {
         let Permit { request, mut admitted, abandoned, is_set_aside } = permit;
         admitted.peer_wait = peer_wait;
         if is_set_aside {
-            self.set_aside -= request.bytes;
+            self.memory_budget.drop_set_aside(request.bytes);
         } else {
             self.memory_budget.release(request.address.group, request.bytes);
             let FlowState { inflight_limit, queue_timeout, .. } = self.flow_of(request);

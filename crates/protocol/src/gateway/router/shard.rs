@@ -8,6 +8,7 @@ use twox_hash::XxHash3_64;
 
 use super::acknowledged::Commit;
 use super::job::{Jobs, Part};
+use super::timelines::Timelines;
 use super::{Command, ShardId};
 use crate::connections::Connections;
 use crate::log::reservations::Reservation;
@@ -26,6 +27,7 @@ use crate::types::stages::NodeTimes;
 use crate::types::summed::{Summed, Sums};
 use crate::types::time::{Instant, LEASE, REQUEST_LIFE, with_drift};
 use crate::types::validate::PART_MAX;
+use crate::util::series::Series;
 use crate::util::tables::SmallMap;
 use crate::window::{Window, cost};
 use crate::wire::message::{Absence, CutOffIn, GroupMessage, Preference, Reply, Request, Route};
@@ -80,6 +82,7 @@ pub(super) struct Context {
     pub(super) connections: Connections,
     pub(super) windows: BTreeMap<(NodeId, Class), Window>,
     pub(super) removed: BTreeSet<NodeId>,
+    pub(super) timelines: Timelines,
 }
 
 impl Context {
@@ -221,7 +224,7 @@ pub(super) struct Shard {
     /// The last mark that a node has given on its present connection.
     mark: Option<(NodeId, Instant)>,
     last_id: RequestId,
-    pending: BTreeMap<RequestId, Pending>,
+    pending: Series<RequestId, Pending>,
     unsent: [BTreeSet<RequestId>; 2],
 }
 
@@ -245,7 +248,7 @@ impl Shard {
             rerouted_at: now,
             mark: None,
             last_id: RequestId(0),
-            pending: BTreeMap::new(),
+            pending: Series::default(),
             unsent: Default::default(),
         }
     }
@@ -296,20 +299,17 @@ impl Shard {
         self.commits.iter().map(|(node, point)| (*point, node)).max()
     }
 
-    pub(super) fn note_commit(&mut self, point: LogPoint, node: NodeId) {
-        let furthest = self.commits.get_or_insert_with(node, || point);
+    pub(super) fn note_commit(&mut self, context: &Context, point: LogPoint, node: NodeId) {
+        let furthest = self.commits.get_or_insert_with(node, LogPoint::default);
+        if point.timeline > furthest.timeline {
+            context.timelines.note(self.group, node, point.timeline);
+        }
         *furthest = point.max(*furthest);
     }
 
     fn forget_commits_of(&mut self, removed: &BTreeSet<NodeId>) {
-        let nodes = Vec::from_iter(self.commits.keys().filter(|node| removed.contains(node)));
+        let nodes = Vec::from_iter(self.commits.keys().filter(|it| removed.contains(&it.disk())));
         nodes.into_iter().for_each(|node| self.commits.remove(node));
-    }
-
-    /// The newest timeline in which a write has been acknowledged by a node that has not been removed.
-    pub(super) fn timeline(&self, context: &Context) -> Timeline {
-        let commits = self.commits.iter().filter(|(node, _)| !context.removed.contains(node));
-        commits.map(|(_, point)| point.timeline).max().unwrap_or_default()
     }
 
     pub(super) fn is_busy(&self) -> bool {
@@ -390,7 +390,7 @@ impl Shard {
     }
 
     fn take_back_from(&mut self, now: Instant, context: &mut Context, node: NodeId) {
-        for (id, pending) in &mut self.pending {
+        for (id, pending) in self.pending.iter_mut() {
             if pending.in_flight.take_if(|(to, _)| *to == node).is_some() {
                 context.window(node, pending.class()).cancel(pending.cost());
                 self.unsent[pending.class()].insert(*id);
@@ -597,7 +597,7 @@ impl Shard {
         id: RequestId,
         to: NodeId,
     ) -> u64 {
-        let low_water = self.pending.first_key_value().map_or(id, |(oldest, _)| *oldest);
+        let low_water = self.pending.iter().next().map_or(id, |(oldest, _)| *oldest);
         let pending = self.pending.get_mut(&id).expect("an unsent request is pending");
         self.unsent[pending.class()].remove(&id);
         jobs.restamp(&mut pending.part);
@@ -700,7 +700,7 @@ impl Shard {
             }
             Reply::Committed(point) => {
                 self.forget_commits_of(&context.removed);
-                self.note_commit(point, from);
+                self.note_commit(context, point, from);
                 return Some(Commit {
                     shard: (self.group, self.index),
                     request: id,
@@ -782,11 +782,11 @@ impl Shard {
         now: Instant,
         jobs: &mut Jobs,
         commit: Commit,
-        newest: Option<Timeline>,
+        newest: Timeline,
     ) {
         let id = commit.request;
         let Some(pending) = self.pending.get(&id).filter(|it| it.failure.is_none()) else { return };
-        if Some(commit.timeline) < newest {
+        if commit.timeline < newest {
             self.fail(now, jobs, id, Failure::Unavailable);
         } else if now >= commit.leased_until {
             self.requeue(id);

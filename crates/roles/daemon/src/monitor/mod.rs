@@ -1,25 +1,29 @@
 //! Collects a process's metrics.
 //!
 //! The metrics are plain counters on the state machine's thread, and are timed with the clock
-//! reading that each turn of the event loop takes anyway. A copy is published every [`POST_PERIOD`]
-//! for the manager and for Prometheus.
+//! reading that each turn of the event loop takes anyway. The sum over all lanes is published every
+//! [`POST_PERIOD`] for the manager and for Prometheus.
 
 mod scrape;
+mod sum;
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use twinsite_api::sync::{Connectivity, MetricsCell, ProcessMetrics};
+use twinsite_api::sync::{MetricsCell, ProcessMetrics};
 use twinsite_identity::Role;
 use twinsite_net::Network;
 use twinsite_protocol::Machine;
 use twinsite_protocol::node::Record;
-use twinsite_protocol::types::ids::{Lsn, NodeId, Peer, Site};
+use twinsite_protocol::types::ids::{Lane, Lsn, NodeId, Peer, Site};
 use twinsite_protocol::types::stages::WriteTimes;
 use twinsite_protocol::types::time::Instant;
 use twinsite_protocol::wire::message::Message;
 use twinsite_settings::NodeEntry;
+
+use self::sum::{Sample, places, sum};
 
 const POST_PERIOD: Duration = Duration::from_millis(250);
 
@@ -29,9 +33,14 @@ const FIRST_CONTACT: Duration = Duration::from_secs(3);
 /// The most turns whose journal syncs are being timed. Turns beyond that are not measured.
 const SYNCS_TIMED_MAX: usize = 4096;
 
-#[derive(Default)]
+/// Counts for one lane.
+#[derive(Clone, Default)]
 pub(crate) struct Monitor {
     pub vitals: ProcessMetrics,
+    me: Option<Peer>,
+    lane: u8,
+    /// Each lane's latest.
+    samples: Arc<Mutex<BTreeMap<u8, Sample>>>,
     metrics_cell: MetricsCell,
     /// When the current turn began.
     now: Instant,
@@ -52,6 +61,7 @@ impl Monitor {
     ) -> std::io::Result<Monitor> {
         let monitor = Monitor {
             vitals: ProcessMetrics { site: role.site(), ..ProcessMetrics::default() },
+            me: role.peer(),
             sites: nodes.iter().map(|node| (node.id, node.site)).collect(),
             ..Monitor::default()
         };
@@ -65,6 +75,13 @@ impl Monitor {
         Ok(monitor)
     }
 
+    /// Nothing more is published until the new lane has taken a sample.
+    pub(crate) fn for_lane(&self, Lane(lane): Lane) -> Monitor {
+        let mut samples = self.samples.lock().expect("nothing panics while it is held");
+        samples.insert(lane, Sample::default());
+        Monitor { lane, ..self.clone() }
+    }
+
     pub(crate) fn metrics_cell(&self) -> MetricsCell {
         self.metrics_cell.clone()
     }
@@ -76,10 +93,17 @@ impl Monitor {
         network: &mut Network<Message>,
     ) {
         self.now = now;
-        if now >= self.vitals.taken_at + POST_PERIOD {
-            self.survey(machine, network);
-            self.vitals.taken_at = now;
-            self.metrics_cell.post(&self.vitals);
+        let period = |at: Instant| u128::from(at.0) / POST_PERIOD.as_micros();
+        if period(now) == period(self.vitals.taken_at) {
+            return;
+        }
+        let samples = self.samples.clone();
+        // No lane waits for another. The next turn tries again.
+        let Ok(mut samples) = samples.try_lock() else { return };
+        self.vitals.taken_at = now;
+        samples.insert(self.lane, self.survey(machine, network));
+        if samples.values().all(|it| period(it.vitals.taken_at) == period(now)) {
+            self.metrics_cell.post(&sum(&Vec::from_iter(samples.values())));
         }
     }
 
@@ -117,15 +141,12 @@ impl Monitor {
         }
     }
 
-    fn survey(&mut self, machine: &impl Machine, network: &mut Network<Message>) {
-        let [at_a, at_b] = &mut self.vitals.nodes;
-        let mut places = [at_a, at_b, &mut self.vitals.witnesses].map(|reach| {
-            *reach = Connectivity { sent_bytes: reach.sent_bytes, ..Connectivity::default() };
-            (reach, Vec::new())
-        });
+    fn survey(&mut self, machine: &impl Machine, network: &mut Network<Message>) -> Sample {
+        let (places, mut peers) = (places(&mut self.vitals), <[Vec<_>; 3]>::default());
         let mut dials_unknown = false;
         network.survey(|peer, site, sent_bytes| {
-            let place = match peer {
+            let place = match peer.process() {
+                process if Some(process) == self.me => None,
                 Peer::Node(node) => {
                     self.sites.extend(site.map(|site| (node, site)));
                     dials_unknown |= !self.sites.contains_key(&node);
@@ -134,21 +155,14 @@ impl Monitor {
                 Peer::Witness(_) => Some(2),
                 Peer::Gateway(_) => None,
             };
-            let Some((reach, round_trips)) = place.map(|place| &mut places[place]) else { return };
-            reach.sent_bytes += sent_bytes;
-            match machine.round_trip(peer) {
-                Some(round_trip) => round_trips.push(round_trip),
-                None => reach.down += 1,
-            }
+            let Some(place) = place else { return };
+            places[place].sent_bytes += sent_bytes;
+            peers[place].push((peer, machine.round_trip(peer)));
         });
-        for (reach, mut round_trips) in places {
-            round_trips.sort_unstable();
-            reach.up = round_trips.len() as u32;
-            reach.round_trip = round_trips.get(round_trips.len() / 2).copied();
-        }
         self.unknown_since = dials_unknown.then(|| self.unknown_since.unwrap_or(self.now));
         self.vitals.misses_unknown_node =
             self.unknown_since.is_some_and(|since| self.now.since(since) >= FIRST_CONTACT);
+        Sample { vitals: self.vitals.clone(), peers }
     }
 }
 

@@ -1,8 +1,10 @@
-//! `twinsite node`: runs the [`Node`] state machine on a network and a storage [`Engine`].
+//! `twinsite node`: runs several **lanes**, each a [`Node`] state machine with its own thread, network
+//! and storage [`Engine`]. They share the certificate, the port, the free space and the calls to the
+//! manager. They start and end together.
 //!
 //! A write takes these steps:
 //!
-//! 1. [`drive`] passes a message from a gateway or another node to the state machine.
+//! 1. [`twinsite_net::drive`] passes a message from a gateway or a node to the state machine.
 //! 2. The state machine outputs a journal record. `NodeEnvironment` hands each turn's records to
 //!    the engine before it sends the turn's messages, so the disk write overlaps replication.
 //! 3. The engine makes the records durable, and reports [`NodeInput::Synced`].
@@ -11,10 +13,15 @@
 //!
 //! The state machine decides when a write is committed and may be acknowledged.
 
+mod bids;
 mod disk_probe;
 mod diverged;
+mod engines;
+mod lanes;
+mod orders;
 mod shutdown;
 mod space;
+mod traffic;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -22,26 +29,27 @@ use std::mem::ManuallyDrop;
 use std::path::PathBuf;
 use std::task::{Context, Poll};
 
-use anyhow::Context as _;
 use tokio::sync::mpsc;
-use twinsite_api::sync::{self, Contact, NodeOrder, NodeStatus, SyncThread, Update};
+use twinsite_api::sync::Contact;
 use twinsite_busy_poll::BusyPoll;
 use twinsite_identity::{Credential, Role};
-use twinsite_net::{Compression, Environment, Network, Options, Revocations, clock, drive};
-use twinsite_protocol::node::{Node, NodeInput, NodeOptions, NodeOutput, Record};
+use twinsite_net::{Compression, Environment, Network, Options, Port, Revocations, clock};
+use twinsite_protocol::node::{Node, NodeInput, NodeOutput, Record};
 use twinsite_protocol::types::extent::BLOCK;
-use twinsite_protocol::types::ids::{Lsn, NodeId, Peer};
-use twinsite_protocol::types::status::ReplicaStatus;
+use twinsite_protocol::types::ids::{Lsn, Peer};
 use twinsite_protocol::types::store::StoreOp;
 use twinsite_protocol::types::time::Instant;
 use twinsite_protocol::wire::message::Message;
-use twinsite_settings::NodeSettings;
-use twinsite_storage::{DiskError, Engine, EngineOptions};
+use twinsite_settings::{LANES_MAX, NodeSettings};
+use twinsite_storage::{DiskError, Engine};
 
 use self::diverged::DivergedHandle;
-use self::shutdown::{Shutdown, shutdown};
-use self::space::{Space, WriteCounter};
-use crate::mailbox::{Mailbox, MailboxSender, mailbox};
+use self::engines::Engines;
+use self::lanes::Lanes;
+use self::orders::follow_manager;
+use self::shutdown::{Handover, Shutdown};
+use self::space::{Space, SpaceUse};
+use crate::mailbox::Mailbox;
 use crate::monitor::Monitor;
 use crate::{Args, process, removals};
 
@@ -53,95 +61,66 @@ const COMPLETIONS_PER_TURN: usize = 64;
 const EARLY_COMPLETIONS: usize = 4;
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
-    let (handover, shutdown) = shutdown();
+    let handover = Handover::default();
     let settings = twinsite_settings::load(&args.config)?;
-    process::run_with_handover(serve(settings, args.config.clone(), shutdown), handover)
+    process::run_with_handover(
+        serve(settings, args.config.clone(), handover.clone()),
+        handover.run(),
+    )
 }
 
 async fn serve(
     settings: NodeSettings,
-    file: PathBuf,
-    shutdown: Shutdown,
+    settings_file: PathBuf,
+    handover: Handover,
 ) -> anyhow::Result<Infallible> {
     let site = settings.site().expect("settings are checked as they are loaded");
     let credential = Credential::load_as(&settings.credential, Role::Node(site, settings.id))?;
     // The monitor starts first so that it answers during recovery. Its error is reported later,
     // because "the folder is in use" explains a second process better than "the port is in use".
     let monitor = Monitor::start(credential.identity().role(), &settings.nodes, settings.metrics);
-    // The channel is unbounded because the engine must not block. The node's outstanding requests
-    // limit its length.
     let (removals, revocations) = removals::load(&settings.dir, &credential)?;
-    let (deliver, completions) = mpsc::unbounded_channel();
-    let options = engine_options(&settings);
-    let recover = move || Engine::open(options, move |completion| drop(deliver.send(completion)));
-    let (engine, durable_state, last) = tokio::task::spawn_blocking(recover).await??;
-    let (engine, monitor) = (ManuallyDrop::new(engine), monitor?);
+    let engines = Engines::default();
+    let (opener, for_recovery) = (engines.clone(), settings.clone());
+    let storages = tokio::task::spawn_blocking(move || opener.recover(&for_recovery)).await??;
+    let monitor = monitor?;
     let (address, metrics_cell) = (settings.manager.clone(), monitor.metrics_cell());
-    let manager = Contact { address, credential: credential.clone(), metrics_cell, removals };
-
-    let (sender, mailbox) = mailbox();
-    let (for_space, for_saves) = (sender.clone(), sender.clone());
-    let space = Space::new(&settings);
-    let written = space.clone().watch(move |input| for_space.order(input))?;
-    let diverged_data = DivergedHandle::start(&settings, &manager, move |id| {
-        for_saves.order(NodeInput::DivergedSaved(id))
-    })?;
-
-    let address_book = process::address_book(file, |now| (compression(&now), addresses(&now)));
-    let network =
-        start_network(&settings, credential, revocations).await?.with_address_book(address_book);
-    tracing::info!(last_record = last.0, "the node is up");
-    let _manager = follow_manager(&manager, settings.id, sender, diverged_data.clone(), space);
-    let node = Node::new(node_options(&settings), durable_state, last, clock::now());
-    let (records, ops, synced) = (Vec::new(), Vec::new(), last);
-    let busy_poll = process::busy_poll(settings.poll);
-    let environment = NodeEnvironment {
-        engine,
-        records,
-        ops,
-        monitor,
-        synced,
-        written,
-        completions,
-        diverged_data,
-        mailbox,
-        shutdown,
-        busy_poll,
-    };
-    let failed = drive(node, network, environment).await;
-    failed.with_context(|| format!("the disk under {} has failed", settings.dir.display()))
-}
-
-fn engine_options(settings: &NodeSettings) -> EngineOptions {
-    EngineOptions {
-        dir: settings.dir.clone(),
-        node: settings.id,
-        journal_bytes: settings.journal_bytes,
-        disk_faults_file: settings.disk_faults_file.clone(),
-    }
-}
-
-fn node_options(settings: &NodeSettings) -> NodeOptions {
-    NodeOptions {
-        id: settings.id,
-        witnesses: settings.witnesses.iter().map(|witness| witness.id).collect(),
+    let (space, (fail, mut failures)) = (Space::new(&settings), mpsc::channel(1));
+    let mut lanes = Lanes {
+        ports: open_ports(&settings, credential.clone(), revocations).await?.into_iter(),
+        manager: Contact { address, credential, metrics_cell, removals },
+        space: space.clone().watch()?,
         seed: rand::random(),
-    }
+        main_runtime: tokio::runtime::Handle::current(),
+        running: Vec::new(),
+        bids: Default::default(),
+        settings,
+        settings_file,
+        engines,
+        monitor,
+        handover,
+        fail,
+    };
+    storages.into_iter().try_for_each(|storage| lanes.start(storage))?;
+    tracing::info!(lanes = lanes.running.len(), "the node is up");
+    let _manager = follow_manager(lanes, space);
+    Err(failures.recv().await.expect("the lanes live as long as the exchange with the manager"))
 }
 
-async fn start_network(
+async fn open_ports(
     settings: &NodeSettings,
     credential: Credential,
     revocations: Revocations,
-) -> anyhow::Result<Network<Message>> {
-    Ok(Network::start(Options {
+) -> anyhow::Result<Vec<Port>> {
+    let options = Options {
         credential,
         listener: Some(process::listen(&settings.listen).await?),
         addresses: addresses(settings),
         cuts_file: settings.cuts_file.clone(),
         compression: compression(settings),
         revocations,
-    })?)
+    };
+    Ok(Port::open(options, LANES_MAX)?)
 }
 
 fn addresses(settings: &NodeSettings) -> BTreeMap<Peer, String> {
@@ -157,38 +136,7 @@ fn compression(settings: &NodeSettings) -> Compression {
     settings.site().map_or(Compression::Off, from)
 }
 
-fn follow_manager(
-    manager: &Contact,
-    id: NodeId,
-    sender: MailboxSender<NodeInput, Update<ReplicaStatus>>,
-    diverged_data: DivergedHandle,
-    space: Space,
-) -> SyncThread {
-    let (asker, kept) = (sender.clone(), diverged_data.clone());
-    let status = move || {
-        Some(NodeStatus {
-            copies: asker.status()?,
-            diverged: kept.status(),
-            disk: space.last_seen(),
-        })
-    };
-    let apply = move |order| match order {
-        NodeOrder::Layout(layout) => sender.order(NodeInput::Layout(layout)),
-        NodeOrder::DeleteGroup(group, volumes) => {
-            sender.order(NodeInput::DeleteGroup(group, volumes));
-        }
-        NodeOrder::ResyncLimit(limit) => sender.order(NodeInput::ResyncLimit(limit)),
-        NodeOrder::GiveUpUnsaved(group, below) => {
-            sender.order(NodeInput::GiveUpUnsaved(group, below));
-        }
-        NodeOrder::ReadDiverged { order_id, set, from } => diverged_data.read(order_id, set, from),
-        NodeOrder::DiscardDiverged(group, revision) => diverged_data.discard(group, revision),
-        NodeOrder::NoteExported(group, revision) => diverged_data.note_exported(group, revision),
-    };
-    sync::node(manager, id, status, move |orders| orders.into_iter().for_each(&apply))
-}
-
-/// Connects the node's state machine to the storage engine, the manager and the metrics.
+/// Connects a lane's state machine to the storage engine, the manager and the metrics.
 struct NodeEnvironment {
     /// Never dropped, because that would wait for its threads, which a failing disk may block for
     /// ever.
@@ -199,11 +147,12 @@ struct NodeEnvironment {
     completions: mpsc::UnboundedReceiver<Result<NodeInput, DiskError>>,
     monitor: Monitor,
     synced: Lsn,
-    written: WriteCounter,
+    written: SpaceUse,
     diverged_data: DivergedHandle,
     shutdown: Shutdown,
+    bidder: bids::Bidder,
     busy_poll: BusyPoll,
-    mailbox: Mailbox<NodeInput, Update<ReplicaStatus>>,
+    mailbox: Mailbox<NodeInput, orders::News>,
 }
 
 impl NodeEnvironment {
@@ -231,13 +180,17 @@ impl Environment<Node> for NodeEnvironment {
             self.complete(completion?, inputs);
         }
         self.shutdown.poll(node, inputs);
-        self.mailbox.poll(cx, inputs, || node.take_changes(clock::now()).map(Update::Since));
+        inputs.extend(self.bidder.poll(cx, node.resync_bid()));
+        self.mailbox.poll(cx, inputs, || {
+            Some((node.take_changes(clock::now())?, node.take_traffic(clock::now())))
+        });
         Ok(())
     }
 
     fn begin_turn(&mut self, now: Instant, node: &Node, network: &mut Network<Message>) {
         self.monitor.begin_turn(now, node, network);
         self.monitor.synced(self.synced);
+        self.written.reserve(node.reserved_for_staging(now));
     }
 
     fn output(&mut self, output: NodeOutput) {

@@ -14,7 +14,7 @@ use twinsite_protocol::types::fence::{Client, FenceStatus, SeatStatus};
 use twinsite_protocol::types::ids::{Peer, Site, VolumeId};
 use twinsite_protocol::types::time::{LEASE, with_drift};
 
-use crate::catalog::{Group, Volume};
+use crate::catalog::{Bundles, Group, Volume};
 use crate::clock;
 use crate::error::Error;
 use crate::manager::Manager;
@@ -39,8 +39,14 @@ pub(crate) async fn await_first_reports(manager: &Manager) {
 }
 
 pub(crate) fn status(state: &State) -> Status {
-    let listed = state.wanted.groups().map(|group| health::view(state, group));
-    let groups = listed.chain(unlisted::groups(state).iter().map(|it| it.view(state))).collect();
+    let unlisted_groups = unlisted::groups(state);
+    let mut catalog_is_incomplete = !unlisted_groups.is_empty();
+    let listed = state.wanted.groups().map(|group| {
+        let unlisted = unlisted::volumes(state, group).len();
+        catalog_is_incomplete |= unlisted > 0;
+        health::view_with_unlisted(state, group, unlisted)
+    });
+    let groups = listed.chain(unlisted_groups.iter().map(|it| it.view(state))).collect();
     let is_full = |node| {
         state.reports.hears(node, state.now)
             && state.reports.disk(node).is_some_and(|disk| disk.refuses_writes)
@@ -56,7 +62,7 @@ pub(crate) fn status(state: &State) -> Status {
         resync: state.resync_control,
         full_nodes,
         faults: crate::rules::faults::of(state),
-        catalog_is_incomplete: unlisted::require_none(state).is_err(),
+        catalog_is_incomplete,
         awaited_node: names::may_hide_a_group(state).map(|node| state.fleet.name(node)),
         attached_at_one_site,
         served_at_one_site,
@@ -144,10 +150,8 @@ pub(crate) fn loss(state: &State, name: &Name) -> Result<Loss, Error> {
 }
 
 pub(crate) fn volume(state: &State, name: &Name) -> Result<VolumeView, Error> {
-    state
-        .wanted
-        .volume(name)
-        .map(|(group, volume)| volume_view(state, group, volume, &fences::statuses(state, group)))
+    let (group, volume) = state.wanted.volume(name)?;
+    Ok(volume_view(state, group, volume, &fences::statuses(state, group), &group.bundles()))
 }
 
 pub(crate) fn volumes(state: &State, group: Option<&Name>) -> Result<Vec<VolumeView>, Error> {
@@ -157,9 +161,12 @@ pub(crate) fn volumes(state: &State, group: Option<&Name>) -> Result<Vec<VolumeV
     };
     let mut views = Vec::new();
     for group in groups {
-        let statuses = fences::statuses(state, group);
+        let (statuses, bundles) = (fences::statuses(state, group), group.bundles());
         views.extend(
-            group.volumes.iter().map(|volume| volume_view(state, group, volume, &statuses)),
+            group
+                .volumes
+                .iter()
+                .map(|volume| volume_view(state, group, volume, &statuses, &bundles)),
         );
     }
     views.sort_by(|one, other| (&one.group, &one.name).cmp(&(&other.group, &other.name)));
@@ -219,6 +226,7 @@ fn volume_view(
     group: &Group,
     volume: &Volume,
     statuses: &HashMap<VolumeId, &FenceStatus>,
+    bundles: &Bundles,
 ) -> VolumeView {
     let name = |gateway| state.name_of(Peer::Gateway(gateway));
     let status = statuses.get(&volume.spec.id);
@@ -243,7 +251,7 @@ fn volume_view(
     VolumeView {
         name: volume.name.clone(),
         group: group.name.clone(),
-        shard: volume.spec.shard.0,
+        shard: bundles.of(volume.spec.shard),
         size_bytes: volume.spec.size,
         hosts: volume.hosts.keys().cloned().collect(),
         access: volume.fence.access.access,

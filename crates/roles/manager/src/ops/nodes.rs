@@ -1,6 +1,6 @@
 //! Lists, adds, drains and removes nodes. [`super::mover`] makes the moves that follow from that.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use twinsite_api::Name;
 use twinsite_api::admin::{AddNode, AdminState, Liveness, NodeView, Nodes, RemoveNode};
@@ -25,7 +25,7 @@ struct Holding {
 }
 
 pub(crate) fn list(state: &State) -> Nodes {
-    let holdings = holdings(state);
+    let (holdings, loads) = (holdings(state), state.loads());
     let view = |node: &Node| {
         let holding = holdings.get(&node.id).copied().unwrap_or_default();
         let disk = state.reports.disk(node.id);
@@ -42,6 +42,8 @@ pub(crate) fn list(state: &State) -> Nodes {
             provisioned_bytes: holding.provisioned_bytes,
             capacity_bytes: disk.map(|disk| disk.capacity_bytes),
             free_bytes: disk.map(|disk| disk.free_bytes),
+            load: loads.of_node(node.id).map(|load| load.round() as u64),
+            hot: state.hot_nodes.hot_for(state.now, node.id).is_some(),
         }
     };
     let shown = |node: &&Node| node.duty != AdminState::Removed || holdings.contains_key(&node.id);
@@ -55,16 +57,17 @@ fn holdings(state: &State) -> HashMap<NodeId, Holding> {
     let mut holdings = HashMap::<_, Holding>::new();
     let unlisted = unlisted::groups(state);
     for group in state.wanted.groups().chain(unlisted.iter().map(|it| &it.group)) {
-        for placement in &group.placements {
-            let volumes =
-                group.volumes.iter().filter(|volume| volume.spec.shard == placement.shard);
-            let holding = holdings.entry(placement.node).or_default();
+        for node in group.first_placements().map(|placement| placement.node.disk()) {
+            let shards = Vec::from_iter(group.placements_on(node).map(|placement| placement.shard));
+            let volumes = group.volumes.iter().filter(|volume| shards.contains(&volume.spec.shard));
+            let holding = holdings.entry(node).or_default();
             holding.copies += 1;
             holding.provisioned_bytes =
                 volumes.fold(holding.provisioned_bytes, |sum, it| sum.saturating_add(it.spec.size));
         }
         let former = state.reports.former(group).filter(|it| state.reports.hears(*it, state.now));
-        for node in group.vacating.iter().map(|placement| placement.node).chain(former) {
+        let leaving = group.vacating.iter().map(|placement| placement.node).chain(former);
+        for node in BTreeSet::from_iter(leaving.map(NodeId::disk)) {
             holdings.entry(node).or_default().leaving += 1;
         }
     }
@@ -93,7 +96,7 @@ pub(crate) async fn add(manager: Manager, request: AddNode) -> Result<Nodes, Err
         for known in alike {
             let misplaces_a_copy = known.site != site && holdings(state).contains_key(&id);
             if (known.id, &known.name) != (id, &node.name) || misplaces_a_copy {
-                let (name, id, site) = (known.name.clone(), known.id.0, known.site);
+                let (name, id, site) = (known.name.clone(), known.id.number(), known.site);
                 return Err(Error::NodeExists { name, id, site });
             }
             duty = if known.duty == AdminState::Draining { known.duty } else { duty };
@@ -115,14 +118,16 @@ pub(crate) async fn drain(manager: Manager, name: Name) -> Result<Nodes, Error> 
     change(&manager, format!("{name} is being drained"), move |state| {
         let node = find(state, &name)?;
         // Only the copies of a listed group can be moved.
-        if let Some(it) = unlisted::groups(state).into_iter().find(|it| it.group.wants(node.id)) {
+        if let Some(it) =
+            unlisted::groups(state).into_iter().find(|it| it.group.is_placed_on(node.id))
+        {
             return Err(Error::UnlistedVolumes(it.group.name));
         }
         let others = state.fleet.in_service(node.site).filter(|other| other.id != node.id);
         let others = others.filter(|other| !state.failure_detector.is_lost(other.id)).count();
-        for group in state.wanted.groups().filter(|group| group.wants(node.id)) {
+        for group in state.wanted.groups().filter(|group| group.is_placed_on(node.id)) {
             let needed =
-                group.placements.iter().filter(|placement| placement.site == node.site).count();
+                group.first_placements().filter(|placement| placement.site == node.site).count();
             if needed > others {
                 let (group, site) = (group.name.clone(), node.site);
                 return Err(Error::NowhereToGo { node: name, group, site, needed });

@@ -16,10 +16,11 @@ mod reconfig_debounce;
 mod report_cache;
 mod reports;
 mod resync;
+mod traffic;
 mod traffic_history;
 mod wanted;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 pub(crate) use directories::Recollections;
@@ -32,10 +33,12 @@ pub(crate) use reports::{Certificate, Reports};
 pub(crate) use resync::{is_moving, reading};
 pub(crate) use traffic_history::Point;
 use twinsite_api::Name;
-use twinsite_api::admin::{AdminState, Event, EventKind, ProcessFault, ResyncControl};
+use twinsite_api::admin::{
+    AdminState, Event, EventKind, LoadBalancing, ProcessFault, ResyncControl,
+};
 use twinsite_api::sync::Removals;
 use twinsite_api::sync::wire::RunId;
-use twinsite_protocol::types::ids::{GroupId, Peer, Site};
+use twinsite_protocol::types::ids::{GroupId, NodeId, Peer, Site};
 use twinsite_protocol::types::status::{Exposure, ReplicaState};
 use twinsite_protocol::util::tables::Map;
 use twinsite_settings::NodeEntry;
@@ -43,6 +46,7 @@ use twinsite_settings::NodeEntry;
 use crate::catalog::{Disregard, Edit, Group, Key, LastKnown, Record};
 use crate::clock;
 use crate::rules::health::GroupHealth;
+use crate::rules::placement::load::HotSpots;
 
 /// The catalog's contents, the latest reports, the pending orders, and what is derived from them.
 pub(crate) struct State {
@@ -78,6 +82,10 @@ pub(crate) struct State {
     pub metrics: metrics::Measurements,
     /// True from `twinsite rebalance` until no move would improve the balance.
     pub rebalancing: bool,
+    pub traffic: traffic::Traffic,
+    pub hot_nodes: HotSpots,
+    pub hot_lanes: HotSpots,
+    pub load_balancing: LoadBalancing,
     pub directories: directories::Directories,
 }
 
@@ -105,6 +113,10 @@ impl State {
             reconfig_debounce: Default::default(),
             metrics: Default::default(),
             rebalancing: false,
+            traffic: Default::default(),
+            hot_nodes: HotSpots::default(),
+            hot_lanes: HotSpots::default(),
+            load_balancing: LoadBalancing::default(),
             directories: Default::default(),
         };
         let mut withdrawn = Vec::new();
@@ -164,6 +176,8 @@ impl State {
             }
             Edit::Put(Record::Event(number, _)) => self.history.mark_saved(number),
             Edit::Put(Record::ResyncControl(control)) => self.set_resync_control(control),
+            Edit::Put(Record::LoadBalancing(settings)) => self.load_balancing = settings,
+            Edit::Remove(Key::LoadBalancing) => self.load_balancing = LoadBalancing::default(),
             Edit::Put(Record::Node(node)) => {
                 node.removal().into_iter().for_each(|it| self.removals.insert(node.id, it));
                 if node.duty == AdminState::Removed {
@@ -302,7 +316,8 @@ impl State {
         let LastKnown { left_out, config, .. } = last_known;
         if config.id.timeline != timeline {
             // Any node may have a copy that was replaced before the promotion.
-            left_out.extend(self.fleet.present().map(|it| it.id).filter(|it| !config.has(*it)));
+            let is_out = |id: &_| config.members.iter().all(|it| it.node.disk() != *id);
+            left_out.extend(self.fleet.present().map(|it| it.id).filter(is_out));
         }
         self.reports.count_writes_at_risk(group, last_known);
         let copies = self.reports.copies(group).filter(|copy| copy.is_fresh(self.now));
@@ -311,7 +326,9 @@ impl State {
         if !serving.is_empty() {
             let omitted = serving.iter().flat_map(|copy| &copy.status.omitted).copied().collect();
             let known = std::mem::replace(&mut last_known.omitted, omitted);
-            for node in &last_known.omitted - &known {
+            let disks =
+                |lanes: &BTreeSet<NodeId>| BTreeSet::from_iter(lanes.iter().map(|it| it.disk()));
+            for node in &disks(&last_known.omitted) - &disks(&known) {
                 self.record_omission(id, node);
             }
         }

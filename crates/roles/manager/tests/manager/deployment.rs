@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 
 use twinsite_api::Name;
 use twinsite_api::admin::*;
-use twinsite_api::sync::{self, Contact, NodeStatus, SyncThread, WitnessOrder, WitnessSync};
+use twinsite_api::sync::{
+    self, Contact, LaneStatus, NodeStatus, SyncThread, WitnessOrder, WitnessSync,
+};
 use twinsite_identity::{Authority, Credential, Identity, Role, Terms};
 use twinsite_manager::{COMMAND_TIMEOUT, Server};
 use twinsite_protocol::types::ids::{GatewayId, NodeId, Site, WitnessId};
@@ -49,7 +51,14 @@ impl Deployment {
         let node = |id: u32| {
             let site = Site::BOTH[id as usize % 2];
             let name = format!("{site}-node-{}", id / 2);
-            NodeEntry { id: NodeId(id), name, site, address: String::new(), rack: None, host: None }
+            NodeEntry {
+                id: NodeId(id.into()),
+                name,
+                site,
+                address: String::new(),
+                rack: None,
+                host: None,
+            }
         };
         let (authority, credential) = (Authority::generate().unwrap(), folder.path().join("pem"));
         let identity = Identity::new("manager", Role::Manager).unwrap();
@@ -82,7 +91,7 @@ impl Deployment {
             world: Arc::default(),
             _folder: folder,
         };
-        (0..2 * nodes_per_site).for_each(|id| deployment.start_node(NodeId(id)));
+        (0..2 * nodes_per_site).for_each(|id| deployment.start_node(NodeId(id.into())));
         deployment.start_witness();
         deployment.start_gateway();
         deployment.await_roles();
@@ -120,10 +129,17 @@ impl Deployment {
         let (seen, told) = (self.world.clone(), self.world.clone());
         let status = move || {
             let copies = seen.lock().unwrap().node_status(id).into();
-            Some(NodeStatus { copies, diverged: Vec::new(), disk: None })
+            Some(NodeStatus {
+                lanes: vec![LaneStatus {
+                    copies,
+                    diverged: Vec::new(),
+                    traffic: Default::default(),
+                }],
+                disk: None,
+            })
         };
         let contact = self.contact(Role::Node(Site::BOTH[id.0 as usize % 2], id));
-        let thread = sync::node(&contact, id, status, move |orders| {
+        let thread = sync::node(&contact, id, status, move |_, orders| {
             let mut world = told.lock().unwrap();
             orders.into_iter().for_each(|order| world.apply_orders(id, order));
         });
@@ -136,7 +152,7 @@ impl Deployment {
 
     pub(crate) fn gateway_at(&self, site: Site) -> SyncThread {
         let (world, reported) = (self.world.clone(), self.world.clone());
-        let (id, cached) = (GatewayId(site.index() as u32), self.world().directory.clone());
+        let (id, cached) = (GatewayId(site.index() as u64), self.world().directory.clone());
         sync::gateway(
             &self.contact(Role::Gateway(site, id)),
             id,

@@ -15,6 +15,7 @@ use super::{Blow, Nemesis, Step, files};
 use crate::agenda::ms;
 use crate::coverage::Mark;
 use crate::evidence::Evidence;
+use crate::scenario::Weather;
 use crate::topology::{Name, site_of};
 use crate::trace::trace;
 use crate::world::{Death, FileDamage, World};
@@ -74,7 +75,7 @@ impl Nemesis {
                 self.fell(world, [Peer::Node(node)], Death::PowerLoss, until);
             }
             let backup = world.rng.pick(&backups).map(|index| &self.captures[*index]);
-            let backup = backup.map(|it| &it.nodes[node.0 as usize]);
+            let backup = backup.map(|it| &it.nodes[node]);
             let damage = self.draw_damage(world, node);
             if befall(world, evidence, node, fate, backup, damage) {
                 trace!(world, "fault", "{} is {fate:?}", Name::from(node));
@@ -99,7 +100,14 @@ impl Nemesis {
         };
         // A witness that has forgotten cannot rule out that a node with an empty disk went on alone.
         let is_in_doubt = |group| {
-            self.budget.harmed_with_witness().is_some_and(|node| {
+            let is_scripted = matches!(self.scenario.weather, Weather::Scripted(_));
+            let is_harmed_with_witness = |node: &NodeId| match is_scripted {
+                true => !evidence.harmed_witnesses.is_empty(),
+                false => {
+                    self.budget.harmed_with_witness().is_some_and(|it| it.shares_disk_with(*node))
+                }
+            };
+            world.topology.nodes().filter(is_harmed_with_witness).any(|node| {
                 let mut verdicts =
                     world.topology.witnesses().filter_map(|it| evidence.verdict(group, it));
                 evidence.copy(group, node).is_some_and(|it| it.state == ReplicaState::Out)

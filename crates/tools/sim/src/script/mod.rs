@@ -29,6 +29,8 @@ const START: Time = ms(3500);
 pub(crate) struct Script {
     pub(crate) actions: Vec<(Time, Action)>,
     pub(crate) demands: Vec<Demand>,
+    /// Whether the demands rest on each fault taking all the lanes of its node.
+    pub(crate) takes_whole_nodes: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -131,7 +133,7 @@ struct Writer<'a> {
 impl<'a> Writer<'a> {
     /// One group with so many shards, and so many copies of each in a site.
     fn new(rng: &'a mut Rng, shards: u32, copies: u32) -> Writer<'a> {
-        let topology = Topology { nodes: 2 * shards * copies, gateways: 2, witnesses: 1 };
+        let topology = Topology { nodes: 2 * shards * copies, lanes: 1, gateways: 2, witnesses: 1 };
         let layout = draw_layout(rng, 0, topology, shards);
         let now = START + rng.within(ms(0)..=ms(1000));
         Writer { rng, topology, layout, now, script: Script::default(), open: Vec::new() }
@@ -173,7 +175,7 @@ impl<'a> Writer<'a> {
     }
 
     fn any_node(&mut self) -> NodeId {
-        NodeId(self.rng.within(0..=self.topology.nodes - 1))
+        NodeId(self.rng.within(0..=self.topology.nodes - 1).into())
     }
 
     fn nodes_of(&self, shard: u16, site: Site) -> Vec<NodeId> {

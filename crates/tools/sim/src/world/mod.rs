@@ -6,6 +6,7 @@ mod cabinet;
 mod clock;
 mod drive;
 mod engine;
+mod gateway;
 mod journal_watch;
 mod network;
 mod process;
@@ -17,7 +18,7 @@ mod wire;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use twinsite_protocol::gateway::{ConnectionId, HostEffect, PointChanges, Saved};
+use twinsite_protocol::gateway::{ConnectionId, HostEffect, Saved};
 use twinsite_protocol::node::Diverged;
 use twinsite_protocol::types::config::{Config, Seal, TailLimit};
 use twinsite_protocol::types::extent::Piece;
@@ -39,7 +40,7 @@ pub(crate) use self::wire::Medium;
 use crate::agenda::{Agenda, Time, ms, us};
 use crate::coverage::{Coverage, Mark};
 use crate::rng::Rng;
-use crate::topology::Topology;
+use crate::topology::{ByNode, Topology};
 use crate::trace::Trace;
 
 pub(crate) struct World {
@@ -57,12 +58,15 @@ pub(crate) struct World {
     network: network::Network,
     processes: Vec<process::Process>,
     disk_health: Vec<DiskHealth>,
-    drives: Vec<drive::Drive>,
+    drives: ByNode<drive::Drive>,
+    /// The seed that the lanes of each running node share.
+    node_seeds: BTreeMap<NodeId, u64>,
     has_harmed_a_disk: bool,
     /// All that a member has sent to a copy, or a witness has saved.
     tail_limits: Vec<(GroupId, TailLimit)>,
     cabinets: Vec<cabinet::Cabinet>,
     gateway_folders: BTreeMap<GatewayId, Saved>,
+    gateway_runs: BTreeMap<GatewayId, gateway::Run>,
 }
 
 /// Something that can be seen from outside a machine.
@@ -129,11 +133,13 @@ impl DiskHealth {
 
 /// A number after a process is the run that the happening belongs to.
 enum Happening {
+    /// A further lane has recovered, in the run with this seed.
+    Boot(NodeId, u64),
     Tick(Peer, u32),
     Poll(Peer, u32),
     Disk(NodeId, u32, engine::Worker),
     Save(WitnessId, u32),
-    SavePoints(GatewayId, u32, PointChanges),
+    SavePoints(GatewayId, u32),
     Handshake(Route),
     Arrival(Route, Channel),
 }
@@ -160,10 +166,12 @@ impl World {
             network: network::Network::new(topology, medium),
             processes: topology.peers().map(|_| Default::default()).collect(),
             disk_health: topology.peers().map(|_| DiskHealth::Good).collect(),
-            drives: topology.nodes().map(|_| drive::Drive::new(&mut rng, roomy)).collect(),
+            drives: topology.for_each_node(|_| drive::Drive::new(&mut rng, roomy)),
+            node_seeds: BTreeMap::new(),
             has_harmed_a_disk: false,
             tail_limits: Vec::new(),
             gateway_folders: BTreeMap::new(),
+            gateway_runs: BTreeMap::new(),
             cabinets: topology.witnesses().map(|_| Default::default()).collect(),
             rng,
         }
@@ -180,6 +188,11 @@ impl World {
 
     pub(crate) fn step(&mut self) {
         match self.agenda.pop() {
+            Some(Happening::Boot(lane, seed))
+                if self.node_seeds.get(&lane.disk()) == Some(&seed) =>
+            {
+                self.boot(Peer::Node(lane), Some(seed));
+            }
             Some(Happening::Tick(peer, run)) if self.process(peer).run == run => self.tick(peer),
             Some(Happening::Poll(peer, run)) if self.process(peer).run == run => self.poll(peer),
             Some(Happening::Disk(node, run, worker))
@@ -192,10 +205,8 @@ impl World {
             {
                 self.save(witness);
             }
-            Some(Happening::SavePoints(id, run, changes))
-                if self.process(Peer::Gateway(id)).run == run =>
-            {
-                self.save_points(id, changes);
+            Some(Happening::SavePoints(id, run)) if self.process(Peer::Gateway(id)).run == run => {
+                self.save_points(id);
             }
             Some(Happening::Handshake(route)) => self.handshake(route),
             Some(Happening::Arrival(route, channel)) => self.arrive(route, channel),

@@ -6,24 +6,33 @@
 //! partner, so few partners are cheaper. But a lost node is rebuilt from its partners, so more of
 //! them repair faster. The ranking therefore aims at a fixed number of partners.
 //!
-//! A shard's *weight* estimates its load in bytes: see [`shape`].
+//! A shard's *weight* estimates its size in bytes: see [`shape`]. Placement evens out weight, but keeps
+//! copies off nodes that their traffic would make hot: see [`load`]. [`relief`] moves copies off the
+//! nodes and lanes that become hot anyway.
+//!
+//! The placer deals in whole nodes. A shard has the same lane on each of its nodes, and keeps it when
+//! it moves, so that a lane talks to only one lane of each partner.
 
+pub(crate) mod lanes;
+pub(crate) mod load;
 pub(crate) mod moves;
 mod rank;
+pub(crate) mod relief;
 pub(crate) mod shape;
 #[cfg(test)]
 mod tests;
 
 use std::collections::HashMap;
 
-use twinsite_protocol::types::ids::{NodeId, ShardIndex, Site};
+use twinsite_protocol::types::ids::{Lane, NodeId, ShardIndex, Site};
 use twinsite_protocol::types::layout::Placement;
 
+use self::load::Loads;
 use self::moves::MoveReason;
 use self::rank::Rank;
 use crate::catalog::Group;
 
-/// A node is overloaded only above this multiple of its site's mean load. The slack lets new shards
+/// A node is overweight only above this multiple of its site's mean weight. The slack lets new shards
 /// go to nodes that are partners already.
 const SLACK: f64 = 1.08;
 /// The most copies, and the most weight, that may be moving to one node at a time. A single move
@@ -38,7 +47,9 @@ pub(crate) struct NodeInfo<'a> {
     pub site: Site,
     pub rack: Option<&'a str>,
     pub host: Option<&'a str>,
+    pub lanes: u8,
     pub capacity_bytes: u64,
+    pub free_bytes: u64,
     pub short_of_room: bool,
     /// Whether the node may be given new placements.
     pub open: bool,
@@ -48,9 +59,10 @@ pub(crate) struct NodeInfo<'a> {
 pub(crate) struct Placer {
     /// The nodes in order of id. In this module, a node is named by its index in this list.
     nodes: Vec<NodeLoad>,
-    /// The number of shards that each pair of nodes shares, as a matrix in row-major order.
+    /// The number of groups that each pair of nodes shares, as a matrix in row-major order.
     shared: Vec<u32>,
     sites: [OpenNodes; 2],
+    loads: Loads,
 }
 
 /// One node's failure domains and capacity, and the load that it has been given.
@@ -60,12 +72,18 @@ struct NodeLoad {
     rack: Option<usize>,
     host: Option<usize>,
     capacity: f64,
+    free_bytes: u64,
     short_of_room: bool,
     open: bool,
     weight: f64,
     partners: usize,
+    /// For each lane that the node runs, how many groups start there, and so put their first volumes
+    /// on it.
+    starts: Vec<u32>,
     incoming_moves: u32,
     incoming_weight: f64,
+    /// Whether a copy is being moved off the node.
+    is_vacating: bool,
 }
 
 /// The nodes of one site that may be given placements, with their total capacity and weight.
@@ -80,6 +98,7 @@ struct OpenNodes {
 struct PlacementRequest<'a> {
     site: Site,
     weight: f64,
+    load: f64,
     /// The nodes that hold the shard's other copies.
     peers: &'a [usize],
     copies_per_site: u8,
@@ -88,7 +107,7 @@ struct PlacementRequest<'a> {
 }
 
 impl Placer {
-    pub(crate) fn new(mut infos: Vec<NodeInfo>) -> Placer {
+    pub(crate) fn new(mut infos: Vec<NodeInfo>, loads: Loads) -> Placer {
         infos.sort_by_key(|info| info.node);
         let mut labels = HashMap::new();
         let mut number = |label| {
@@ -99,6 +118,7 @@ impl Placer {
             nodes: Vec::new(),
             shared: vec![0; infos.len() * infos.len()],
             sites: Default::default(),
+            loads,
         };
         for (index, info) in infos.into_iter().enumerate() {
             let capacity = info.capacity_bytes.max(1) as f64;
@@ -112,12 +132,15 @@ impl Placer {
                 rack: info.rack.map(&mut number),
                 host: info.host.map(&mut number),
                 capacity,
+                free_bytes: info.free_bytes,
                 short_of_room: info.short_of_room,
                 open: info.open,
                 weight: 0.0,
                 partners: 0,
+                starts: vec![0; info.lanes.into()],
                 incoming_moves: 0,
                 incoming_weight: 0.0,
+                is_vacating: false,
             });
         }
         placer
@@ -126,17 +149,26 @@ impl Placer {
     /// Adds an existing group's placements to the nodes' loads. `is_incoming` selects the
     /// placements whose data has yet to be copied.
     pub(crate) fn count(&mut self, group: &Group, is_incoming: impl Fn(Placement) -> bool) {
-        let weights = shape::weights(group);
-        for (index, placement) in group.placements.iter().enumerate() {
-            let Some(node) = self.index(placement.node) else { continue };
-            let weight = weights[usize::from(placement.shard.0)];
-            self.add_placement(
-                node,
-                &self.peers_among(&group.placements[..index], *placement),
-                weight,
-            );
-            if is_incoming(*placement) {
+        let weights = shape::Weights::of(group);
+        for first in group.first_placements() {
+            let Some(node) = self.index(first.node) else { continue };
+            let (weight, mut peers) = (weights.on(first.node), self.peers(group, first.node));
+            // Each pair counts once.
+            peers.retain(|peer| *peer < node);
+            self.add_placement(node, &peers, weight);
+            self.add_start(node, first.node.lane());
+            if group.placements_on(first.node).any(&is_incoming) {
                 self.add_incoming(node, weight);
+            }
+        }
+        // A move whose destination has failed copies nothing, and must not hold up others.
+        for old in &group.vacating {
+            let is_open =
+                |it: &Placement| self.index(it.node).is_some_and(|it| self.nodes[it].open);
+            let mut new =
+                group.placements.iter().filter(|it| (it.shard, it.site) == (old.shard, old.site));
+            if let (Some(node), true) = (self.index(old.node), new.all(is_open)) {
+                self.nodes[node].is_vacating = true;
             }
         }
     }
@@ -156,10 +188,12 @@ impl Placer {
             let Some(replica_set) = self.choose_replica_set(copies_per_site, weight, &taken) else {
                 break;
             };
+            let lane = self.choose_lane(&replica_set);
             for (index, &node) in replica_set.iter().enumerate() {
+                self.add_start(node, lane);
                 self.add_placement(node, &replica_set[..index], weight);
                 let NodeLoad { node, site, .. } = self.nodes[node];
-                placements.push(Placement { shard, site, node });
+                placements.push(Placement { shard, site, node: node.with_lane(lane) });
             }
             taken.extend(replica_set);
         }
@@ -178,6 +212,7 @@ impl Placer {
             let request = PlacementRequest {
                 site,
                 weight,
+                load: 0.0,
                 peers: &replica_set,
                 copies_per_site,
                 reason: None,
@@ -185,6 +220,21 @@ impl Placer {
             replica_set.push(self.choose(&request, taken)?.0);
         }
         Some(replica_set)
+    }
+
+    /// Of the lanes that all these nodes run, the one at which the fewest groups start.
+    fn choose_lane(&self, nodes: &[usize]) -> Lane {
+        let starts = (0..=u8::MAX).map_while(|lane| {
+            let each = nodes.iter().map(|node| self.nodes[*node].starts.get(usize::from(lane)));
+            Some((each.sum::<Option<u32>>()?, Lane(lane)))
+        });
+        starts.min().expect("every node runs a lane").1
+    }
+
+    fn add_start(&mut self, node: usize, lane: Lane) {
+        if let Some(starts) = self.nodes[node].starts.get_mut(usize::from(lane.0)) {
+            *starts += 1;
+        }
     }
 
     fn choose(&self, request: &PlacementRequest, taken: &[usize]) -> Option<(usize, Rank)> {
@@ -201,7 +251,11 @@ impl Placer {
         usage.weight * site.capacity / (site.weight.max(1.0) * usage.capacity)
     }
 
-    fn is_overloaded(&self, node: usize) -> bool {
+    fn load(&self, node: usize) -> f64 {
+        self.loads.of_node(self.nodes[node].node).unwrap_or_default()
+    }
+
+    fn is_overweight(&self, node: usize) -> bool {
         self.share(node) > SLACK
     }
 
@@ -240,15 +294,20 @@ impl Placer {
         self.nodes[node].incoming_weight += weight;
     }
 
-    fn peers_among(&self, placements: &[Placement], me: Placement) -> Vec<usize> {
-        let peers =
-            placements.iter().filter(|placement| placement.shard == me.shard && **placement != me);
-        peers.filter_map(|placement| self.index(placement.node)).collect()
+    /// The other nodes that hold any of the shards of `group` that `node` does.
+    fn peers(&self, group: &Group, node: NodeId) -> Vec<usize> {
+        let shards = Vec::from_iter(group.placements_on(node).map(|placement| placement.shard));
+        let peers = (group.placements.iter())
+            .filter(|it| shards.contains(&it.shard) && !it.node.shares_disk_with(node));
+        let mut peers = Vec::from_iter(peers.filter_map(|placement| self.index(placement.node)));
+        peers.sort();
+        peers.dedup();
+        peers
     }
 
     /// The node's index, or `None` if the manager no longer knows the node.
     fn index(&self, node: NodeId) -> Option<usize> {
-        self.nodes.binary_search_by_key(&node, |usage| usage.node).ok()
+        self.nodes.binary_search_by_key(&node.disk(), |usage| usage.node).ok()
     }
 
     fn pair(&self, one: usize, other: usize) -> usize {
@@ -257,6 +316,10 @@ impl Placer {
 }
 
 impl NodeLoad {
+    fn has_a_move(&self) -> bool {
+        self.incoming_moves > 0 || self.is_vacating
+    }
+
     fn is_busy(&self) -> bool {
         self.incoming_moves >= INCOMING_MOVES_MAX || self.incoming_weight >= INCOMING_WEIGHT_MAX
     }

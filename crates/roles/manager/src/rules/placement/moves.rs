@@ -20,9 +20,14 @@ pub(crate) enum MoveReason {
     LostBlocks,
     /// The operator asked for rebalancing. The copy moves only if another node ranks better.
     Balance,
+    /// The copy's node is hot.
+    HotNode,
+    /// The copy's lane is hot, so it moves to another lane of the same node.
+    HotLane,
 }
 
-/// The decision to move one placement to another node in the same site.
+/// The decision to move a placement, and those on the other lanes of its node, to another node in the
+/// same site.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Move {
     pub from: Placement,
@@ -44,7 +49,7 @@ impl Placer {
         reason: MoveReason,
         former: &[NodeId],
     ) -> Option<Move> {
-        let (old, peers) = (self.index(from.node), self.peers_among(&group.placements, from));
+        let (old, peers) = (self.index(from.node), self.peers(group, from.node));
         if reason == MoveReason::Balance && !self.is_misplaced(old?, &peers) {
             return None;
         }
@@ -55,11 +60,13 @@ impl Placer {
         }
         let holders = group.holders().map(|placement| placement.node).chain(former.iter().copied());
         let taken: Vec<_> = holders.filter_map(|node| self.index(node)).collect();
-        let weight = shape::weights(group)[usize::from(from.shard.0)];
+        let weight = shape::Weights::of(group).on(from.node);
         let copies_per_site = group.options.copies_per_site;
+        let load = self.loads.of_copy(group, from.node).load_at(from.site);
         let request = PlacementRequest {
             site: from.site,
             weight,
+            load,
             peers: &peers,
             copies_per_site,
             reason: Some(reason),
@@ -80,19 +87,20 @@ impl Placer {
         let new = new.map(|(node, _)| node);
         new.or(old).inspect(|node| self.add_placement(*node, &peers, weight));
         self.add_incoming(new?, weight);
+        self.loads.shift(from.node, self.nodes[new?].node, load);
         Some(Move { from, to: self.nodes[new?].node, reason })
     }
 
     /// Updates the loads for a placement that goes back to the node that it was to replace.
     pub(crate) fn give_back(&mut self, group: &Group, from: Placement, to: NodeId) {
-        let peers = self.peers_among(&group.placements, from);
-        let weight = shape::weights(group)[usize::from(from.shard.0)];
+        let peers = self.peers(group, from.node);
+        let weight = shape::Weights::of(group).on(from.node);
         self.index(from.node).inspect(|old| self.remove_placement(*old, &peers, weight));
         self.index(to).inspect(|new| self.add_placement(*new, &peers, weight));
     }
 
     fn is_misplaced(&self, node: usize, peers: &[usize]) -> bool {
-        self.is_overloaded(node)
+        self.is_overweight(node)
             || self.has_idle_neighbour(node)
             || self.shared_domain(node, peers) != SharedFailureDomain::Apart
     }

@@ -1,3 +1,5 @@
+mod hot_spots;
+
 use std::collections::BTreeSet;
 use std::time::Instant;
 
@@ -7,7 +9,7 @@ use twinsite_api::admin::GroupOptions;
 
 use super::moves::{Move, MoveReason};
 use super::rank::{PARTNERS_MAX, SCATTER_WIDTH, SharedFailureDomain};
-use super::shape::{VolumeTotals, lightest_shard};
+use super::shape::{VolumeTotals, next_shard};
 use super::*;
 
 const GIB: u64 = 1 << 30;
@@ -17,12 +19,14 @@ const RACKS: [&str; 5] = ["r0", "r1", "r2", "r3", "r4"];
 struct Cluster {
     infos: Vec<NodeInfo<'static>>,
     groups: Vec<Group>,
+    loads: Loads,
 }
 
 impl Cluster {
     /// Even ids are in site a.
     fn new(nodes_per_site: u32) -> Cluster {
-        let mut cluster = Cluster { infos: Vec::new(), groups: Vec::new() };
+        let mut cluster =
+            Cluster { infos: Vec::new(), groups: Vec::new(), loads: Loads::default() };
         cluster.add_nodes(nodes_per_site);
         cluster
     }
@@ -30,18 +34,20 @@ impl Cluster {
     fn add_nodes(&mut self, per_site: u32) {
         let first = self.infos.len() as u32;
         self.infos.extend((first..first + 2 * per_site).map(|id| NodeInfo {
-            node: NodeId(id),
+            node: NodeId(id.into()),
             site: Site::BOTH[id as usize % 2],
             rack: Some(RACKS[id as usize / 2 % RACKS.len()]),
             host: None,
+            lanes: 1,
             capacity_bytes: 100 * TIB,
+            free_bytes: 50 * TIB,
             short_of_room: false,
             open: true,
         }));
     }
 
     fn placer(&self) -> Placer {
-        let mut placer = Placer::new(self.infos.clone());
+        let mut placer = Placer::new(self.infos.clone(), self.loads.clone());
         self.groups.iter().for_each(|group| placer.count(group, |_| false));
         placer
     }
@@ -51,13 +57,13 @@ impl Cluster {
         let mut placer = self.placer();
         for sizes in groups {
             let totals = sizes.iter().copied().fold(VolumeTotals::default(), VolumeTotals::with);
-            let shards = totals.shards(copies_per_site, self.infos.len() / 2);
+            let shards = totals.bundles(copies_per_site, self.infos.len() / 2);
             let indices = (0..shards).map(ShardIndex);
             let placements = placer.place(indices, copies_per_site, totals.weight_per(shards), &[]);
             let options = GroupOptions { copies_per_site, shards, ..GroupOptions::default() };
             let mut group = Group::new("g".parse().unwrap(), Site::A, options, placements);
             for size in sizes {
-                group.add_volume("v".parse().unwrap(), lightest_shard(&group), size);
+                group.add_volume("v".parse().unwrap(), next_shard(&group), size);
             }
             self.groups.push(group);
         }
@@ -91,7 +97,7 @@ impl Cluster {
     }
 
     fn copies_on(&self, node: u32) -> usize {
-        self.groups.iter().filter(|group| group.wants(NodeId(node))).count()
+        self.groups.iter().filter(|group| group.wants(NodeId(node.into()))).count()
     }
 
     /// The lowest and highest load as shares of the mean, and the most partners.
@@ -112,7 +118,7 @@ impl Cluster {
             let GroupOptions { copies_per_site, shards, .. } = group.options;
             assert_eq!(nodes.len(), 2 * usize::from(copies_per_site) * usize::from(shards));
             for placement in &group.placements {
-                let peers = placer.peers_among(&group.placements, *placement);
+                let peers = placer.peers(group, placement.node);
                 closest = closest
                     .max(placer.shared_domain(placer.index(placement.node).unwrap(), &peers));
             }
@@ -154,7 +160,7 @@ fn load_is_even_and_partners_are_bounded_at_every_size() {
         println!("{figures}");
         assert!(partners <= PARTNERS_MAX, "{figures}");
         // With 500 nodes, one shard of the big group is more than twice a node's fair share.
-        let shard = shape::weights(&cluster.groups[0])[0];
+        let shard = shape::Weights::of(&cluster.groups[0]).on(cluster.groups[0].placements[0].node);
         let placer = cluster.placer();
         let mean = placer.sites[0].weight / f64::from(per_site);
         let light = placer.nodes.iter().filter(|it| !cluster.groups[0].wants(it.node));
@@ -267,6 +273,6 @@ fn shards_follow_size_and_number_as_far_as_the_nodes_allow() {
         (1000, 56 * GIB, 2, 2, 1),
     ] {
         let totals = (0..volumes).fold(VolumeTotals::default(), |totals, _| totals.with(size));
-        assert_eq!(totals.shards(copies, nodes), shards, "{volumes} of {size} on {nodes}");
+        assert_eq!(totals.bundles(copies, nodes), shards, "{volumes} of {size} on {nodes}");
     }
 }

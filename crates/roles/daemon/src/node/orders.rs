@@ -1,0 +1,74 @@
+//! Reports on all the lanes to the manager, and passes each its orders.
+
+use std::sync::{Arc, Mutex};
+
+use twinsite_api::sync::{self, LaneStatus, NodeOrder, NodeStatus, SyncThread, Update};
+use twinsite_protocol::node::NodeInput;
+use twinsite_protocol::types::status::{Changes, ReplicaStatus};
+use twinsite_protocol::types::traffic::TrafficSample;
+use twinsite_storage::Usage;
+
+use super::diverged::DivergedHandle;
+use super::lanes::Lanes;
+use super::space::Space;
+use crate::mailbox::MailboxSender;
+
+/// What has happened in a lane since it was last asked.
+pub(super) type News = (Changes<ReplicaStatus>, TrafficSample);
+
+/// How another thread reaches a lane. Its methods block.
+pub(super) struct LaneHandle {
+    pub sender: MailboxSender<NodeInput, News>,
+    pub diverged_data: DivergedHandle,
+    pub usage: Arc<dyn Fn() -> Usage + Send + Sync>,
+}
+
+pub(super) fn follow_manager(lanes: Lanes, space: Space) -> SyncThread {
+    let (manager, id) = (lanes.manager.clone(), lanes.settings.id);
+    // Only the sync thread takes this lock.
+    let ordered = Arc::new(Mutex::new(lanes));
+    let asked = ordered.clone();
+    let status = move || {
+        let running = &asked.lock().expect("a panic ends the process").running;
+        let lanes = running.iter().map(LaneHandle::status).collect::<Option<_>>()?;
+        Some(NodeStatus { lanes, disk: space.last_seen() })
+    };
+    sync::node(&manager, id, status, move |lane, orders| {
+        if let Some(lane) = ordered.lock().expect("a panic ends the process").get_or_start(lane) {
+            orders.into_iter().for_each(|order| lane.apply(order));
+        }
+    })
+}
+
+impl LaneHandle {
+    fn status(&self) -> Option<LaneStatus> {
+        let (copies, sample) = self.sender.status()?;
+        let traffic = super::traffic::with_sizes(sample, &copies.changed, &(self.usage)());
+        Some(LaneStatus {
+            copies: Update::Since(copies),
+            diverged: self.diverged_data.status(),
+            traffic,
+        })
+    }
+
+    fn apply(&self, order: NodeOrder) {
+        let LaneHandle { sender, diverged_data, .. } = self;
+        match order {
+            NodeOrder::Layout(layout) => sender.order(NodeInput::Layout(layout)),
+            NodeOrder::DeleteGroup(group, volumes) => {
+                sender.order(NodeInput::DeleteGroup(group, volumes));
+            }
+            NodeOrder::ResyncLimit(limit) => sender.order(NodeInput::ResyncLimit(limit)),
+            NodeOrder::GiveUpUnsaved(group, below) => {
+                sender.order(NodeInput::GiveUpUnsaved(group, below));
+            }
+            NodeOrder::ReadDiverged { order_id, set, from } => {
+                diverged_data.read(order_id, set, from)
+            }
+            NodeOrder::DiscardDiverged(group, revision) => diverged_data.discard(group, revision),
+            NodeOrder::NoteExported(group, revision) => {
+                diverged_data.note_exported(group, revision)
+            }
+        }
+    }
+}
