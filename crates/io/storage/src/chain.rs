@@ -1,10 +1,13 @@
 //! Saves a large store's map incrementally, so that a checkpoint writes only what has changed.
 //!
-//! The map is the part of a [`Root`] that grows with the data: its index leaves and allocation
-//! bitmaps. A **chain** is a full copy of the map followed by each later checkpoint's changes,
-//! stored in two identical files. A checkpoint records their length and checksum, so anything that
-//! a crash leaves beyond that length is ignored. A chain that has grown too long is replaced by a
-//! new full copy in the other pair of files.
+//! The map is what grows with the data: the leaves, the buffered entries and the allocation bitmaps.
+//! A **chain** is a full copy of the map and each later checkpoint's changes, stored in two identical
+//! files. A checkpoint records their length and checksum, so anything that a crash leaves beyond that
+//! length is ignored.
+//!
+//! A chain that has grown too long gets a **successor** in the other pair of files. Each checkpoint
+//! appends its changes to both, and a part of the map to the successor. No checkpoint refers to that
+//! until it has the whole map, so a restart simply begins it again.
 
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::extent::BLOCK;
@@ -12,10 +15,13 @@ use twinsite_protocol::types::extent::BLOCK;
 use crate::checksum;
 use crate::disk::{Disk, DiskError, FileId, STEP, read_in_steps, write_in_steps};
 use crate::error::OpenError;
-use crate::store::Root;
+use crate::store::{Root, StoreMap, Sweep};
 
 /// A chain may grow by half of its initial length plus this many bytes.
 const SLACK: u64 = 4 * BLOCK;
+
+/// A successor gets this many times as much of the map as a checkpoint's changes take.
+const SWEEP_FACTOR: usize = 8;
 
 /// A checkpoint's reference to a chain: which pair of files, their length in bytes and their
 /// checksum.
@@ -24,8 +30,17 @@ pub(crate) struct Chain {
     slot: bool,
     pub(crate) len: u64,
     sum: u64,
-    /// The length in bytes at which the next save starts a new chain.
+    /// The length in bytes at which a successor is begun. At twice that, it is written at once.
     limit: u64,
+    #[serde(skip)]
+    successor: Option<Successor>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Successor {
+    len: u64,
+    sum: u64,
+    next: Sweep,
 }
 
 /// Why a copy of a chain cannot be used.
@@ -41,16 +56,33 @@ impl Chain {
         disk: &mut impl Disk,
         last: Option<Chain>,
         old: &Root,
-        new: &Root,
+        new: StoreMap,
     ) -> Result<Chain, DiskError> {
-        if let Some(chain) = last.filter(|chain| chain.len < chain.limit) {
-            return chain.append(disk, old, new);
-        }
-        Chain::remove_all_but(disk, last)?;
         let slot = last.is_some_and(|last| !last.slot);
-        let empty = Chain { slot, len: 0, sum: 0, limit: 0 };
-        let chain = empty.append(disk, &new.without_map(), new)?;
-        Ok(Chain { limit: chain.len + chain.len / 2 + SLACK, ..chain })
+        let Some(last) = last.filter(|last| last.len / 2 < last.limit) else {
+            Chain::remove_all_but(disk, last.map(|last| Chain { successor: None, ..last }))?;
+            let mut successor = Successor::default();
+            loop {
+                if let Some(whole) = successor.extend(disk, slot, Vec::new(), new, STEP)? {
+                    return Ok(whole);
+                }
+            }
+        };
+        let changes = new.changes_since(old);
+        let part = SWEEP_FACTOR * changes.len().max(old.shape().page_bytes());
+        let mut successor = last.successor;
+        if successor.is_none() && last.len >= last.limit {
+            Chain::remove_all_but(disk, Some(last))?;
+            successor = Some(Successor::default());
+        }
+        if let Some(successor) = &mut successor {
+            let changes = if last.successor.is_some() { changes.clone() } else { Vec::new() };
+            if let Some(whole) = successor.extend(disk, slot, changes, new, part)? {
+                return Ok(whole);
+            }
+        }
+        let (len, sum) = append(disk, last.slot, (last.len, last.sum), changes)?;
+        Ok(Chain { len, sum, successor, ..last })
     }
 
     /// Returns the chain's encoded steps. If one copy is bad, the next save starts a new chain.
@@ -88,34 +120,41 @@ impl Chain {
         disk: &mut impl Disk,
         kept: Option<Chain>,
     ) -> Result<(), DiskError> {
-        let slots = [false, true].into_iter().filter(|slot| kept.is_none_or(|it| it.slot != *slot));
+        let is_kept = |slot| kept.is_some_and(|it| it.slot == slot || it.successor.is_some());
+        let slots = [false, true].into_iter().filter(|slot| !is_kept(*slot));
         slots.flat_map(files).try_for_each(|file| disk.remove(file))
     }
+}
 
-    /// Appends the steps from `old` to `new`. They can be as large as the whole map, so they are
-    /// written while they are generated.
-    fn append(self, disk: &mut impl Disk, old: &Root, new: &Root) -> Result<Chain, DiskError> {
-        let (mut chain, mut steps) = (Ok(self), Vec::new());
-        new.steps_from(old, |step| {
-            let Ok(so_far) = chain else { return };
-            steps.extend_from_slice(step);
-            if steps.len() >= STEP {
-                chain = so_far.write(disk, &steps[..STEP]);
-                steps.drain(..STEP);
-            }
-        });
-        // Pad to a whole block, so that the next append shares no physical sector with this one.
-        steps.resize(steps.len().next_multiple_of(BLOCK as usize), 0);
-        chain?.write(disk, &steps)
+impl Successor {
+    /// Appends `steps`, and about `part` bytes of `map`. Returns the chain if that completes it.
+    fn extend(
+        &mut self,
+        disk: &mut impl Disk,
+        slot: bool,
+        mut steps: Vec<u8>,
+        map: StoreMap,
+        part: usize,
+    ) -> Result<Option<Chain>, DiskError> {
+        let next = map.sweep(self.next, &mut steps, part);
+        let (len, sum) = append(disk, slot, (self.len, self.sum), steps)?;
+        *self = Successor { len, sum, next: next.unwrap_or_default() };
+        let whole = Chain { slot, len, sum, limit: len + len / 2 + SLACK, successor: None };
+        Ok(next.is_none().then_some(whole))
     }
+}
 
-    fn write(self, disk: &mut impl Disk, steps: &[u8]) -> Result<Chain, DiskError> {
-        for file in files(self.slot) {
-            write_in_steps(disk, file, self.len, steps)?;
-        }
-        let (len, sum) = (self.len + steps.len() as u64, checksum::extended(self.sum, steps));
-        Ok(Chain { len, sum, ..self })
-    }
+/// Appends to a pair of files, given their length and checksum, and returns the new ones.
+fn append(
+    disk: &mut impl Disk,
+    slot: bool,
+    (len, sum): (u64, u64),
+    mut steps: Vec<u8>,
+) -> Result<(u64, u64), DiskError> {
+    // Pad to a whole block, so that the next append shares no physical sector with this one.
+    steps.resize(steps.len().next_multiple_of(BLOCK as usize), 0);
+    files(slot).into_iter().try_for_each(|file| write_in_steps(disk, file, len, &steps))?;
+    Ok((len + steps.len() as u64, checksum::extended(sum, &steps)))
 }
 
 fn files(slot: bool) -> [FileId; 2] {

@@ -26,7 +26,7 @@ use crate::format::Format;
 use crate::format_12;
 use crate::journal::{Journal, ReplayPoint, Superblock};
 use crate::parts::{FiledParts, PartTable};
-use crate::store::{FrozenStore, NewRoot, Root, Store};
+use crate::store::{FrozenStore, NewRoot, Root, SavedRoot, Space, Store};
 
 /// A checkpoint in progress. It is taken in three steps, `begin`, `save` and `finish`, between
 /// which the journal and the store keep working. Only one may be in progress at a time.
@@ -43,7 +43,7 @@ pub struct Checkpoint {
 
 /// The contents of a checkpoint file.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Saved<S = Root> {
+pub(crate) struct Saved<S = SavedRoot> {
     pub(crate) point: ReplayPoint,
     pub(crate) root: S,
     /// The durable state without its parts.
@@ -88,13 +88,14 @@ impl Checkpoint {
     pub fn save(&mut self, disk: &mut impl Disk) -> Result<(), DiskError> {
         let new_root = match self.new_root.take() {
             Some(written) => written,
-            None => self.frozen.save(disk)?,
+            None => self.frozen.save(disk, self.point.geometry().buffered_entries())?,
         };
         self.losses.extend(&new_root.losses);
         let root = &*self.new_root.insert(new_root).root;
+        let map = self.frozen.map_of(root);
         if self.chain.is_none() && !root.is_small() {
             let FrozenStore { chain: last, root: old, .. } = &self.frozen;
-            self.chain = Some(Chain::save(disk, *last, old, root)?);
+            self.chain = Some(Chain::save(disk, *last, old, map)?);
         }
         let (table, filed) = match &self.parts {
             Some(written) => written,
@@ -106,8 +107,8 @@ impl Checkpoint {
         };
         disk.sync_folder()?;
         let (point, state, chain) = (self.point, self.state.rest.clone(), self.chain);
-        let bare = chain.map(|_| root.without_map());
-        let (root, losses) = (bare.as_ref().unwrap_or(root), self.losses.clone());
+        let root = if chain.is_some() { SavedRoot::without_map(root) } else { SavedRoot::of(map) };
+        let losses = self.losses.clone();
         let (parts, format) = (table.clone(), Format::CURRENT);
         let encoded = Saved { point, root, state, chain, losses, parts, format }.encode();
         Superblock::record_begun(disk, &point)?;
@@ -127,7 +128,7 @@ impl Checkpoint {
     /// After a successful [`save`](Checkpoint::save), frees what only the previous checkpoint
     /// needed.
     pub fn finish(
-        self,
+        mut self,
         journal: &mut Journal,
         store: &mut Store,
         disk: &mut impl Disk,
@@ -136,22 +137,20 @@ impl Checkpoint {
         journal.finish_checkpoint(disk)
     }
 
-    pub(crate) fn finish_store(&self, store: &mut Store) {
+    pub(crate) fn finish_store(&mut self, store: &mut Store) {
         let new_root = self.new_root.as_ref().expect("the checkpoint has been saved");
-        store.finish_checkpoint(new_root, self.chain);
+        store.finish_checkpoint(&mut self.frozen, new_root, self.chain);
         store.filed_parts = self.parts.as_ref().expect("the checkpoint has been saved").1.clone();
     }
 }
 
-impl Saved<&Root> {
+impl Saved {
     fn encode(&self) -> Vec<u8> {
         let mut encoded = postcard::to_stdvec(self).expect("a checkpoint can be encoded");
         encoded.extend(checksum::of_bytes(self.format.0.into(), &encoded).to_le_bytes());
         encoded
     }
-}
 
-impl Saved {
     /// Whether the folder holds a checkpoint that `node` wrote in a known format.
     pub(crate) fn exists_for(disk: &mut impl Disk, node: NodeId) -> Result<bool, DiskError> {
         let copies = [read_copy(disk, 0)?, read_copy(disk, 1)?];
@@ -167,14 +166,12 @@ impl Saved {
         disk: &mut impl Disk,
         superblock: &Superblock,
         node: NodeId,
-    ) -> Result<Saved, OpenError> {
-        let mut saved = Saved::choose(disk, superblock, node)?;
-        if let Some(chain) = &mut saved.chain {
-            let steps = chain.load(disk)?;
-            let whole = saved.root.with_map(&steps).filter(Root::is_valid);
-            saved.root = whole.ok_or(OpenError::NoCheckpoint)?;
-        }
-        Ok(saved)
+    ) -> Result<Saved<(Root, Space)>, OpenError> {
+        let Saved { point, root, state, mut chain, losses, parts, format } =
+            Saved::choose(disk, superblock, node)?;
+        let steps = chain.as_mut().map(|chain| chain.load(disk)).transpose()?;
+        let root = root.open(&steps.unwrap_or_default()).ok_or(OpenError::NoCheckpoint)?;
+        Ok(Saved { point, root, state, chain, losses, parts, format })
     }
 
     /// Picks the better of the two copies, and overwrites the other with it.
@@ -233,7 +230,8 @@ impl Saved {
         let (format, body) = intact(encoded).filter(|(format, _)| format.is_known())?;
         let body = format.upgraded(body, &format_12::CHECKPOINT).ok()?;
         let checkpoint: Saved = Saved { format, ..decode_exactly(&body).ok()? };
-        (checkpoint.point.is_valid() && checkpoint.root.is_valid()).then_some(checkpoint)
+        (checkpoint.point.is_valid() && checkpoint.root.clone().open(&[]).is_some())
+            .then_some(checkpoint)
     }
 }
 

@@ -10,7 +10,7 @@ use twinsite_protocol::types::extent::{BLOCK, Piece, SECTOR};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Geometry {
     /// The size of the ring. Any size works with records of any length, but a small one is slow.
-    /// It also bounds the writes that the store holds in memory.
+    /// It also bounds the writes and the index entries that the store holds in memory.
     pub journal_bytes: u64,
     /// Batches start at multiples of this many bytes, so that none shares a physical sector with
     /// another.
@@ -83,6 +83,12 @@ impl Geometry {
         unit * (3 * partial + u64::from(write.payload() == 0))
     }
 
+    /// The most index entries that wait in memory: an eighth of a page for each block of the ring.
+    /// That also bounds what a checkpoint copies of them for each write.
+    pub(crate) fn buffered_entries(&self) -> usize {
+        (self.journal_bytes / BLOCK) as usize * self.store.leaf_entries / 8
+    }
+
     pub(crate) fn is_valid(&self) -> bool {
         (SECTOR..=1 << 20).contains(&self.journal_align)
             && self.journal_align.is_multiple_of(SECTOR)
@@ -107,10 +113,15 @@ impl Shape {
         self.segment_blocks * u64::from(self.segments_per_file)
     }
 
+    /// The bytes that the entries of a full page take.
+    pub(crate) fn page_bytes(&self) -> usize {
+        size_of::<u128>() * self.leaf_entries
+    }
+
     /// The longest part of the durable state that is saved in the checkpoint file itself: half a
     /// page of the index, which is 2 KiB in production.
     pub(crate) fn inline_part_bytes(&self) -> usize {
-        8 * self.leaf_entries
+        self.page_bytes() / 2
     }
 
     /// The most leaves of a map that is saved in the checkpoint file itself.

@@ -42,7 +42,7 @@ use crate::format::Format;
 use crate::geometry::Geometry;
 use crate::journal::{Journal, Replay, ReplayPoint, Superblock};
 use crate::owner::Owner;
-use crate::store::{Root, Store};
+use crate::store::Store;
 use crate::{format_12, marker};
 
 /// The result of recovery. Everything in it is durable.
@@ -150,7 +150,7 @@ pub fn recover_as<L: Fold>(
     }
     let marked = marker::check_or_format(disk, Owner::Node(node), |disk| {
         Journal::reserve(disk, geometry)?;
-        let mut store = Store::restore(Root::empty(geometry.store), None);
+        let mut store = Store::empty(geometry.store);
         let point = ReplayPoint::first(geometry, node, seed);
         open_incarnation(disk, point, &mut store, &L::default(), BTreeSet::new()).map(drop)
     })?;
@@ -177,7 +177,7 @@ fn recover_marked<L: Fold>(
     disk.sync(FileId::Spill)?;
 
     let superblock = Superblock::read(disk)?;
-    let Saved { point, root, mut state, chain, losses, parts, format } =
+    let Saved { point, root: (root, space), mut state, chain, losses, parts, format } =
         Saved::load(disk, &superblock, node)?;
     let (parts, filed_parts) = parts.load(disk, L::decode_part)?;
     let undecodable = |reason| OpenError::Undecodable { lsn: point.lsn, reason };
@@ -185,8 +185,8 @@ fn recover_marked<L: Fold>(
         state = upgraded.into();
     }
     let mut durable_state = L::decode(EncodedState { rest: state, parts }).map_err(undecodable)?;
-    let short_files = root.short_files(disk)?;
-    let mut store = Store::restore(root, chain);
+    let short_files = space.short_files(&root, disk)?;
+    let mut store = Store::restore(root, space, chain);
     store.filed_parts = Arc::new(filed_parts);
     let mut replay = Replay::new(point);
     while let Some(record) = replay.next_record(disk, |it| decode(it, format, &durable_state))? {

@@ -119,14 +119,13 @@ mod tests {
 
     use super::super::threads::Threads;
     use super::*;
-    use crate::store::Root;
     use crate::{Folder, Geometry};
 
     #[test]
     fn a_slow_read_delays_the_checkpoint_that_would_reuse_its_blocks() {
         let dir = tempfile::tempdir().unwrap();
         let mut threads = Threads::new(Folder::lock(dir.path()).unwrap(), Arc::new(drop));
-        let empty = Store::restore(Root::empty(Geometry::TINY.store), None);
+        let empty = Store::empty(Geometry::TINY.store);
         let store = Arc::new(Mutex::new(empty));
         let ((to_saver, frozen), (to_points, points)) = (channel(), channel());
         let (journal, jobs) = channel();

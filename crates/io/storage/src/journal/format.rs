@@ -72,6 +72,10 @@ pub(super) struct Header {
 }
 
 impl ReplayPoint {
+    pub(crate) fn geometry(&self) -> Geometry {
+        self.incarnation.geometry
+    }
+
     pub(crate) fn first(geometry: Geometry, node: NodeId, salt: u64) -> ReplayPoint {
         let incarnation = Incarnation { geometry, salt };
         let earlier_runs = [salt.to_le_bytes(); EARLIER_RUNS];

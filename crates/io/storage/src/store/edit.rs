@@ -1,5 +1,5 @@
-//! Writes the next root. It flushes the frozen generation, then folds a bounded number of index
-//! entries into lower layers, and frees a bounded number of dropped leaves.
+//! Writes the next root. It flushes the frozen generation, and then does a bounded amount of each kind
+//! of background work: it folds layers, moves buffered entries to pages, and frees dropped leaves.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -9,7 +9,9 @@ use twinsite_protocol::types::ids::GroupId;
 use twinsite_protocol::types::store::ImageId;
 use twinsite_protocol::types::summed::SummedBlock;
 
-use super::heap::{Address, BlockWriter, Cause, READS_AT_ONCE, SegmentsToPunch};
+use super::allocator::{Cause, Space};
+use super::block_writer::BlockWriter;
+use super::heap::{Address, READS_AT_ONCE};
 use super::kept::Kept;
 use super::layer::{Edits, Layer};
 use super::leaf::{Block, Entry, Leaf};
@@ -18,18 +20,16 @@ use super::lookup::Lookup;
 use super::overlay::{Overlays, Room};
 use super::patches::{Patch, Patches};
 use super::root::{Layers, Root};
-use super::stacks::LayerId;
-use super::{FrozenStore, loose};
+use super::stacks::{LayerId, Stacks};
+use super::{FrozenStore, schedule};
 use crate::checksum;
 use crate::disk::{Disk, DiskError, Patience};
 use crate::geometry::Shape;
 
-/// A new root whose blocks are durable, with the layers that it folded away and the segments
-/// whose space can be returned.
+/// A new root whose blocks are durable, with the layers that it folded away.
 pub(crate) struct NewRoot {
     pub(crate) root: Arc<Root>,
     pub(super) folded_away: Vec<(ImageId, LayerId)>,
-    pub(super) to_punch: SegmentsToPunch,
     /// The groups in which it has found blocks damaged.
     pub(crate) losses: BTreeSet<GroupId>,
     /// Whether it leaves out something that could not be read, and so must not be used.
@@ -39,15 +39,16 @@ pub(crate) struct NewRoot {
 /// The disk and the block allocators of the checkpoint that is being written.
 pub(super) struct CheckpointContext<'a, D> {
     pub(super) disk: &'a mut D,
-    pub(super) data: BlockWriter,
-    pub(super) index: BlockWriter,
+    pub(super) data: BlockWriter<'a>,
+    pub(super) index: BlockWriter<'a>,
     pub(super) to_free: Vec<Leaf>,
     /// Whether the volume that is being written has lost blocks to damage that was found just now.
     pub(super) found_loss: bool,
     pub(super) overlay_room: Room,
     /// The pages to rewrite even if nothing changes in them.
     pub(super) worn: &'a BTreeSet<Address>,
-    pub(super) loose_allowance: usize,
+    /// How many entries have been added to buffers.
+    pub(super) added: usize,
     leaks: Leaks,
     kept: Kept,
     /// The index pages that `kept` refers to.
@@ -55,11 +56,18 @@ pub(super) struct CheckpointContext<'a, D> {
 }
 
 impl NewRoot {
-    pub(super) fn write(disk: &mut impl Disk, frozen: &FrozenStore) -> Result<NewRoot, DiskError> {
+    /// It leaves its changes to `space` uncommitted, and first undoes those of an earlier try.
+    pub(super) fn write(
+        disk: &mut impl Disk,
+        frozen: &FrozenStore,
+        space: &mut Space,
+        buffered_max: usize,
+    ) -> Result<NewRoot, DiskError> {
         let FrozenStore { stacks, root: old, .. } = frozen;
-        let (data, index) =
-            (BlockWriter::new(old.data.clone()), BlockWriter::new(old.index.clone()));
-        let mut leaks = Leaks::after(old);
+        space.begin();
+        let mut leaks = Leaks::after(old, space);
+        let data = BlockWriter::new(&old.data, &mut space.data);
+        let index = BlockWriter::new(&old.index, &mut space.index);
         let kept = Kept::after(disk, old, &frozen.keeping, &mut leaks)?;
         let mut context = CheckpointContext {
             disk,
@@ -69,7 +77,7 @@ impl NewRoot {
             found_loss: false,
             overlay_room: Room::default(),
             worn: &frozen.worn,
-            loose_allowance: loose::allowance(frozen),
+            added: 0,
             leaks,
             kept_pages: kept.pages(),
             kept,
@@ -79,7 +87,8 @@ impl NewRoot {
         let named: BTreeSet<LayerId> = stacks.layers().collect();
         for (_, dropped) in layers.extract_if(.., |id, _| !named.contains(id)) {
             context.to_free.extend(dropped.all_leaves());
-            dropped.loose.iter().for_each(|it| context.data.free(it.address, Cause::Dropped));
+            let buffered = dropped.zones.iter().flat_map(|zone| zone.buffered());
+            buffered.for_each(|entry| context.data.free(entry.address, Cause::Dropped));
         }
         // The budget grows with the writes to upper layers, so that folding always outpaces them.
         let mut fold_budget = context.shape().fold_entries;
@@ -108,22 +117,21 @@ impl NewRoot {
                 folded_away.push((volume, *layer));
             }
         }
+        context.write_out(&stacks, &mut layers, buffered_max, &mut losses)?;
         layers.retain(|_, layer| !layer.is_empty());
         context.free_dropped_leaves()?;
 
-        let CheckpointContext {
-            disk, mut data, index, to_free, mut leaks, overlay_room, kept, ..
-        } = context;
+        let CheckpointContext { disk, data, index, to_free, mut leaks, overlay_room, kept, .. } =
+            context;
         let omits_unreadable = overlay_room.was_short;
         let leaves = layers.values().flat_map(|layer| layer.all_leaves()).chain(&to_free);
-        leaks.advance(disk, leaves, &index.heap, &mut data)?;
-        data.spare(&kept.blocks());
-        let mut to_punch = SegmentsToPunch::new();
-        let (data, index) = (data.finish(disk, &mut to_punch)?, index.finish(disk, &mut to_punch)?);
-        let root = Root { stacks, layers, to_free, data, index, leaks, kept };
-        // The last checkpoint and the journal are still whole if the process ends here.
-        assert!(root.is_valid(), "recovery would refuse this checkpoint");
-        Ok(NewRoot { root: Arc::new(root), folded_away, to_punch, losses, omits_unreadable })
+        leaks.advance(disk, leaves, &old.index, data.allocator)?;
+        data.allocator.spare(&kept.blocks());
+        data.finish(disk)?;
+        index.finish(disk)?;
+        let (data, index) = (old.data.clone(), old.index.clone());
+        let root = Arc::new(Root { stacks, layers, to_free, data, index, leaks, kept });
+        Ok(NewRoot { root, folded_away, losses, omits_unreadable })
     }
 }
 
@@ -132,9 +140,17 @@ impl<D: Disk> CheckpointContext<'_, D> {
         self.index.heap.shape
     }
 
+    /// Says that a page will soon be read.
+    pub(super) fn announce(&mut self, leaf: &Leaf) -> Result<(), DiskError> {
+        self.index.make_readable(self.disk, leaf.page)?;
+        self.index.heap.prefetch(self.disk, leaf.page);
+        Ok(())
+    }
+
     /// A leaf's entries, unless its page is damaged.
     pub(super) fn read_page(&mut self, leaf: &Leaf) -> Result<Option<Vec<Entry>>, DiskError> {
-        let entries = leaf.read(self.disk, &self.index.heap, Patience::Normal)?;
+        self.index.make_readable(self.disk, leaf.page)?;
+        let entries = leaf.read(self.disk, self.index.heap, Patience::Normal)?;
         if let Some(entries) = &entries
             && self.kept_pages.remove(&leaf.page)
         {
@@ -151,7 +167,7 @@ impl<D: Disk> CheckpointContext<'_, D> {
 
     fn begin_volume(&mut self, stack: &[LayerId], layers: &Layers) {
         let saved = stack.iter().filter_map(|id| layers.get(id));
-        self.overlay_room.begin_volume(saved.map(|layer| &layer.overlays));
+        self.overlay_room.begin_volume(saved.map(|layer| &layer.marks.overlays));
     }
 
     fn take_loss(&mut self, volume: ImageId) -> Option<GroupId> {
@@ -168,13 +184,13 @@ impl<D: Disk> CheckpointContext<'_, D> {
     ) -> Result<u64, DiskError> {
         let top = stack[stack.len() - 1];
         let has_worn =
-            |it: &Arc<Layer>| it.leaves.iter().any(|leaf| self.worn.contains(&leaf.page));
+            |it: &Arc<Layer>| it.paged_leaves().any(|leaf| self.worn.contains(&leaf.page));
         let mends = !self.worn.is_empty() && layers.get(&top).is_some_and(has_worn);
         let none = mends.then(Patches::default);
         let Some(patches) = frozen.generation.get(&top).or(none.as_ref()) else { return Ok(0) };
         let mut lookup = Lookup::new(stack, &[&frozen.generation], &frozen.root, Patience::Normal);
         let layer = layer_mut(layers, top);
-        let edits = self.write_blocks(patches, &mut lookup, &mut layer.overlays)?;
+        let edits = self.write_blocks(patches, &mut lookup, &mut layer.marks.overlays)?;
         layer.edit(self, &edits, Cause::Rewritten)?;
         Ok((edits.entries.len() + edits.zeros.iter().count()) as u64)
     }
@@ -270,33 +286,55 @@ impl<D: Disk> CheckpointContext<'_, D> {
         let mut bottom = 0;
         while let [lower, upper, ..] = stack[bottom..] {
             if layers.get(&lower).is_some_and(|it| !it.has_only_zeros()) {
-                self.index.drain(self.disk)?;
                 let edits = layer_mut(layers, upper).take_front(self, budget)?;
                 layer_mut(layers, lower).edit(self, &edits, Cause::Dropped)?;
                 if !layers[&upper].has_only_overlays() {
                     break;
                 }
                 let newer = layers[&upper].clone();
-                layer_mut(layers, lower).overlays.put_beneath(&newer.overlays);
+                layer_mut(layers, lower).marks.overlays.put_beneath(&newer.marks.overlays);
                 layers.insert(upper, layers[&lower].clone());
             }
             layers.remove(&lower);
             bottom += 1;
         }
         // The bottom layer needs no ranges of zeros, because there is no data beneath it to hide.
-        if let Some(layer) = layers.get_mut(&stack[bottom]).filter(|it| !it.zeros.is_empty()) {
-            Arc::make_mut(layer).zeros = Default::default();
+        if let Some(layer) = layers.get_mut(&stack[bottom]).filter(|it| !it.marks.zeros.is_empty())
+        {
+            Arc::make_mut(layer).marks.zeros = Default::default();
         }
         Ok(bottom)
     }
 
+    /// Writes the buffers that the [`schedule`] chooses to pages.
+    fn write_out(
+        &mut self,
+        stacks: &Stacks,
+        layers: &mut Layers,
+        buffered_max: usize,
+        losses: &mut BTreeSet<GroupId>,
+    ) -> Result<(), DiskError> {
+        let mut due = schedule::choose(layers, self.shape(), self.added, buffered_max);
+        let images =
+            stacks.images().flat_map(|(volume, all)| all.iter().map(move |id| (volume, *id)));
+        for (volume, id) in images.chain(stacks.all_staged()) {
+            let Some(zones) = due.remove(&id) else { continue };
+            let image = stacks.image(volume).iter().filter(|other| **other != id);
+            self.begin_volume(&Vec::from_iter(image.copied().chain([id])), layers);
+            layer_mut(layers, id).write_out(self, &zones)?;
+            losses.extend(self.take_loss(volume));
+        }
+        Ok(())
+    }
+
     fn free_dropped_leaves(&mut self) -> Result<(), DiskError> {
-        self.index.drain(self.disk)?;
         // The kept pages go to the front, and stay.
         self.to_free.sort_by_key(|leaf| !self.kept_pages.contains(&leaf.page));
         let kept = self.to_free.partition_point(|leaf| self.kept_pages.contains(&leaf.page));
         let left = self.to_free.len().saturating_sub(self.shape().free_leaves).max(kept);
-        for leaf in self.to_free.split_off(left) {
+        let due = self.to_free.split_off(left);
+        due.iter().try_for_each(|leaf| self.announce(leaf))?;
+        for leaf in due {
             let entries = self.read_page(&leaf)?;
             self.free_page(&leaf, entries.as_deref(), Cause::Dropped);
             for entry in entries.unwrap_or_default() {

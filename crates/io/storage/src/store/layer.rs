@@ -1,15 +1,14 @@
 //! A layer's saved index, and how a checkpoint applies edits to it.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
-use serde::{Deserialize, Serialize};
-
+use super::allocator::Cause;
 use super::edit::CheckpointContext;
-use super::heap::{Address, Cause, READS_AT_ONCE};
 use super::leaf::{Entry, Leaf};
-use super::lookup::Damage;
-use super::loose;
 use super::overlay::Overlays;
+use super::pages::{Damaged, take_below};
+use super::zone::{Tier, Zone};
 use crate::disk::{Disk, DiskError};
 use crate::geometry::Shape;
 use crate::ranges::Ranges;
@@ -18,24 +17,26 @@ use crate::ranges::Ranges;
 /// overflow.
 pub(super) const BLOCKS_MAX: u64 = 1 << 50;
 
-/// How many pages' worth of entries are laid out together.
-const PAGES_AT_ONCE: usize = 8;
-
-/// A layer as it is saved in a root. A block has an entry, or is zero, or is lost. If
-/// it is none of these, its contents come from the layer below. The overlays come before all three.
-#[derive(Clone, Default, Serialize, Deserialize)]
+/// A layer as it is saved in a root. A block's contents come from the first of these that has it: the
+/// overlays, the zeros, the lost blocks, its zone, and the layer below.
+#[derive(Clone, Default)]
 pub(super) struct Layer {
-    /// The leaves in block order. They do not overlap.
-    pub(super) leaves: Vec<Leaf>,
-    /// The entries of the zones that have no leaf, in block order. Only a chain saves them.
-    #[serde(skip)]
-    pub(super) loose: Vec<Entry>,
+    /// The zones that have entries, in block order.
+    pub(super) zones: Vec<Zone>,
+    pub(super) marks: Marks,
+}
+
+/// What a layer says of its blocks besides their entries.
+#[derive(Clone, Default)]
+pub(super) struct Marks {
+    /// These have no entries.
     pub(super) zeros: Ranges,
+    /// These may still have stale entries, if a page of a spill has been given up.
     pub(super) lost: Ranges,
     pub(super) overlays: Overlays,
 }
 
-/// The changes to make to a layer. A block appears in at most one of the three fields.
+/// The changes to make to a layer. No block is both zero and lost, and either hides an entry.
 #[derive(Default)]
 pub(super) struct Edits {
     /// The new entries, in block order.
@@ -46,177 +47,179 @@ pub(super) struct Edits {
 
 impl Layer {
     pub(super) fn is_empty(&self) -> bool {
-        self.has_only_overlays() && self.overlays.is_empty()
-    }
-
-    fn has_entries(&self) -> bool {
-        !self.leaves.is_empty() || !self.loose.is_empty()
+        self.has_only_overlays() && self.marks.overlays.is_empty()
     }
 
     pub(super) fn has_only_overlays(&self) -> bool {
-        !self.has_entries() && self.zeros.is_empty() && self.lost.is_empty()
+        self.zones.is_empty() && self.marks.zeros.is_empty() && self.marks.lost.is_empty()
     }
 
     pub(super) fn has_only_zeros(&self) -> bool {
-        !self.has_entries() && self.lost.is_empty() && self.overlays.is_empty()
+        self.zones.is_empty() && self.marks.lost.is_empty() && self.marks.overlays.is_empty()
+    }
+
+    pub(super) fn paged_leaves(&self) -> impl Iterator<Item = &Leaf> {
+        self.zones.iter().flat_map(Zone::all_leaves)
     }
 
     /// Every page that the layer refers to.
     pub(super) fn all_leaves(&self) -> impl Iterator<Item = &Leaf> {
-        self.leaves.iter().chain(self.overlays.leaves())
+        self.paged_leaves().chain(self.marks.overlays.leaves())
     }
 
-    /// The first leaf that ends after the start of `block`.
-    pub(super) fn leaf_from(&self, block: u64) -> Option<&Leaf> {
-        self.leaves.get(self.leaves.partition_point(|leaf| leaf.blocks().end <= block))
+    /// The zones that begin at `start` or later.
+    pub(super) fn zones_from(&self, start: u64) -> &[Zone] {
+        &self.zones[self.zones.partition_point(|zone| zone.start < start)..]
     }
 
-    /// Rewrites the pages that `edits` touch, and frees the blocks that they replace.
+    /// Buffers the new entries, and takes the other blocks of `edits` out of the pages. What the
+    /// entries replace is freed for `cause`.
     pub(super) fn edit<D: Disk>(
         &mut self,
         context: &mut CheckpointContext<D>,
         edits: &Edits,
         cause: Cause,
     ) -> Result<(), DiskError> {
-        let mut damaged = Vec::new();
         let mut cleared = edits.zeros.clone();
         edits.lost.iter().for_each(|blocks| cleared.insert(blocks));
-        let mut ahead = self.pages_touched(edits, &cleared).into_iter();
-        let mut prefetch = |context: &mut CheckpointContext<D>, count| {
-            ahead
-                .by_ref()
-                .take(count)
-                .for_each(|page| context.index.heap.prefetch(context.disk, page));
-        };
-        prefetch(context, READS_AT_ONCE);
-        let free = |context: &mut CheckpointContext<D>, gone: Entry, replaced| {
-            context.data.free(gone.address, if replaced { cause } else { Cause::Dropped });
-        };
-        let (shape, was_loose) = (context.shape(), std::mem::take(&mut self.loose));
-        let unpaged = merge(was_loose, &edits.entries, &cleared, |gone, replaced| {
-            free(context, gone, replaced)
-        });
-        let paged;
-        (self.loose, paged) = loose::divide(&unpaged, &self.leaves, shape, context.loose_allowance);
-        let (old, mut new) = (std::mem::take(&mut self.leaves), &paged[..]);
-        let mut builder =
-            LeafBuilder { leaves: Vec::with_capacity(old.len()), pending: Vec::new() };
-        for (leaf, next) in old.iter().zip(old.iter().skip(1).map(Some).chain([None])) {
-            let zone = shape.zone_of(leaf.blocks().start);
-            builder.add(context, take_below(&mut new, zone.start))?;
-            let end = next.map_or(zone.end, |next| zone.end.min(next.blocks().start));
-            let added = take_below(&mut new, end);
-            if cleared.covers(leaf.blocks()) {
-                context.to_free.push(*leaf);
-                builder.add(context, added)?;
-            } else if added.is_empty()
-                && !cleared.overlaps(leaf.blocks())
-                && !context.worn.contains(&leaf.page)
+        self.marks.apply(edits, &cleared, &mut context.to_free);
+
+        let (shape, known, mut rest) = (context.shape(), self.zones.len(), &edits.entries[..]);
+        while let Some(first) = rest.first() {
+            let Range { start, end } = shape.zone_of(first.block);
+            let found = self.zones[..known].binary_search_by_key(&start, |zone| zone.start);
+            let at = found.unwrap_or_else(|_| {
+                self.zones.push(Zone::new(start));
+                self.zones.len() - 1
+            });
+            self.zones[at].add(context, take_below(&mut rest, end), cause);
+        }
+        if self.zones.len() > known {
+            self.zones.sort_by_key(|zone| zone.start);
+        }
+
+        let worn = context.worn;
+        for zone in &mut self.zones {
+            if cleared.overlaps(shape.zone_of(zone.start))
+                || !worn.is_empty() && zone.all_leaves().any(|leaf| worn.contains(&leaf.page))
             {
-                builder.keep(context, *leaf)?;
-            } else {
-                prefetch(context, 1);
-                let held = self.unpack_and_free(context, leaf, Cause::Rewritten)?;
-                damaged.extend(held.is_none().then_some(*leaf));
-                let merged = merge(held.unwrap_or_default(), added, &cleared, |gone, replaced| {
-                    free(context, gone, replaced)
-                });
-                builder.add(context, &merged)?;
+                zone.clear(context, &mut self.marks, &cleared)?;
             }
         }
-        builder.add(context, new)?;
-        builder.write_pages(context)?;
-        self.leaves = builder.leaves;
-
-        for ranges in [&mut self.zeros, &mut self.lost].into_iter().filter(|it| !it.is_empty()) {
-            let written = edits.entries.iter().map(|entry| entry.block..entry.block + 1);
-            written.chain(cleared.iter()).for_each(|blocks| _ = ranges.remove(blocks));
-        }
-        edits.zeros.iter().for_each(|blocks| self.zeros.insert(blocks));
-        edits.lost.iter().for_each(|blocks| self.lost.insert(blocks));
-        self.overlays.forget(edits, &cleared, &mut context.to_free);
-        context.found_loss |= damaged.iter().any(|leaf| {
-            self.lost.overlaps(leaf.blocks()) || self.overlays.leaves().any(|kept| kept == leaf)
-        });
+        self.zones.retain(|zone| !zone.is_empty());
         Ok(())
     }
 
-    /// Nearly all the pages that an edit will read, in order.
-    fn pages_touched(&self, edits: &Edits, cleared: &Ranges) -> Vec<Address> {
-        let written = edits.entries.iter().map(|entry| entry.block);
-        let edges = cleared.iter().flat_map(|blocks| [blocks.start, blocks.end - 1]);
-        let holder = |block| self.leaf_from(block).filter(|leaf| leaf.blocks().start <= block);
-        let mut leaves: Vec<&Leaf> = written.chain(edges).filter_map(holder).collect();
-        leaves.sort_by_key(|leaf| leaf.blocks().start);
-        leaves.dedup_by_key(|leaf| leaf.page);
-        leaves.iter().map(|leaf| leaf.page).collect()
+    /// Writes out the zones at these positions, each to its tier.
+    pub(super) fn write_out<D: Disk>(
+        &mut self,
+        context: &mut CheckpointContext<D>,
+        zones: &BTreeMap<usize, Tier>,
+    ) -> Result<(), DiskError> {
+        for (at, tier) in zones {
+            self.zones[*at].write_out(context, &mut self.marks, *tier)?;
+        }
+        self.zones.retain(|zone| !zone.is_empty());
+        Ok(())
     }
 
-    /// Removes whole leaves from the front of the layer until `budget` entries are used up, and
-    /// returns them as edits for the layer below. It takes at most as many loose entries, and runs of zeros, since each
-    /// may have a page rewritten there. The leaves do not reduce that number, because a write that
+    /// Removes whole zones from the front of the layer until `budget` entries are used up, and
+    /// returns them as edits for the layer below. It takes at most as many runs of zeros, since each
+    /// may have a page rewritten there. The zones do not reduce that number, because a write that
     /// adds an entry may also split a run.
     pub(super) fn take_front<D: Disk>(
         &mut self,
         context: &mut CheckpointContext<D>,
         budget: &mut u64,
     ) -> Result<Edits, DiskError> {
-        let runs_max = *budget as usize;
-        let affordable = self.leaves.iter().take_while(|leaf| {
-            std::mem::replace(budget, budget.saturating_sub(leaf.entries.into())) > 0
-        });
-        let count = affordable.count();
-        let mut edits = Edits::default();
-        for leaf in self.leaves.drain(..count).collect::<Vec<_>>() {
-            let entries = self.unpack_and_free(context, &leaf, Cause::Dropped)?;
-            context.found_loss |= entries.is_none();
-            edits.entries.extend(entries.unwrap_or_default());
+        let (runs_max, mut edits) = (*budget as usize, Edits::default());
+        let mut zones = std::mem::take(&mut self.zones).into_iter();
+        while *budget > 0
+            && let Some(zone) = zones.next()
+        {
+            let pages = zone.all_leaves().count();
+            let entries = zone.into_entries(context, &mut self.marks)?;
+            *budget = budget.saturating_sub(entries.len().max(pages) as u64);
+            edits.entries.extend(entries);
         }
-        let end = self.leaves.first().map_or(u64::MAX, |leaf| leaf.blocks().start);
-        let loose_count = self.loose.partition_point(|entry| entry.block < end).min(runs_max);
-        *budget = budget.saturating_sub(loose_count as u64);
-        edits.entries.extend(self.loose.drain(..loose_count));
-        edits.entries.sort_by_key(|entry| entry.block);
-        let runs = self.zeros.iter().take_while(|run| run.start < end).take(runs_max);
+        self.zones = zones.collect();
+        let end = self.zones.first().map_or(u64::MAX, |zone| zone.start);
+        let Marks { zeros, lost, .. } = &mut self.marks;
+        let runs = zeros.iter().take_while(|run| run.start < end).take(runs_max);
         for run in runs.collect::<Vec<_>>() {
             *budget = budget.saturating_sub(1);
-            self.zeros.remove(run.clone());
+            zeros.remove(run.clone());
             edits.zeros.insert(run);
         }
-        self.lost.remove(0..end).into_iter().for_each(|blocks| edits.lost.insert(blocks));
+        lost.remove(0..end).into_iter().for_each(|blocks| edits.lost.insert(blocks));
         Ok(edits)
     }
 
-    /// Frees a leaf's page and returns its entries. A page that is damaged is kept as an overlay
-    /// instead. If there is no room for that, the leaf's whole range is marked as lost.
-    fn unpack_and_free<D: Disk>(
-        &mut self,
-        context: &mut CheckpointContext<D>,
-        leaf: &Leaf,
-        cause: Cause,
-    ) -> Result<Option<Vec<Entry>>, DiskError> {
-        let failed_reads = context.disk.failed_reads();
-        let entries = context.read_page(leaf)?;
-        let damage = Damage::since(context.disk, failed_reads);
-        if entries.is_none() && context.overlay_room.take(damage) {
-            self.overlays.keep_page(*leaf);
-            return Ok(None);
+    /// Calls `visit` with each zone that either layer has, as it is in `old` and in this one.
+    pub(super) fn pair_zones(&self, old: &Layer, mut visit: impl FnMut(&Zone, &Zone)) {
+        let mut old = old.zones.iter().peekable();
+        for zone in &self.zones {
+            while let Some(gone) = old.next_if(|old| old.start < zone.start) {
+                visit(gone, &Zone::new(gone.start));
+            }
+            visit(
+                old.next_if(|old| old.start == zone.start).unwrap_or(&Zone::new(zone.start)),
+                zone,
+            );
         }
-        context.free_page(leaf, entries.as_deref(), cause);
-        if entries.is_none() {
-            self.zeros.remove(leaf.blocks());
-            self.lost.insert(leaf.blocks());
-        }
-        Ok(entries)
+        old.for_each(|gone| visit(gone, &Zone::new(gone.start)));
     }
 
-    pub(super) fn is_valid(&self, shape: Shape) -> bool {
-        are_runs(&self.zeros)
-            && are_runs(&self.lost)
-            && self.overlays.are_valid(shape)
-            && self.leaves.iter().all(|leaf| is_valid(leaf.blocks(), shape))
-            && self.leaves.is_sorted_by(|one, next| one.blocks().end <= next.blocks().start)
-            && loose::are_valid(&self.loose, &self.leaves, shape)
+    /// It does not check what it shares with `valid`.
+    pub(super) fn is_valid_after(&self, valid: &Layer, shape: Shape) -> bool {
+        let mut are_valid = self.zones.is_sorted_by(|one, next| one.start < next.start);
+        self.pair_zones(valid, |valid, zone| are_valid &= zone.is_valid_after(valid, shape));
+        let Marks { zeros, lost, overlays } = &self.marks;
+        are_valid && are_runs(zeros) && are_runs(lost) && overlays.are_valid(shape)
+    }
+}
+
+impl Marks {
+    fn apply(&mut self, edits: &Edits, cleared: &Ranges, to_free: &mut Vec<Leaf>) {
+        for ranges in [&mut self.zeros, &mut self.lost].into_iter().filter(|it| !it.is_empty()) {
+            let written = edits.entries.iter().map(|entry| entry.block..entry.block + 1);
+            written.chain(cleared.iter()).for_each(|blocks| _ = ranges.remove(blocks));
+        }
+        edits.zeros.iter().for_each(|blocks| self.zeros.insert(blocks));
+        edits.lost.iter().for_each(|blocks| self.lost.insert(blocks));
+        self.overlays.forget(edits, cleared, to_free);
+    }
+
+    /// Keeps damaged pages as overlays, for the blocks that nothing newer has. `newer` must be all
+    /// the entries of the tiers above them. If there is no room, those blocks are marked as lost.
+    pub(super) fn note_damage<D: Disk>(
+        &mut self,
+        context: &mut CheckpointContext<D>,
+        damaged: Damaged,
+        newer: &[Entry],
+    ) {
+        for (leaf, damage) in damaged {
+            let (Range { start, end }, mut blocks) = (leaf.blocks(), Ranges::default());
+            blocks.insert(start..end);
+            let from = |block| newer.partition_point(|entry| entry.block < block);
+            for entry in &newer[from(start)..from(end)] {
+                blocks.remove(entry.block..entry.block + 1);
+            }
+            for ranges in [&self.zeros, &self.lost] {
+                let runs =
+                    std::iter::successors(ranges.run_from(start), |it| ranges.run_from(it.end));
+                runs.take_while(|run| run.start < end).for_each(|run| _ = blocks.remove(run));
+            }
+            context.found_loss |= !blocks.is_empty();
+            if blocks.is_empty() {
+                context.to_free.push(leaf);
+            } else if context.overlay_room.take(damage) {
+                self.overlays.keep_page(leaf, blocks);
+            } else {
+                context.free_page(&leaf, None, Cause::Dropped);
+                blocks.iter().for_each(|run| self.lost.insert(run));
+            }
+        }
     }
 }
 
@@ -228,78 +231,4 @@ pub(super) fn are_runs(blocks: &Ranges) -> bool {
 /// Whether a leaf could have these blocks.
 pub(super) fn is_valid(blocks: Range<u64>, shape: Shape) -> bool {
     blocks.end < BLOCKS_MAX && blocks.end <= shape.zone_of(blocks.start).end
-}
-
-fn take_below<'a>(entries: &mut &'a [Entry], end: u64) -> &'a [Entry] {
-    let count = entries.iter().take_while(|entry| entry.block < end).count();
-    entries.split_off(..count).expect("they were just counted")
-}
-
-/// Merges `added` into `held`, leaving out the `cleared` blocks. `on_gone` is called with each
-/// entry that is removed, and whether a new entry replaces it.
-fn merge(
-    held: Vec<Entry>,
-    mut added: &[Entry],
-    cleared: &Ranges,
-    mut on_gone: impl FnMut(Entry, bool),
-) -> Vec<Entry> {
-    let mut merged = Vec::with_capacity(held.len() + added.len());
-    for entry in held {
-        merged.extend_from_slice(take_below(&mut added, entry.block));
-        let replaced = added.first().is_some_and(|new| new.block == entry.block);
-        match replaced || cleared.overlaps(entry.block..entry.block + 1) {
-            true => on_gone(entry, replaced),
-            false => merged.push(entry),
-        }
-    }
-    merged.extend_from_slice(added);
-    merged
-}
-
-/// Packs entries, which arrive in block order, into leaves. The entries of adjacent rewritten
-/// leaves are redistributed evenly, which keeps the pages well filled.
-struct LeafBuilder {
-    leaves: Vec<Leaf>,
-    pending: Vec<Entry>,
-}
-
-impl LeafBuilder {
-    fn add<D: Disk>(
-        &mut self,
-        context: &mut CheckpointContext<D>,
-        new: &[Entry],
-    ) -> Result<(), DiskError> {
-        self.pending.extend_from_slice(new);
-        match self.pending.len() >= PAGES_AT_ONCE * context.shape().leaf_entries {
-            true => self.write_pages(context),
-            false => Ok(()),
-        }
-    }
-
-    fn keep<D: Disk>(
-        &mut self,
-        context: &mut CheckpointContext<D>,
-        leaf: Leaf,
-    ) -> Result<(), DiskError> {
-        self.write_pages(context)?;
-        self.leaves.push(leaf);
-        Ok(())
-    }
-
-    fn write_pages<D: Disk>(
-        &mut self,
-        context: &mut CheckpointContext<D>,
-    ) -> Result<(), DiskError> {
-        let Shape { zone_blocks, leaf_entries, .. } = context.shape();
-        let mut rest = &self.pending[..];
-        while let Some(first) = rest.first() {
-            let end = (first.block + 1).next_multiple_of(zone_blocks);
-            let zone = take_below(&mut rest, end);
-            for entries in zone.chunks(zone.len().div_ceil(zone.len().div_ceil(leaf_entries))) {
-                self.leaves.push(Leaf::write(context.disk, &mut context.index, entries)?);
-            }
-        }
-        self.pending.clear();
-        Ok(())
-    }
 }

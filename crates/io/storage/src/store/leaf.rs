@@ -13,7 +13,8 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::extent::BLOCK;
 
-use super::heap::{Address, BlockWriter, Heap};
+use super::block_writer::BlockWriter;
+use super::heap::{Address, Heap};
 use super::layer::BLOCKS_MAX;
 use crate::checksum;
 use crate::disk::{Disk, DiskError, FileId, Patience, ReadDisk, salvage};
@@ -59,7 +60,7 @@ impl Leaf {
         let (first, last) = (entries[0].block, entries[entries.len() - 1].block);
         let mut page: Block = [0; _];
         for (entry, bytes) in entries.iter().zip(page.as_chunks_mut::<ENTRY_LEN>().0) {
-            *bytes = entry.encode(first);
+            *bytes = entry.pack(first).to_le_bytes();
         }
         let address = index.put(disk, &page)?;
         Ok(Leaf {
@@ -132,7 +133,8 @@ impl Leaf {
             return Ok(None);
         }
         let encoded = page.as_chunks::<ENTRY_LEN>().0.iter().take(self.entries.into());
-        let entries: Vec<Entry> = encoded.map(|bytes| Entry::decode(bytes, self.first)).collect();
+        let unpack = |bytes: &_| Entry::unpack(u128::from_le_bytes(*bytes), self.first);
+        let entries: Vec<Entry> = encoded.map(unpack).collect();
         let ends = entries.first().zip(entries.last()).map(|(a, z)| a.block..z.block + 1);
         let intact = checksum::of_block(&page) == self.sum
             && ends == Some(self.blocks())
@@ -149,17 +151,16 @@ impl Entry {
             && self.sum >> checksum::BLOCK_SUM_BITS == 0
     }
 
-    fn encode(&self, first: u64) -> [u8; ENTRY_LEN] {
+    /// Its form in a page or a buffer whose blocks are counted from `first`.
+    pub(super) fn pack(&self, first: u64) -> u128 {
         assert!(self.address.0 >> (u128::BITS - ADDRESS_SHIFT) == 0, "the store is too large");
-        let word = u128::from(self.address.0) << ADDRESS_SHIFT
+        u128::from(self.address.0) << ADDRESS_SHIFT
             | u128::from(self.sum) << 32
             | u128::from(self.block - first) << 8
-            | u128::from(self.lost);
-        word.to_le_bytes()
+            | u128::from(self.lost)
     }
 
-    fn decode(bytes: &[u8; ENTRY_LEN], first: u64) -> Entry {
-        let word = u128::from_le_bytes(*bytes);
+    pub(super) fn unpack(word: u128, first: u64) -> Entry {
         Entry {
             block: first + u64::from(word as u32 >> 8),
             address: Address((word >> ADDRESS_SHIFT) as u64),

@@ -1,13 +1,15 @@
 //! Finds the data blocks that a damaged index page referred to, so that they can be freed.
 //!
 //! Nothing else says which blocks those were. A search starts from all the data blocks and pages
-//! that one root uses. It reads some of those pages at each checkpoint, is shown those that are
+//! that one root uses, less the blocks of buffered entries. It reads some of those pages at each checkpoint, is shown those that are
 //! freed first, and strikes out the blocks that they refer to. What is left at the end belongs to no
 //! page. A search is not saved, so a restart begins it again.
 
 use serde::{Deserialize, Serialize, Serializer};
 
-use super::heap::{BlockWriter, Cause, Heap};
+use super::allocator::{Allocator, Cause, Space};
+use super::bitmap::Bitmap;
+use super::heap::Heap;
 use super::leaf::{Entry, Leaf};
 use super::root::Root;
 use crate::disk::{DiskError, Patience, ReadDisk};
@@ -19,9 +21,9 @@ const RETRY_PERIOD_MAX: u64 = 256;
 #[derive(Clone)]
 pub(super) struct LeakSearch {
     /// The data blocks to which no reference has been found.
-    suspects: Heap,
+    suspects: Bitmap,
     /// The pages that have been neither read nor freed.
-    unread: Heap,
+    unread: Bitmap,
     /// Whether a page has been freed that was damaged after the search had read it, or that was
     /// written after the search began.
     must_repeat: bool,
@@ -42,12 +44,13 @@ pub(super) enum Leaks {
 
 impl Leaks {
     /// The state with which the checkpoint after `root` begins.
-    pub(super) fn after(root: &Root) -> Leaks {
+    pub(super) fn after(root: &Root, space: &Space) -> Leaks {
         match &root.leaks {
             Leaks::SearchDue => {
-                let (mut suspects, unread) = (root.data.clone(), root.index.clone());
-                let loose = root.layers.values().flat_map(|layer| &layer.loose);
-                loose.for_each(|entry| _ = suspects.release(entry.address));
+                let (mut suspects, unread) =
+                    (space.data.bitmap().clone(), space.index.bitmap().clone());
+                let buffered = root.zones().flat_map(|zone| zone.buffered());
+                buffered.for_each(|entry| _ = suspects.release(entry.address));
                 Leaks::Searching(Box::new(LeakSearch { suspects, unread, must_repeat: false }))
             }
             other => other.clone(),
@@ -90,7 +93,7 @@ impl Leaks {
         disk: &mut impl ReadDisk,
         leaves: impl Iterator<Item = &'a Leaf>,
         index: &Heap,
-        data: &mut BlockWriter,
+        data: &mut Allocator,
     ) -> Result<(), DiskError> {
         if let Leaks::Postponed(leaf, age) = self {
             *age += 1;
@@ -101,10 +104,10 @@ impl Leaks {
         }
         let Leaks::Searching(search) = self else { return Ok(()) };
         let mut unread = leaves.filter(|leaf| search.unread.is_used(leaf.page));
-        let due: Vec<_> = unread.by_ref().take(search.unread.shape.free_leaves).collect();
+        let due: Vec<_> = unread.by_ref().take(index.shape.free_leaves).collect();
         let is_last = unread.next().is_none();
         for leaf in due {
-            let Some(entries) = leaf.read(disk, &search.unread, Patience::Normal)? else {
+            let Some(entries) = leaf.read(disk, index, Patience::Normal)? else {
                 // The page is in use and may yet be read, so its blocks must not be freed.
                 *self = Leaks::Postponed(*leaf, 0);
                 return Ok(());

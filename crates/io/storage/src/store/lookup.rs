@@ -11,9 +11,11 @@ use super::kept::{Place, Source};
 use super::layer::Layer;
 use super::leaf::{Block, Entry, Leaf};
 use super::overlay::Overlay;
+use super::pages::leaf_from;
 use super::patches::{Patch, Patches};
 use super::root::Root;
 use super::stacks::LayerId;
+use super::zone::{Tier, Zone};
 use crate::checksum;
 use crate::disk::{DiskError, Patience, ReadDisk, salvage};
 use crate::ranges::Ranges;
@@ -55,8 +57,11 @@ enum LayerSource<'a> {
         blocks: &'a Ranges,
         open: Option<OpenLeaf>,
     },
-    Saved {
+    /// The zeros, the lost blocks and the buffered entries.
+    Saved(&'a Layer),
+    Pages {
         layer: &'a Layer,
+        tier: Tier,
         open: Option<OpenLeaf>,
     },
     /// Sectors that are kept apart from every layer. All others read as lost.
@@ -107,13 +112,14 @@ impl<'a> Lookup<'a> {
             sources
                 .extend(generations.iter().filter_map(|it| it.get(id)).map(LayerSource::Patches));
             let Some(layer) = root.layers.get(id) else { continue };
-            sources.extend(layer.overlays.iter().map(|overlay| match overlay {
+            sources.extend(layer.marks.overlays.iter().map(|overlay| match overlay {
                 Overlay::Page { leaf, blocks } => {
                     LayerSource::KeptPage { leaf, blocks, open: None }
                 }
                 Overlay::Sectors { patches, .. } => LayerSource::Patches(patches),
             }));
-            sources.push(LayerSource::Saved { layer, open: None });
+            sources.push(LayerSource::Saved(layer));
+            sources.extend(Tier::ALL.map(|tier| LayerSource::Pages { layer, tier, open: None }));
         }
         Lookup { sources, root, patience, damage: None, lost_sums: None }
     }
@@ -159,7 +165,7 @@ impl<'a> Lookup<'a> {
     /// Reads the second copies of the pages that the last span was looked up in.
     pub(super) fn check_copies(&mut self, disk: &mut impl ReadDisk) -> Result<(), DiskError> {
         for source in &mut self.sources {
-            if let LayerSource::Saved { open: Some(page), .. } = source
+            if let LayerSource::Pages { open: Some(page), .. } = source
                 && page.entries.is_ok()
                 && !std::mem::replace(&mut page.is_copy_checked, true)
             {
@@ -295,8 +301,11 @@ impl<'a> Lookup<'a> {
         blocks: &[u64],
     ) -> Result<(), DiskError> {
         for source in &self.sources {
-            let LayerSource::Saved { layer, .. } = source else { continue };
-            for leaf in blocks.iter().filter_map(|block| layer.leaf_from(*block)) {
+            let LayerSource::Pages { layer, tier, .. } = source else { continue };
+            let holder = |block: &u64| {
+                leaf_at(layer, *tier, self.root, &mut (block * BLOCK..(block + 1) * BLOCK))
+            };
+            for leaf in blocks.iter().filter_map(holder) {
                 self.root.index.prefetch(disk, leaf.page);
             }
         }
@@ -356,22 +365,40 @@ impl LayerSource<'_> {
             LayerSource::KeptPage { leaf, blocks, open } => {
                 (reaches(blocks.run_from(first), bytes).then_some(*leaf), open)
             }
-            LayerSource::Saved { layer, open } => {
-                if reaches(layer.zeros.run_from(first), bytes) {
+            LayerSource::Saved(layer) => {
+                if reaches(layer.marks.zeros.run_from(first), bytes) {
                     return Ok(Some(Found::Content(Content::Zero(bytes.end - bytes.start))));
                 }
-                if reaches(layer.lost.run_from(first), bytes) {
+                if reaches(layer.marks.lost.run_from(first), bytes) {
                     return Ok(Some(Found::Content(Content::Lost(bytes.end - bytes.start))));
                 }
-                if let Some(found) = probe_entries(&layer.loose, root, bytes) {
-                    return Ok(Some(found));
-                }
-                (layer.leaf_from(first).filter(|leaf| reaches(Some(leaf.blocks()), bytes)), open)
+                let Some(zone) = zone_at(layer, root, bytes) else { return Ok(None) };
+                let run = zone.buffered_run(first..bytes.end.div_ceil(BLOCK));
+                return Ok(probe_entries(&run, root, bytes));
             }
+            LayerSource::Pages { layer, tier, open } => (leaf_at(layer, *tier, root, bytes), open),
         };
         let Some(leaf) = leaf else { return Ok(None) };
         Ok(OpenLeaf::of(open, disk, root, patience, leaf)?.probe(root, bytes))
     }
+}
+
+/// The zone that holds the start of `bytes`, if any. It shortens `bytes` as [`reaches`] does.
+fn zone_at<'a>(layer: &'a Layer, root: &Root, bytes: &mut Range<u64>) -> Option<&'a Zone> {
+    let shape = root.shape();
+    let zone = layer.zones_from(shape.zone_of(bytes.start / BLOCK).start).first()?;
+    reaches(Some(shape.zone_of(zone.start)), bytes).then_some(zone)
+}
+
+/// The same for a leaf.
+fn leaf_at<'a>(
+    layer: &'a Layer,
+    tier: Tier,
+    root: &Root,
+    bytes: &mut Range<u64>,
+) -> Option<&'a Leaf> {
+    let leaves = zone_at(layer, root, bytes)?.leaves(tier);
+    leaf_from(leaves, bytes.start / BLOCK).filter(|leaf| reaches(Some(leaf.blocks()), bytes))
 }
 
 fn probe_entries(entries: &[Entry], root: &Root, bytes: &mut Range<u64>) -> Option<Found> {

@@ -24,6 +24,10 @@ impl Mask {
         below(blocks.end) - below(blocks.start)
     }
 
+    pub(super) fn single(block: u64) -> Mask {
+        Mask(std::array::from_fn(|word| u64::from(word as u64 == block / 64) << (block % 64)))
+    }
+
     pub(super) fn is_empty(self) -> bool {
         self == Mask::default()
     }

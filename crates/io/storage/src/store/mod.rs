@@ -13,10 +13,15 @@
 //! is admitted. Later checkpoints **fold** it into the layer below by merging their index entries.
 //! None of these steps moves any data.
 //!
-//! On disk, `heap` allocates blocks, and `leaf` defines the index pages that map a layer's blocks
-//! to addresses, except for the few that are `loose`. `edit` writes a new root, and `lookup` reads through the layers. `overlay` keeps
-//! what a checkpoint could not read, and `kept` what a resync could not.
+//! A `layer`'s index is divided into `zone`s. New entries wait in a zone's `buffer`, until the `schedule`
+//! has them written to the pages that `leaf` defines. The `allocator` finds room in a `heap` for
+//! data and pages. `edit` writes a new root, `steps` and `saved` encode it, and `lookup` reads through
+//! the layers. `overlay` keeps what a checkpoint could not read, and `kept` what a resync could not.
 
+mod allocator;
+mod bitmap;
+mod block_writer;
+mod buffer;
 mod edit;
 mod flushed;
 mod heap;
@@ -25,19 +30,26 @@ mod layer;
 mod leaf;
 mod leak_search;
 mod lookup;
-mod loose;
 mod mask;
+mod max_tree;
 mod overlay;
+mod pages;
 mod patches;
 mod query;
 mod root;
+mod saved;
 #[cfg(test)]
 mod scale;
+mod schedule;
 mod stacks;
 mod steps;
+#[cfg(test)]
+mod tests;
 mod usage;
 mod worn;
+mod zone;
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 
@@ -46,18 +58,22 @@ use twinsite_protocol::types::store::{Change, ImageId, Query};
 use twinsite_protocol::types::summed::Summed;
 use twinsite_protocol::util::tables::Map;
 
+pub(crate) use self::allocator::Space;
 pub(crate) use self::edit::NewRoot;
 use self::flushed::FlushedGeneration;
+use self::heap::Address;
 pub use self::heap::Hole;
-use self::heap::{Address, SegmentsToPunch};
 use self::kept::{Request, Requests};
 use self::patches::Patches;
 pub use self::query::PendingRead;
 pub(crate) use self::root::Root;
+pub(crate) use self::saved::SavedRoot;
 use self::stacks::{LayerId, Stacks};
+pub(crate) use self::steps::{Map as StoreMap, Sweep};
 pub use self::usage::Usage;
 use crate::chain::Chain;
 use crate::disk::{Disk, DiskError, Patience, with_shared_wait};
+use crate::geometry::Shape;
 use crate::parts::FiledParts;
 
 /// The store's state in memory. Its methods never touch the disk. They return objects, such as
@@ -85,7 +101,8 @@ pub struct Store {
     pub(crate) filed_parts: Arc<FiledParts>,
     /// The previous root, whose blocks a slow read may still need.
     former: Weak<Root>,
-    to_punch: SegmentsToPunch,
+    /// A checkpoint has it from its beginning to its end.
+    space: Option<Space>,
 }
 
 type Generation = Map<LayerId, Patches>;
@@ -97,12 +114,18 @@ pub(crate) struct FrozenStore {
     keeping: Arc<Requests>,
     worn: BTreeSet<Address>,
     pub(crate) root: Arc<Root>,
+    space: Option<Space>,
     pub(crate) chain: Option<Chain>,
     pub(crate) filed_parts: Arc<FiledParts>,
 }
 
 impl Store {
-    pub(crate) fn restore(root: Root, chain: Option<Chain>) -> Store {
+    pub(crate) fn empty(shape: Shape) -> Store {
+        let (root, space) = SavedRoot::empty(shape).open(&[]).expect("the shape is valid");
+        Store::restore(root, space, None)
+    }
+
+    pub(crate) fn restore(root: Root, space: Space, chain: Option<Chain>) -> Store {
         Store {
             stacks: root.stacks.clone(),
             tops: Map::default(),
@@ -114,7 +137,7 @@ impl Store {
             frozen_keeping: Arc::default(),
             flushed: FlushedGeneration::default(),
             former: Weak::new(),
-            to_punch: root.empty_segments(),
+            space: Some(space),
             root: Arc::new(root),
             chain,
             filed_parts: Arc::default(),
@@ -180,14 +203,13 @@ impl Store {
     }
 
     pub fn has_holes(&self) -> bool {
-        !self.to_punch.is_empty() && self.frozen.is_none() && !self.has_stale_reads()
+        self.space.as_ref().is_some_and(Space::has_holes) && !self.has_stale_reads()
     }
 
     /// Returns one segment's free space, to be given back to the file system. The hole must be
     /// punched before the next checkpoint is saved, or not at all.
     pub fn take_hole(&mut self) -> Option<Hole> {
-        let (kind, segment) = self.has_holes().then(|| self.to_punch.pop_first())??;
-        Some(self.root.heap(kind).hole(segment))
+        self.has_holes().then(|| self.space.as_mut()?.take_hole(&self.root))?
     }
 
     /// Takes what remains of the last flushed generation, so that the caller can free it outside
@@ -208,19 +230,24 @@ impl Store {
             keeping: self.frozen_keeping.clone(),
             worn: root.index.worn.take(),
             root,
+            space: self.space.take(),
             chain: self.chain,
             filed_parts: self.filed_parts.clone(),
         }
     }
 
     /// Switches to the new root. Both copies of the checkpoint must be durable.
-    pub(crate) fn finish_checkpoint(&mut self, new_root: &NewRoot, chain: Option<Chain>) {
-        self.chain = chain;
+    pub(crate) fn finish_checkpoint(
+        &mut self,
+        saved: &mut FrozenStore,
+        new_root: &NewRoot,
+        chain: Option<Chain>,
+    ) {
+        (self.space, self.chain) = (saved.space.take(), chain);
         self.flushed = FlushedGeneration::new(self.frozen.take());
         self.frozen_keeping = Arc::default();
         self.former = Arc::downgrade(&self.root);
         self.root = new_root.root.clone();
-        self.to_punch.extend(&new_root.to_punch);
         for (volume, layer) in &new_root.folded_away {
             self.stacks_mut().remove(*volume, *layer);
         }
@@ -261,8 +288,16 @@ impl FrozenStore {
     }
 
     /// Writes the generation out, and makes it durable. It may be repeated if the disk is full.
-    pub(crate) fn save(&self, disk: &mut impl Disk) -> Result<NewRoot, DiskError> {
-        let new = with_shared_wait(disk, Patience::Normal, |disk| NewRoot::write(disk, self))?;
+    pub(crate) fn save(
+        &mut self,
+        disk: &mut impl Disk,
+        buffered_max: usize,
+    ) -> Result<NewRoot, DiskError> {
+        let space = RefCell::new(self.space.take().expect("the checkpoint has not finished"));
+        let written = with_shared_wait(disk, Patience::Normal, |disk| {
+            NewRoot::write(disk, self, &mut space.borrow_mut(), buffered_max)
+        });
+        let (space, new) = (self.space.insert(space.into_inner()), written?);
         if new.omits_unreadable {
             let reason = std::io::Error::other(
                 "over a thousand places of one volume fail, and nothing has been given up; \
@@ -270,6 +305,17 @@ impl FrozenStore {
             );
             return Err(DiskError::Failed { action: "read", name: "the store".into(), reason });
         }
+        space.commit();
+        // The last checkpoint and the journal are still whole if the process ends here.
+        assert!(
+            new.root.is_valid_after(&self.root, space),
+            "recovery would refuse this checkpoint"
+        );
         Ok(new)
+    }
+
+    /// The map of the root that [`save`](FrozenStore::save) has returned.
+    pub(crate) fn map_of<'a>(&'a self, root: &'a Root) -> StoreMap<'a> {
+        StoreMap { root, space: self.space.as_ref().expect("the checkpoint has not finished") }
     }
 }

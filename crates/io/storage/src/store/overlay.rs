@@ -3,7 +3,7 @@
 //! A read that fails is no proof that the data is gone. A checkpoint that cannot read an index page
 //! therefore leaves the page where it is, and notes which of its blocks have not been written since.
 //! One that cannot read the rest of a block that was written in part keeps the written sectors in the
-//! map. Either is an **overlay**: a lookup tries it before the layer's leaves, and goes on to them
+//! map. Either is an **overlay**: a lookup tries it before the layer's zones, and goes on to them
 //! for whatever it does not have. The blocks thus give errors only for as long as the reads fail.
 //!
 //! An overlay is never merged back. It goes when all its blocks have been written or repaired.
@@ -82,10 +82,9 @@ impl Overlays {
         })
     }
 
-    /// Keeps a page that has been taken from the layer's leaves, and so is older than every overlay.
-    pub(super) fn keep_page(&mut self, leaf: Leaf) {
-        let mut blocks = Ranges::default();
-        blocks.insert(leaf.blocks());
+    /// Keeps a page that has been taken from the layer's leaves. No overlay has anything older for
+    /// the `blocks` for which it still counts.
+    pub(super) fn keep_page(&mut self, leaf: Leaf, blocks: Ranges) {
         self.0.push(Overlay::Page { leaf, blocks });
     }
 

@@ -4,23 +4,23 @@ use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
-use twinsite_protocol::types::extent::BLOCK;
-
-use super::heap::{Heap, HeapKind, SegmentsToPunch};
+use super::allocator::Space;
+use super::heap::Heap;
 use super::kept::Kept;
 use super::layer::{self, Layer};
 use super::leaf::Leaf;
 use super::leak_search::Leaks;
 use super::stacks::{LayerId, Stacks};
-use crate::disk::{Disk, DiskError, FileId};
+use super::zone::Zone;
 use crate::geometry::Shape;
+
+/// While the index has at most this many segments, every checkpoint checks all the pages' places.
+const CHECKED_SEGMENTS_MAX: usize = 64;
 
 pub(super) type Layers = BTreeMap<LayerId, Arc<Layer>>;
 
-/// The store's state at a checkpoint: its layers, index leaves and allocation bitmaps. Neither it
-/// nor any block that it refers to is ever modified.
-#[derive(Serialize, Deserialize)]
+/// What reads need of the store's state at a checkpoint. Neither it nor any block that it refers to
+/// is ever modified.
 pub(crate) struct Root {
     pub(super) stacks: Arc<Stacks>,
     /// An empty layer has no entry.
@@ -35,45 +35,47 @@ pub(crate) struct Root {
 }
 
 impl Root {
-    pub(crate) fn empty(shape: Shape) -> Root {
-        Root {
-            stacks: Arc::default(),
-            layers: Layers::new(),
-            to_free: Vec::new(),
-            data: Heap::new(HeapKind::Data, shape),
-            index: Heap::new(HeapKind::Index, shape),
-            leaks: Leaks::None,
-            kept: Kept::default(),
-        }
+    pub(crate) fn shape(&self) -> Shape {
+        self.index.shape
+    }
+
+    /// Whether the map is small enough to be stored in the checkpoint file instead of a chain.
+    pub(crate) fn is_small(&self) -> bool {
+        self.leaves().nth(self.shape().small_map_leaves()).is_none()
+            && self.zones().all(Zone::is_merged)
     }
 
     /// Checks the invariants that the store relies on. A checksum shows only that a checkpoint is
     /// unchanged since it was written.
-    pub(crate) fn is_valid(&self) -> bool {
-        let shape = self.index.shape;
-        self.data.is_valid(HeapKind::Data)
-            && self.index.is_valid(HeapKind::Index)
-            && self.stacks.is_valid()
-            && self.kept.is_valid(shape)
-            && self.layers.values().all(|layer| layer.is_valid(shape))
-            && self.to_free.iter().all(|leaf| layer::is_valid(leaf.blocks(), shape))
-            && self.index.holds_once_each(self.leaves().map(|leaf| leaf.page))
+    pub(super) fn is_valid(&self, space: &Space) -> bool {
+        self.has_valid_parts(&Layers::new()) && self.has_its_pages_in(space)
     }
 
-    /// The files that are missing or end too soon, each with the offset of its last block in use.
-    pub(crate) fn short_files(
-        &self,
-        disk: &mut impl Disk,
-    ) -> Result<Vec<(FileId, u64)>, DiskError> {
-        let mut short = Vec::new();
-        for (file, last) in self.data.last_blocks().chain(self.index.last_blocks()) {
-            // A recovery that was killed may have extended the file without making that durable.
-            disk.sync(file)?;
-            if disk.size(file)?.unwrap_or(0) < last + BLOCK {
-                short.push((file, last));
-            }
-        }
-        Ok(short)
+    /// The same without the work that grows with the store, given the root that this was made from.
+    pub(super) fn is_valid_after(&self, valid: &Root, space: &Space) -> bool {
+        let is_large = space.index.bitmap().used.len() > CHECKED_SEGMENTS_MAX;
+        self.has_valid_parts(&valid.layers) && (is_large || self.has_its_pages_in(space))
+    }
+
+    fn has_valid_parts(&self, valid: &Layers) -> bool {
+        let shape = self.shape();
+        let is_valid = |(id, layer): (_, &Arc<Layer>)| match valid.get(id) {
+            Some(valid) => Arc::ptr_eq(layer, valid) || layer.is_valid_after(valid, shape),
+            None => layer.is_valid_after(&Layer::default(), shape),
+        };
+        self.stacks.is_valid()
+            && self.layers.keys().next_back().is_none_or(|id| self.stacks.has_issued(*id))
+            && self.kept.is_valid(shape)
+            && self.layers.iter().all(is_valid)
+            && self.to_free.iter().all(|leaf| layer::is_valid(leaf.blocks(), shape))
+    }
+
+    fn has_its_pages_in(&self, space: &Space) -> bool {
+        space.index.bitmap().holds_once_each(self.leaves().map(|leaf| leaf.page))
+    }
+
+    pub(super) fn zones(&self) -> impl Iterator<Item = &Zone> {
+        self.layers.values().flat_map(|layer| &layer.zones)
     }
 
     fn leaves(&self) -> impl Iterator<Item = &Leaf> {
@@ -86,16 +88,5 @@ impl Root {
             || !self.index.worn.is_empty()
             || self.leaks.is_search_due()
             || self.stacks.folding().any(|(_, stack)| stack.len() > 1)
-    }
-
-    pub(super) fn heap(&self, kind: HeapKind) -> &Heap {
-        match kind {
-            HeapKind::Data => &self.data,
-            HeapKind::Index => &self.index,
-        }
-    }
-
-    pub(super) fn empty_segments(&self) -> SegmentsToPunch {
-        self.data.empty_segments().chain(self.index.empty_segments()).collect()
     }
 }

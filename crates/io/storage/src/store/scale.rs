@@ -6,18 +6,23 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use twinsite_protocol::types::extent::BLOCK;
+use twinsite_protocol::types::extent::{BLOCK, Content, Piece};
 use twinsite_protocol::types::ids::{GroupId, VolumeId};
-use twinsite_protocol::types::store::ImageId;
+use twinsite_protocol::types::store::{Change, ImageId};
 
-use super::Root;
-use super::heap::{Address, BlockWriter, Cause, SegmentsToPunch};
+use super::allocator::Allocator;
+use super::bitmap::Bitmap;
+use super::heap::HeapKind;
 use super::layer::Layer;
 use super::leaf::Leaf;
 use super::mask::Mask;
+use super::steps::Map;
+use super::tests::WithoutData;
+use super::zone::Zone;
+use super::{Root, SavedRoot, Space, Store, Sweep};
 use crate::chain::Chain;
 use crate::checksum;
-use crate::disk::{FileDisk, SimDisk};
+use crate::disk::FileDisk;
 use crate::geometry::Geometry;
 
 /// Pages that are split as they fill are about two thirds full.
@@ -32,16 +37,9 @@ fn mix(seed: u64) -> u64 {
     checksum::of_bytes(0, &seed.to_le_bytes())
 }
 
-fn leaf(number: u64, salt: u64) -> Leaf {
-    let noise = mix(number ^ salt << 32);
-    let fields = (
-        number % VOLUME_LEAVES * 256,
-        255u32,
-        ENTRIES as u16,
-        false,
-        noise >> 40,
-        noise.to_le_bytes(),
-    );
+fn leaf(number: u64) -> Leaf {
+    let first = number % VOLUME_LEAVES * 256;
+    let fields = (first, 255u32, ENTRIES as u16, true, number, mix(number).to_le_bytes());
     postcard::from_bytes(&postcard::to_stdvec(&fields).unwrap()).unwrap()
 }
 
@@ -52,46 +50,22 @@ fn scattered(blocks: u64) -> Vec<Mask> {
     (0..blocks / 224).map(mask).collect()
 }
 
-fn made_up(leaves: u64) -> Root {
-    let mut root = Root::empty(Geometry::PRODUCTION.store);
+fn made_up(leaves: u64) -> (Root, Space) {
+    let shape = Geometry::PRODUCTION.store;
+    let (mut root, _) = SavedRoot::empty(shape).open(&[]).unwrap();
     for (first, volume) in (0..leaves).step_by(VOLUME_LEAVES as usize).zip(0..) {
         let id = Arc::make_mut(&mut root.stacks)
             .begin_image(ImageId { group: GroupId(0), volume: VolumeId(volume) });
-        let leaves = (first..leaves.min(first + VOLUME_LEAVES)).map(|it| leaf(it, 0)).collect();
-        root.layers.insert(id, Arc::new(Layer { leaves, ..Layer::default() }));
+        let leaves = Vec::from_iter((first..leaves.min(first + VOLUME_LEAVES)).map(leaf));
+        let zone =
+            |base: &[Leaf]| Zone { base: base.to_vec().into(), ..Zone::new(base[0].first()) };
+        let zones = leaves.chunks(shape.zone_blocks as usize / 256).map(zone).collect();
+        root.layers.insert(id, Arc::new(Layer { zones, ..Layer::default() }));
     }
-    (root.data.used, root.index.used) = (scattered(leaves * ENTRIES), scattered(leaves));
-    root
-}
-
-/// Changes the map as a generation does, and copies as much of it.
-fn rewritten(old: &Root, leaves: u64, round: u64) -> Root {
-    let picks = || (0..WRITES).map(|write| mix(round * WRITES + write));
-    let mut new = Root { layers: old.layers.clone(), ..old.without_map() };
-    let mut layers: Vec<_> = new.layers.values_mut().map(Arc::make_mut).collect();
-    for number in picks().map(|pick| pick % leaves) {
-        let layer = &mut layers[(number / VOLUME_LEAVES) as usize];
-        layer.leaves[(number % VOLUME_LEAVES) as usize] = leaf(number, round);
-    }
-    for (heap, next) in [(&old.data, &mut new.data), (&old.index, &mut new.index)] {
-        let (mut writer, blocks) = (BlockWriter::new(heap.clone()), heap.used.len() as u64 * 256);
-        for pick in picks() {
-            writer.allocate();
-            writer.free(Address(pick % blocks), Cause::Rewritten);
-        }
-        *next = writer.finish(&mut SimDisk::new(), &mut SegmentsToPunch::new()).unwrap();
-    }
-    new
-}
-
-fn memory(field: &str) -> u64 {
-    let status = std::fs::read_to_string("/proc/self/status").unwrap();
-    let size = status.lines().find_map(|line| line.strip_prefix(field)).unwrap();
-    size.trim_end_matches("kB").trim().parse::<u64>().unwrap() >> 10
-}
-
-fn encoded(root: &Root) -> Bytes {
-    postcard::to_stdvec(root).unwrap().into()
+    let allocator = |kind, used| Allocator::new(Bitmap { kind, shape, used });
+    let data = allocator(HeapKind::Data, scattered(leaves * ENTRIES));
+    let index = allocator(HeapKind::Index, vec![Mask::of(0..256); leaves.div_ceil(256) as usize]);
+    (root, Space { data, index })
 }
 
 #[test]
@@ -100,30 +74,48 @@ fn a_checkpoint_writes_a_fraction_of_the_map_and_memory_stays_in_its_budget() {
     let leaves = gigabytes * 1_000_000_000 / BLOCK / ENTRIES;
     let dir = tempfile::tempdir().unwrap();
     let disk = &mut FileDisk::new(dir.path());
-    let mut root = made_up(leaves);
-    println!("{gigabytes} GB in {leaves} leaves: {} MiB at rest", memory("VmRSS:"));
-
-    let (new, began) = (rewritten(&root, leaves, 0), Instant::now());
-    let mut chain = Chain::save(disk, None, &root, &new).unwrap();
-    println!("the whole map: twice {} MB in {:.2?}", chain.len / 1_000_000, began.elapsed());
-    root = new;
-    for round in 1..=5 {
-        let began = Instant::now();
-        let new = rewritten(&root, leaves, round);
-        let edited = began.elapsed();
-        let next = Chain::save(disk, Some(chain), &root, &new).unwrap();
-        let (added, saved) = (next.len - chain.len, began.elapsed() - edited);
-        println!("a change: made in {edited:.2?}, twice {} kB in {saved:.2?}", added / 1000);
-        assert!(added < 64 * WRITES);
-        (root, chain) = (new, next);
-    }
-    let peak = memory("VmHWM:");
-    println!("{peak} MiB at the peak");
-    assert!(peak <= 200 * gigabytes / 1000 + 56);
+    let mut saved = None;
+    let memory = allocation_counter::measure(|| saved = Some(write_to(disk, leaves)));
+    let ((store, mut chain), peak) = (saved.unwrap(), memory.bytes_max >> 20);
+    println!("{gigabytes} GB in {leaves} leaves: {peak} MiB at the peak");
+    assert!(peak <= 100 * gigabytes / 1000 + 56);
 
     let began = Instant::now();
     let steps = chain.load(disk).unwrap();
-    let loaded = root.without_map().with_map(&steps).unwrap();
+    let (root, space) = SavedRoot::without_map(&store.root).open(&steps).unwrap();
     println!("the chain is loaded in {:.2?}", began.elapsed());
-    assert!(encoded(&loaded) == encoded(&root));
+    let saved = Map { root: &store.root, space: store.space.as_ref().unwrap() };
+    assert!(encoded(Map { root: &root, space: &space }) == encoded(saved));
+}
+
+fn write_to(disk: &mut FileDisk, leaves: u64) -> (Store, Chain) {
+    let ((root, space), began) = (made_up(leaves), Instant::now());
+    let mut chain = Chain::save(disk, None, &root, Map { root: &root, space: &space }).unwrap();
+    println!("the whole map: twice {} MB in {:.2?}", chain.len / 1_000_000, began.elapsed());
+    let mut store = Store::restore(root, space, None);
+    let data = Bytes::from(vec![1; BLOCK as usize]);
+    for round in 0..5 {
+        for pick in (0..WRITES).map(|write| mix(round * WRITES + write)) {
+            let (volume, leaf) = (pick % leaves / VOLUME_LEAVES, pick % leaves % VOLUME_LEAVES);
+            let volume = ImageId { group: GroupId(0), volume: VolumeId(volume) };
+            let piece = Piece { offset: leaf * 256 * BLOCK, content: Content::Data(data.clone()) };
+            store.apply(Change::Write { volume, piece: piece.into() });
+        }
+        let (mut frozen, began) = (store.begin_checkpoint(), Instant::now());
+        let new = frozen.save(&mut WithoutData::default(), usize::MAX).unwrap();
+        let edited = began.elapsed();
+        let next = Chain::save(disk, Some(chain), &frozen.root, frozen.map_of(&new.root)).unwrap();
+        let (added, saved) = (next.len - chain.len, began.elapsed() - edited);
+        println!("a change: made in {edited:.2?}, twice {} kB in {saved:.2?}", added / 1000);
+        assert!(added < 32 * WRITES);
+        store.finish_checkpoint(&mut frozen, &new, None);
+        chain = next;
+    }
+    (store, chain)
+}
+
+fn encoded(map: Map) -> Vec<u8> {
+    let mut steps = Vec::new();
+    assert!(map.sweep(Sweep::default(), &mut steps, usize::MAX).is_none());
+    steps
 }

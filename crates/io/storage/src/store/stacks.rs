@@ -13,6 +13,12 @@ use twinsite_protocol::types::store::ImageId;
 )]
 pub(super) struct LayerId(u64);
 
+impl LayerId {
+    pub(super) fn next(self) -> LayerId {
+        LayerId(self.0 + 1)
+    }
+}
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Stacks {
     /// Each volume's layers, from the bottom up. Writes go to the last one.
@@ -120,11 +126,15 @@ impl Stacks {
         }
     }
 
+    pub(super) fn has_issued(&self, layer: LayerId) -> bool {
+        layer <= self.last
+    }
+
     pub(super) fn is_valid(&self) -> bool {
         let mut layers: Vec<_> = self.layers().collect();
         layers.sort_unstable();
         self.last.0 < 1 << 62
-            && self.layers().all(|layer| layer <= self.last)
+            && self.layers().all(|layer| self.has_issued(layer))
             && layers.is_sorted_by(|one, next| one < next)
             && self.folding().all(|(_, stack)| !stack.is_empty())
     }

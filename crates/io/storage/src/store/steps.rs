@@ -1,191 +1,206 @@
-//! Encodes a root's **map** (its layers, dropped leaves and allocation bitmaps) as a list of
-//! changes to an earlier root's.
+//! Encodes the store's **map** (its layers, dropped leaves and allocation bitmaps) as steps.
+//!
+//! A checkpoint's steps give what it changed. A **sweep** gives every part of the map, a few parts at
+//! each checkpoint. Each step adds or removes something regardless of what was there, so the steps from
+//! the start of a finished sweep onwards describe the whole map.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::heap::{Heap, HeapKind};
-use super::layer::Layer;
+use super::allocator::Space;
+use super::buffer;
+use super::heap::{Address, HeapKind};
+use super::layer::{Layer, Marks};
 use super::leaf::{Entry, Leaf};
 use super::mask::Mask;
 use super::overlay::Overlays;
 use super::root::Root;
 use super::stacks::LayerId;
-use crate::geometry::Shape;
+use super::zone::{Tier, Zone};
 use crate::ranges::Ranges;
 
 #[derive(Serialize, Deserialize)]
-enum Step {
+pub(super) enum Step {
     /// Does nothing. It is encoded as a zero byte, so zeros can be used as padding.
     Nothing,
     /// Selects a layer, creating it if necessary, and replaces its zero and lost ranges
     /// and its overlays.
     Layer(LayerId, Ranges, Ranges, Overlays),
-    /// Replaces the selected layer's leaf that has the same first block. A leaf without entries
-    /// removes it.
+    /// Replaces the leaf in the selected layer's bases that has the same first block. A leaf without
+    /// entries removes it.
     Leaf(Leaf),
     DropLayer(LayerId),
     /// Truncates the list of dropped leaves to this length.
     KeepToFree(usize),
     AddToFree(Leaf),
     Heap(HeapKind),
-    /// Skips this many of the selected heap's segments, and flips these bits in the next one.
+    /// Skips this many of the selected heap's segments, and flips these bits in the next one. Only
+    /// format 12 writes it.
     Flip(usize, Mask),
-    /// Gives the selected layer a loose entry, in place of any for the same block.
-    Loose(Entry),
-    /// Removes the selected layer's loose entry for this block.
-    DropLoose(u64),
+    /// As `Leaf`, for the spills.
+    Spilled(Leaf),
+    /// Buffers an entry in the selected layer, in place of any for the same block.
+    Buffered(Entry),
+    Unbuffered(u64),
+    /// Empties the buffer of the selected layer's zone that has this block.
+    EmptyBuffer(u64),
+    /// Marks blocks of a segment in the selected heap as used.
+    Take(usize, Mask),
+    Free(Address),
 }
 
-impl Root {
-    /// Whether the map is small enough to be stored in the checkpoint file instead of a chain.
-    pub(crate) fn is_small(&self) -> bool {
-        let leaves: usize =
-            self.layers.values().map(|it| it.leaves.len() + it.overlays.len()).sum();
-        leaves + self.to_free.len() <= self.shape().small_map_leaves()
-            && self.layers.values().all(|it| it.loose.is_empty())
-    }
+/// A root with the allocators that belong to it.
+#[derive(Clone, Copy)]
+pub(crate) struct Map<'a> {
+    pub(super) root: &'a Root,
+    pub(super) space: &'a Space,
+}
 
-    pub(crate) fn shape(&self) -> Shape {
-        self.index.shape
-    }
+/// The next part of the map that a sweep will write.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Sweep(Part);
 
-    pub(crate) fn without_map(&self) -> Root {
-        let (leaks, kept) = (self.leaks.are_possible().into(), self.kept.clone());
-        Root { stacks: self.stacks.clone(), leaks, kept, ..Root::empty(self.index.shape) }
-    }
+#[derive(Clone, Copy, Default)]
+enum Part {
+    #[default]
+    ToFree,
+    Zone(LayerId, u64),
+    Segment(HeapKind, usize),
+}
 
-    /// Passes `sink` each encoded step that leads from the map of `old` to this one.
-    pub(crate) fn steps_from(&self, old: &Root, mut sink: impl FnMut(&[u8])) {
-        let mut encoded = Vec::new();
-        let mut emit = |step: Step| {
-            let room = std::mem::take(&mut encoded);
-            encoded = postcard::to_extend(&step, room).expect("a step can be encoded");
-            sink(&encoded);
-            encoded.clear();
-        };
-        let dropped = old.layers.keys().filter(|id| !self.layers.contains_key(id));
-        dropped.for_each(|id| emit(Step::DropLayer(*id)));
-        for (id, layer) in &self.layers {
-            let before = old.layers.get(id);
-            if !before.is_some_and(|before| Arc::ptr_eq(before, layer)) {
-                let Layer { zeros, lost, overlays, .. } = &**layer;
-                emit(Step::Layer(*id, zeros.clone(), lost.clone(), overlays.clone()));
-                leaf_steps(before.map_or(&[], |it| &it.leaves), &layer.leaves, &mut emit);
-                loose_steps(before.map_or(&[], |it| &it.loose), &layer.loose, &mut emit);
+struct Encoder<'a>(&'a mut Vec<u8>);
+
+impl Map<'_> {
+    /// The steps that lead here from the map of the previous checkpoint, whose root is `old`.
+    pub(crate) fn changes_since(&self, old: &Root) -> Vec<u8> {
+        let (mut encoded, new, none) = (Vec::new(), self.root, Arc::default());
+        let mut steps = Encoder(&mut encoded);
+        let dropped = old.layers.keys().filter(|id| !new.layers.contains_key(id));
+        dropped.for_each(|id| steps.push(Step::DropLayer(*id)));
+        for (id, layer) in &new.layers {
+            let before = old.layers.get(id).unwrap_or(&none);
+            if !Arc::ptr_eq(before, layer) {
+                steps.select(*id, layer);
+                layer.pair_zones(before, |old, new| steps.zone(old, new));
             }
         }
-        let kept =
-            old.to_free.iter().zip(&self.to_free).take_while(|(old, new)| old == new).count();
-        emit(Step::KeepToFree(kept));
-        self.to_free[kept..].iter().for_each(|leaf| emit(Step::AddToFree(*leaf)));
+        steps.dropped_leaves(&old.to_free, &new.to_free);
         for kind in [HeapKind::Data, HeapKind::Index] {
-            emit(Step::Heap(kind));
-            heap_steps(old.heap(kind), self.heap(kind), &mut emit);
+            let changes = self.space.of(kind).changes();
+            steps.push(Step::Heap(kind));
+            changes.taken.iter().for_each(|(at, blocks)| steps.push(Step::Take(*at, *blocks)));
+            changes.freed.iter().for_each(|(address, _)| steps.push(Step::Free(*address)));
+        }
+        encoded
+    }
+
+    /// Continues a sweep by about `len` bytes. Returns `None` if it has finished.
+    pub(crate) fn sweep(&self, from: Sweep, encoded: &mut Vec<u8>, len: usize) -> Option<Sweep> {
+        let (end, Sweep(mut next), mut steps) = (encoded.len() + len, from, Encoder(encoded));
+        while steps.0.len() < end {
+            next = match next {
+                Part::ToFree => {
+                    steps.dropped_leaves(&[], &self.root.to_free);
+                    Part::Zone(LayerId::default(), 0)
+                }
+                Part::Zone(id, start) => self.sweep_zones(id, start, &mut steps, end),
+                Part::Segment(kind, mut at) => {
+                    let all = &self.space.of(kind).bitmap().used;
+                    steps.push(Step::Heap(kind));
+                    while let Some(used) = all.get(at) {
+                        steps.push(Step::Take(at, *used));
+                        at += 1;
+                        if steps.0.len() >= end {
+                            break;
+                        }
+                    }
+                    match kind {
+                        _ if at < all.len() => Part::Segment(kind, at),
+                        HeapKind::Data => Part::Segment(HeapKind::Index, 0),
+                        HeapKind::Index => return None,
+                    }
+                }
+            };
+        }
+        Some(Sweep(next))
+    }
+
+    /// Writes at least one zone of the next layer, and stops once `steps` has reached `end`.
+    fn sweep_zones(&self, from: LayerId, start: u64, steps: &mut Encoder, end: usize) -> Part {
+        let Some((&id, layer)) = self.root.layers.range(from..).next() else {
+            return Part::Segment(HeapKind::Data, 0);
+        };
+        steps.select(id, layer);
+        for zone in layer.zones_from(if id == from { start } else { 0 }) {
+            steps.zone(&Zone::new(zone.start), zone);
+            if steps.0.len() >= end {
+                return Part::Zone(id, zone.start + 1);
+            }
+        }
+        Part::Zone(id.next(), 0)
+    }
+}
+
+impl Encoder<'_> {
+    fn push(&mut self, step: Step) {
+        let encoded = postcard::to_extend(&step, std::mem::take(self.0));
+        *self.0 = encoded.expect("a step can be encoded");
+    }
+
+    fn select(&mut self, id: LayerId, layer: &Layer) {
+        let Marks { zeros, lost, overlays } = layer.marks.clone();
+        self.push(Step::Layer(id, zeros, lost, overlays));
+    }
+
+    fn zone(&mut self, old: &Zone, new: &Zone) {
+        for tier in Tier::ALL.into_iter().filter(|it| !old.leaves(*it).is(new.leaves(*it))) {
+            let step = if tier == Tier::Base { Step::Leaf } else { Step::Spilled };
+            let (old, new) = (old.leaves(tier), new.leaves(tier));
+            self.list(old, new, Leaf::first, |leaf| step(*leaf), |gone| step(gone.emptied()));
+        }
+        let (start, old, new) = (new.start, &old.buffer.0, &new.buffer.0);
+        if new.is_empty() && !old.is_empty() {
+            self.push(Step::EmptyBuffer(start));
+        } else if !old.is(new) {
+            let set = |packed: &u128| Step::Buffered(Entry::unpack(*packed, start));
+            let remove = |packed: &u128| Step::Unbuffered(start + buffer::offset(packed));
+            self.list(old, new, buffer::offset, set, remove);
         }
     }
 
-    /// Adds the map that `steps` describe to a root [without one](Root::without_map).
-    /// Returns `None` if they are invalid. They may be the concatenated steps of many checkpoints.
-    pub(crate) fn with_map(mut self, mut steps: &[u8]) -> Option<Root> {
-        let mut layers = BTreeMap::<LayerId, Layer>::new();
-        let (mut layer, mut heap, mut segment) = (None, &mut self.data.used, 0usize);
-        while !steps.is_empty() {
-            let step;
-            (step, steps) = postcard::take_from_bytes(steps).ok()?;
-            match step {
-                Step::Nothing => {}
-                Step::Layer(id, zeros, lost, overlays) => {
-                    let changed = layers.entry(id).or_default();
-                    (changed.zeros, changed.lost, changed.overlays) = (zeros, lost, overlays);
-                    layer = Some(changed);
+    /// Adds the steps from one list to another. Both are in the order of `key`.
+    fn list<T: Eq>(
+        &mut self,
+        mut old: &[T],
+        mut new: &[T],
+        key: impl Fn(&T) -> u64,
+        set: impl Fn(&T) -> Step,
+        remove: impl Fn(&T) -> Step,
+    ) {
+        loop {
+            let same = old.iter().zip(new).take_while(|(old, new)| old == new).count();
+            (old, new) = (&old[same..], &new[same..]);
+            match (old.first(), new.first()) {
+                (None, None) => return,
+                (Some(gone), next) if next.is_none_or(|next| key(gone) < key(next)) => {
+                    self.push(remove(gone));
+                    old = &old[1..];
                 }
-                Step::Leaf(leaf) => layer.as_mut()?.leaves.push(leaf),
-                Step::Loose(entry) => {
-                    let loose = &mut layer.as_mut()?.loose;
-                    match loose.binary_search_by_key(&entry.block, |it| it.block) {
-                        Ok(at) => loose[at] = entry,
-                        Err(at) => loose.insert(at, entry),
-                    }
-                }
-                Step::DropLoose(block) => {
-                    let loose = &mut layer.as_mut()?.loose;
-                    loose.remove(loose.binary_search_by_key(&block, |it| it.block).ok()?);
-                }
-                Step::DropLayer(id) => (layer, _) = (None, layers.remove(&id)),
-                Step::KeepToFree(count) => self.to_free.truncate(count),
-                Step::AddToFree(leaf) => self.to_free.push(leaf),
-                Step::Heap(HeapKind::Data) => (heap, segment) = (&mut self.data.used, 0),
-                Step::Heap(HeapKind::Index) => (heap, segment) = (&mut self.index.used, 0),
-                Step::Flip(skip, blocks) => {
-                    segment = segment.checked_add(skip)?;
-                    if segment == heap.len() {
-                        heap.push(Mask::default());
-                    }
-                    let used = heap.get_mut(segment)?;
-                    *used = *used ^ blocks;
-                    segment += 1;
+                (before, _) => {
+                    self.push(set(&new[0]));
+                    old = &old[usize::from(before.is_some_and(|it| key(it) == key(&new[0])))..];
+                    new = &new[1..];
                 }
             }
         }
-        layers.values_mut().for_each(|layer| keep_latest(&mut layer.leaves));
-        self.layers = layers.into_iter().map(|(id, layer)| (id, Arc::new(layer))).collect();
-        Some(self)
     }
-}
 
-fn leaf_steps(old: &[Leaf], new: &[Leaf], emit: &mut impl FnMut(Step)) {
-    let mut old = old.iter().peekable();
-    for leaf in new {
-        while let Some(gone) = old.next_if(|old| old.first() < leaf.first()) {
-            emit(Step::Leaf(gone.emptied()));
-        }
-        if old.next_if(|old| old.first() == leaf.first()) != Some(leaf) {
-            emit(Step::Leaf(*leaf));
-        }
+    fn dropped_leaves(&mut self, old: &[Leaf], new: &[Leaf]) {
+        let kept = old.iter().zip(new).take_while(|(old, new)| old == new).count();
+        self.push(Step::KeepToFree(kept));
+        new[kept..].iter().for_each(|leaf| self.push(Step::AddToFree(*leaf)));
     }
-    old.for_each(|gone| emit(Step::Leaf(gone.emptied())));
-}
-
-fn loose_steps(old: &[Entry], new: &[Entry], emit: &mut impl FnMut(Step)) {
-    let mut old = old.iter().peekable();
-    for entry in new {
-        while let Some(gone) = old.next_if(|old| old.block < entry.block) {
-            emit(Step::DropLoose(gone.block));
-        }
-        if old.next_if(|old| old.block == entry.block) != Some(entry) {
-            emit(Step::Loose(*entry));
-        }
-    }
-    old.for_each(|gone| emit(Step::DropLoose(gone.block)));
-}
-
-/// A heap never has fewer segments than it had.
-fn heap_steps(old: &Heap, new: &Heap, emit: &mut impl FnMut(Step)) {
-    let mut next = 0;
-    for (segment, used) in new.used.iter().enumerate() {
-        let before = old.used.get(segment);
-        if before != Some(used) {
-            emit(Step::Flip(segment - next, before.map_or(*used, |before| *before ^ *used)));
-            next = segment + 1;
-        }
-    }
-}
-
-/// Puts leaves in order, and keeps the last for each first block, unless that is empty.
-fn keep_latest(leaves: &mut Vec<Leaf>) {
-    leaves.sort_by_key(Leaf::first);
-    leaves.dedup_by(|later, kept| {
-        let replaces = later.first() == kept.first();
-        if replaces {
-            *kept = *later;
-        }
-        replaces
-    });
-    leaves.retain(|leaf| leaf.entries > 0);
-    leaves.shrink_to_fit();
 }
 
 #[test]

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use twinsite_protocol::types::extent::BLOCK;
 use twinsite_protocol::types::store::ImageId;
 
-use super::leaf::Leaf;
 use super::stacks::LayerId;
+use super::zone::{Tier, Zone};
 use super::{Root, Store};
 
-/// The number of entries in a list of leaves is extrapolated from about this many of them, so that
+/// The number of paged entries is extrapolated from about this many leaves of as many zones, so that
 /// an estimate costs little for each layer.
-const LEAVES_SAMPLED: usize = 16;
+const SAMPLE: usize = 16;
 
 /// The store's contents at its last checkpoint. Like a pending read, it delays a later checkpoint
 /// for as long as it is kept.
@@ -31,12 +31,24 @@ impl Usage {
     }
 
     fn blocks_in(&self, layer: LayerId) -> u64 {
-        self.0.layers.get(&layer).map_or(0, |layer| estimate_entries(&layer.leaves))
+        self.0.layers.get(&layer).map_or(0, |layer| estimate_entries(&layer.zones))
     }
 }
 
-fn estimate_entries(leaves: &[Leaf]) -> u64 {
-    let sample = leaves.iter().step_by(leaves.len().div_ceil(LEAVES_SAMPLED).max(1));
-    let sampled = sample.len().max(1) as u64;
-    sample.map(|leaf| u64::from(leaf.entries)).sum::<u64>() * leaves.len() as u64 / sampled
+fn estimate_entries(zones: &[Zone]) -> u64 {
+    let paged = Vec::from_iter(zones.iter().map(|it| it.leaves(Tier::Base)));
+    let paged = Vec::from_iter(paged.into_iter().filter(|leaves| !leaves.is_empty()));
+    let (mut entries, mut leaves) = (0, 0);
+    for all in sample(&paged) {
+        let sampled: u64 = sample(all).map(|leaf| u64::from(leaf.entries)).sum();
+        entries += sampled * all.len() as u64 / sample(all).len() as u64;
+        leaves += all.len() as u64;
+    }
+    let all_leaves: usize = paged.iter().map(|leaves| leaves.len()).sum();
+    let waiting: usize = zones.iter().map(Zone::waiting).sum();
+    entries * all_leaves as u64 / leaves.max(1) + waiting as u64
+}
+
+fn sample<T>(all: &[T]) -> impl ExactSizeIterator<Item = &T> {
+    all.iter().step_by(all.len().div_ceil(SAMPLE).max(1))
 }

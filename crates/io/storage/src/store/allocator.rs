@@ -1,0 +1,223 @@
+//! Allocates the blocks of the heaps.
+//!
+//! There is no compaction, so a block is never moved. New blocks fill the gaps of the emptiest
+//! segments, and a heap grows only while it has little free space.
+//!
+//! Only a checkpoint allocates and frees, so the bitmaps are changed in place. Blocks that a
+//! checkpoint frees are not reused until the next, because the previous one still refers to them.
+
+use std::collections::BTreeSet;
+
+use twinsite_protocol::types::extent::BLOCK;
+
+use super::bitmap::Bitmap;
+use super::heap::{Address, Heap, HeapKind, Hole};
+use super::mask::Mask;
+use super::max_tree::MaxTree;
+use super::root::Root;
+use crate::disk::{Disk, DiskError, FileId};
+
+/// A small heap may keep as many blocks free as it has in use, up to this many.
+const SPARE_BLOCKS: u64 = (2 << 30) / BLOCK;
+
+/// A large heap may keep one block free for this many in use.
+const SPARE_SHARE: u64 = 8;
+
+/// Why a block is no longer needed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Cause {
+    /// The block was overwritten. Its space is kept, because it will soon be reused.
+    Rewritten,
+    /// The block was deleted, so its space is returned to the file system.
+    Dropped,
+}
+
+/// The allocators of both heaps.
+pub(crate) struct Space {
+    pub(super) data: Allocator,
+    pub(super) index: Allocator,
+}
+
+pub(super) struct Allocator {
+    bitmap: Bitmap,
+    /// The number of blocks in use.
+    live: u64,
+    /// The number of free blocks in each segment.
+    room: MaxTree,
+    /// The segments that rewriting has emptied. Their space is returned when data is next deleted.
+    emptied: BTreeSet<usize>,
+    /// The segments whose free space should go back to the file system.
+    to_punch: BTreeSet<usize>,
+    changes: Changes,
+}
+
+/// What the latest checkpoint has done to a bitmap.
+#[derive(Default)]
+pub(super) struct Changes {
+    /// The blocks that were allocated, by segment.
+    pub(super) taken: Vec<(usize, Mask)>,
+    pub(super) freed: Vec<(Address, Cause)>,
+    /// The blocks of the last segment in `taken` that have not been handed out yet.
+    left: Mask,
+    /// How many more free blocks the heap has than it may keep spare.
+    excess: u64,
+    is_committed: bool,
+}
+
+impl Space {
+    pub(super) fn of(&self, kind: HeapKind) -> &Allocator {
+        match kind {
+            HeapKind::Data => &self.data,
+            HeapKind::Index => &self.index,
+        }
+    }
+
+    /// Starts a checkpoint's changes, having undone any that were not committed.
+    pub(super) fn begin(&mut self) {
+        self.data.begin();
+        self.index.begin();
+    }
+
+    pub(super) fn commit(&mut self) {
+        self.data.commit();
+        self.index.commit();
+    }
+
+    pub(super) fn has_holes(&self) -> bool {
+        !self.data.to_punch.is_empty() || !self.index.to_punch.is_empty()
+    }
+
+    pub(super) fn take_hole(&mut self, root: &Root) -> Option<Hole> {
+        self.data.take_hole(&root.data).or_else(|| self.index.take_hole(&root.index))
+    }
+
+    /// The files that are missing or end too soon, each with the offset of its last block in use.
+    pub(crate) fn short_files(
+        &self,
+        root: &Root,
+        disk: &mut impl Disk,
+    ) -> Result<Vec<(FileId, u64)>, DiskError> {
+        let mut short = Vec::new();
+        for (heap, allocator) in [(&root.data, &self.data), (&root.index, &self.index)] {
+            for (file, last) in allocator.bitmap.last_blocks().map(|last| heap.locate(last)) {
+                // A recovery that was killed may have extended the file without making that durable.
+                disk.sync(file)?;
+                if disk.size(file)?.unwrap_or(0) < last + BLOCK {
+                    short.push((file, last));
+                }
+            }
+        }
+        Ok(short)
+    }
+}
+
+impl Allocator {
+    /// The bitmap must be valid.
+    pub(super) fn new(bitmap: Bitmap) -> Allocator {
+        let (mut live, mut room, mut to_punch) = (0, MaxTree::default(), BTreeSet::new());
+        for (segment, used) in bitmap.used.iter().enumerate() {
+            live += u64::from(used.count());
+            room.set(segment, (bitmap.shape.segment_blocks as u32 - used.count()) as u16);
+            // A crash may have kept this space from being returned.
+            to_punch.extend(used.is_empty().then_some(segment));
+        }
+        let (emptied, changes) = Default::default();
+        Allocator { bitmap, live, room, emptied, to_punch, changes }
+    }
+
+    pub(super) fn bitmap(&self) -> &Bitmap {
+        &self.bitmap
+    }
+
+    pub(super) fn changes(&self) -> &Changes {
+        &self.changes
+    }
+
+    pub(super) fn allocate(&mut self) -> Address {
+        if self.changes.left.is_empty() {
+            let segment = self.next_segment();
+            let free = self.free_in(segment);
+            self.set(segment, self.bitmap.whole_segment());
+            self.changes.excess = self.changes.excess.saturating_sub(free.count().into());
+            self.changes.taken.push((segment, free));
+            self.changes.left = free;
+        }
+        let Changes { taken, left, .. } = &mut self.changes;
+        let block = left.first().expect("the segment has room");
+        *left = *left - Mask::single(block);
+        self.bitmap.address(taken[taken.len() - 1].0, block)
+    }
+
+    /// The block stays in use until the commit.
+    pub(super) fn free(&mut self, address: Address, cause: Cause) {
+        self.changes.freed.push((address, cause));
+    }
+
+    /// Takes back the frees of these blocks.
+    pub(super) fn spare(&mut self, kept: &BTreeSet<Address>) {
+        self.changes.freed.retain(|(address, _)| !kept.contains(address));
+    }
+
+    fn begin(&mut self) {
+        let last = std::mem::take(&mut self.changes);
+        if !last.is_committed {
+            last.taken.into_iter().for_each(|(segment, blocks)| self.release(segment, blocks));
+        }
+        let spare = self.bitmap.used.len() as u64 * self.bitmap.shape.segment_blocks - self.live;
+        let allowed = self.live.min(SPARE_BLOCKS).max(self.live / SPARE_SHARE);
+        self.changes.excess = spare.saturating_sub(allowed);
+    }
+
+    fn commit(&mut self) {
+        let mut changes = std::mem::take(&mut self.changes);
+        if let Some((segment, blocks)) = changes.taken.last_mut() {
+            *blocks = *blocks - changes.left;
+            self.release(*segment, changes.left);
+        }
+        changes.freed.retain(|(address, _)| self.bitmap.is_used(*address));
+        for (address, cause) in &changes.freed {
+            let (segment, block) = self.bitmap.segment_of(*address);
+            self.release(segment, block);
+            if *cause == Cause::Dropped {
+                self.to_punch.insert(segment);
+            } else if self.bitmap.used[segment].is_empty() {
+                self.emptied.insert(segment);
+            }
+        }
+        if changes.freed.iter().any(|(_, cause)| *cause == Cause::Dropped) {
+            self.to_punch.extend(std::mem::take(&mut self.emptied));
+        }
+        self.changes = Changes { is_committed: true, ..changes };
+    }
+
+    fn take_hole(&mut self, heap: &Heap) -> Option<Hole> {
+        let segment = self.to_punch.pop_first()?;
+        Some(heap.hole(segment as u64, self.free_in(segment)))
+    }
+
+    /// Short gaps are slow to fill, so they are used only to keep the heap from growing too much.
+    fn next_segment(&mut self) -> usize {
+        let roomy = (self.bitmap.shape.segment_blocks * 7).div_ceil(8);
+        let needed = if self.changes.excess > 0 { 1 } else { roomy };
+        let Some((emptiest, _)) = self.room.max().filter(|it| u64::from(it.1) >= needed) else {
+            self.bitmap.used.push(Mask::default());
+            return self.bitmap.used.len() - 1;
+        };
+        self.emptied.remove(&emptiest);
+        emptiest
+    }
+
+    fn free_in(&self, segment: usize) -> Mask {
+        self.bitmap.whole_segment() - self.bitmap.used[segment]
+    }
+
+    fn release(&mut self, segment: usize, blocks: Mask) {
+        self.set(segment, self.bitmap.used[segment] - blocks);
+    }
+
+    fn set(&mut self, segment: usize, blocks: Mask) {
+        let before = std::mem::replace(&mut self.bitmap.used[segment], blocks);
+        self.live = self.live + u64::from(blocks.count()) - u64::from(before.count());
+        self.room.set(segment, (self.bitmap.shape.segment_blocks as u32 - blocks.count()) as u16);
+    }
+}
