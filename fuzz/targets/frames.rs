@@ -1,7 +1,6 @@
 //! A stream of frames means the same however it is cut up.
 #![no_main]
 
-use bytes::BufMut;
 use twinsite_net::wire::{FrameError, Inbox};
 use twinsite_protocol::wire::message::{Channel, Message};
 
@@ -31,13 +30,16 @@ fn forge(mut parts: &[u8]) -> Vec<u8> {
 
 fn read(channel: Channel, stream: &[u8], step: usize) -> (Vec<Vec<u8>>, Result<(), FrameError>) {
     let (mut inbox, mut delivered) = (Inbox::new(channel), Vec::new());
+    let (mut taken, mut arrived) = (0, 0);
     let outcome = stream.chunks(step).try_for_each(|chunk| {
-        inbox.room(chunk.len()).put_slice(chunk);
+        arrived += chunk.len();
+        let mut rest = &stream[taken..arrived];
         let mut deliver = |message: Message| {
             assert_eq!(message.channel(), channel);
             delivered.push(postcard::to_stdvec(&message).unwrap());
         };
-        while inbox.deliver_frame(&mut deliver)?.is_some() {}
+        while inbox.deliver_frame(&mut rest, &mut deliver)?.is_some() {}
+        taken = arrived - rest.len();
         Ok(())
     });
     (delivered, outcome)

@@ -3,7 +3,11 @@
 //! A wake-up adds about 60 µs to a write, and costs the waker too. Polling avoids that but occupies a
 //! core. A thread therefore polls only just after work, and while no other thread wants the core.
 
+mod scheduling;
+
 use std::time::{Duration, Instant};
+
+pub use self::scheduling::{wake_patiently, wake_promptly};
 
 /// How long a thread polls after its last work. Under load, that covers the gap until the next.
 const POLL_FOR: Duration = Duration::from_micros(200);

@@ -1,6 +1,6 @@
 //! Why a connection closed, or never opened.
 
-use std::io::{self, ErrorKind};
+use std::io;
 
 use twinsite_identity::Identity;
 use twinsite_protocol::types::ids::{GroupId, Peer, Site};
@@ -11,9 +11,9 @@ use crate::wire::{FrameError, HelloError};
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error(transparent)]
-    Io(io::Error),
+    Io(#[from] io::Error),
     #[error("TLS failed: {0}")]
-    Tls(io::Error),
+    Tls(#[from] rustls::Error),
     #[error(transparent)]
     Certificate(#[from] twinsite_identity::Error),
     #[error("{0} takes no part in I/O")]
@@ -28,6 +28,7 @@ pub enum Error {
     FalseSite(Site),
     #[error("the peer reports on {0:?} without that group's key")]
     WrongGroupKey(GroupId),
+    /// Peers send no TLS `close_notify`, because a truncated frame is never delivered anyway.
     #[error("the peer closed the connection")]
     Closed,
     #[error("the handshake timed out")]
@@ -53,17 +54,5 @@ impl Error {
     /// setting.
     pub fn is_routine(&self) -> bool {
         matches!(self, Error::Io(_) | Error::Closed | Error::TimedOut | Error::Evicted(_))
-    }
-}
-
-impl From<io::Error> for Error {
-    fn from(error: io::Error) -> Error {
-        match error.kind() {
-            // Peers send no TLS `close_notify`, because a truncated frame is never delivered
-            // anyway.
-            ErrorKind::UnexpectedEof => Error::Closed,
-            ErrorKind::InvalidData => Error::Tls(error),
-            _ => Error::Io(error),
-        }
     }
 }

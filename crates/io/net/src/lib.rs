@@ -8,6 +8,7 @@
 //! data, so that heartbeats never queue behind data.
 //!
 //! - [`wire`] is the format: a hello, then frames.
+//! - `tls` encrypts a channel.
 //! - `open` dials, accepts, authenticates the peer, and pairs two channels into a connection.
 //! - [`Network`] holds one lane's open connections, and a [`Port`] brings it those that are accepted.
 //! - [`drive`] runs a [`Machine`](twinsite_protocol::Machine) on a network.
@@ -24,6 +25,7 @@ mod port;
 mod ready;
 mod revocations;
 mod stream;
+mod tls;
 pub mod wire;
 
 pub use addresses::Destination;

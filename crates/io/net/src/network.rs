@@ -14,7 +14,7 @@ use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Interval, MissedTickBehavior};
-use twinsite_identity::{Credential, PeerCertificate};
+use twinsite_identity::Credential;
 use twinsite_names::Names;
 use twinsite_protocol::types::ids::{Peer, Site};
 use twinsite_protocol::wire::message::Channel;
@@ -104,7 +104,6 @@ pub struct Network<P> {
 
 struct Connection {
     site: Option<Site>,
-    certificates: [PeerCertificate; 2],
     heartbeat: Stream,
     data: Stream,
     _in_use: Option<oneshot::Sender<()>>,
@@ -268,9 +267,6 @@ impl<P: Payload> Network<P> {
         let replacing = self.remove(peer);
         let compress = compress && !matches!(self.process.compression, Compression::Off);
         tracing::info!(?peer, replacing, compress, "connected");
-        let credential = &self.endpoint.tls.credential;
-        let certificates =
-            [&heartbeat, &data].map(|it| credential.peer_certificate(it.get_ref().1));
         let heartbeat = Stream::new(
             heartbeat,
             Channel::Heartbeat,
@@ -280,7 +276,7 @@ impl<P: Payload> Network<P> {
         let data =
             Stream::new(data, Channel::Data, compress, self.ready.waker(peer, Channel::Data));
         self.connections
-            .insert(peer, Connection { site, certificates, heartbeat, data, _in_use: in_use });
+            .insert(peer, Connection { site, heartbeat, data, _in_use: in_use });
     }
 
     fn close_revoked(&mut self, deliver: &mut impl FnMut(Arrival<P>)) {
@@ -302,7 +298,7 @@ impl<P: Payload> Network<P> {
         }
         for peer in self.unchecked.split_off(self.unchecked.len().saturating_sub(TRUST_CHECKS)) {
             let Some(connection) = self.connections.get_mut(&peer) else { continue };
-            if !connection.certificates.iter_mut().all(PeerCertificate::is_trusted) {
+            if !(connection.heartbeat.is_trusted() && connection.data.is_trusted()) {
                 tracing::info!(?peer, "closed a connection that was opened under an old authority");
                 self.remove(peer);
                 deliver(Arrival::Disconnected(peer));

@@ -11,7 +11,8 @@ use twinsite_protocol::types::ids::{Lane, Peer};
 
 use crate::addresses::keep_resolved;
 use crate::cuts::Mutes;
-use crate::open::{Endpoint, Opened, Tls, accept_forever};
+use crate::open::{Endpoint, Opened, accept_forever};
+use crate::tls::Configs;
 use crate::{Compression, Options};
 
 const OPENED_QUEUE_LEN: usize = 64;
@@ -43,7 +44,7 @@ impl Port {
         let Options { credential, listener, mut addresses, cuts_file, compression, revocations } =
             options;
         let me = credential.identity().role().peer().expect("only peers have a network");
-        let (tls, mutes) = (Tls::new(&credential), Mutes::follow(cuts_file)?);
+        let (tls, mutes) = (Configs::new(&credential), Mutes::follow(cuts_file)?);
         let lane = |lane| {
             let (sender, opened) = mpsc::channel(OPENED_QUEUE_LEN);
             let endpoint = Endpoint {

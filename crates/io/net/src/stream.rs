@@ -1,16 +1,13 @@
 //! One channel of an open connection.
 
-use std::io::{self, Write};
-use std::pin::{Pin, pin};
 use std::task::{Context, Poll, Waker};
 
-use tokio::io::{AsyncReadExt, AsyncWrite};
 use twinsite_identity::group_id_of;
 use twinsite_protocol::types::ids::Site;
 use twinsite_protocol::wire::message::Channel;
 
 use crate::Error;
-use crate::open::Socket;
+use crate::tls::Socket;
 use crate::wire::{Inbox, Outbox, Payload};
 
 /// The most unsent bytes before the connection fails. This is far more than any window of the
@@ -21,8 +18,8 @@ const BACKLOG_MAX: usize = 256 << 20;
 /// waits for the next call.
 const EXPANSION_MAX: usize = 4;
 
-/// The size of a stream's first read, in bytes. Most streams carry only small control messages.
-const INITIAL_READ_SIZE: usize = 1 << 10;
+/// Nothing more is sealed while so many bytes of records wait. One system call writes about that.
+const WRITE_BATCH: usize = 256 << 10;
 
 /// One channel's socket and buffers. No method blocks, and each does a bounded amount of work. The
 /// waker is woken whenever another call could do more.
@@ -30,8 +27,6 @@ pub(crate) struct Stream {
     socket: Socket,
     waker: Waker,
     inbox: Inbox,
-    /// The most bytes that one read asks for. It doubles whenever a read returns that many.
-    read_size: usize,
     outbox: Outbox,
     /// Reported by the next [`Stream::receive`].
     send_failure: Option<Error>,
@@ -47,7 +42,6 @@ impl Stream {
             socket,
             waker,
             inbox: Inbox::new(channel),
-            read_size: INITIAL_READ_SIZE,
             outbox,
             send_failure: None,
             sent_bytes: 0,
@@ -71,18 +65,15 @@ impl Stream {
                 allowance = allowance.saturating_sub(len);
                 continue;
             }
+            if self.socket.open_record()? {
+                continue;
+            }
             if budget == 0 {
                 break;
             }
-            let Poll::Ready(read) = self.poll_read(budget.min(self.read_size)) else {
-                return Ok(());
-            };
-            match read? {
-                0 => return Err(Error::Closed),
-                len => {
-                    budget -= len;
-                    self.read_size *= if len == self.read_size { 2 } else { 1 };
-                }
+            match self.socket.poll_read(&mut Context::from_waker(&self.waker), budget)? {
+                Poll::Ready(len) => budget -= len,
+                Poll::Pending => return Ok(()),
             }
         }
         self.waker.wake_by_ref();
@@ -96,19 +87,20 @@ impl Stream {
         site: Option<Site>,
         deliver: &mut impl FnMut(P),
     ) -> Result<Option<usize>, Error> {
-        let mut false_claim = None;
-        let len = self.inbox.deliver_frame(|message: P| {
+        let (mut data, mut false_claim) = (self.socket.data(), None);
+        let len = self.inbox.deliver_frame(&mut data, |message: P| {
             false_claim = false_claim.take().or_else(|| check_claims(&message, site).err());
             if false_claim.is_none() {
                 deliver(message);
             }
         })?;
+        self.socket.consume(self.socket.data().len() - data.len());
         false_claim.map_or(Ok(len), Err)
     }
 
-    fn poll_read(&mut self, len: usize) -> Poll<io::Result<usize>> {
-        let mut room = self.inbox.room(len);
-        pin!(self.socket.read_buf(&mut room)).poll(&mut Context::from_waker(&self.waker))
+    /// See [`PeerCertificate::is_trusted`](twinsite_identity::PeerCertificate::is_trusted).
+    pub(crate) fn is_trusted(&mut self) -> bool {
+        self.socket.certificate.is_trusted()
     }
 
     pub(crate) fn queue(&mut self, message: &impl Payload) {
@@ -126,7 +118,7 @@ impl Stream {
     }
 
     pub(crate) fn has_unsent(&self) -> bool {
-        self.has_queued() || self.socket.get_ref().1.wants_write()
+        self.has_queued() || self.socket.sealed() > 0
     }
 
     /// Writes about one system call's worth of queued bytes.
@@ -134,34 +126,31 @@ impl Stream {
         if !self.has_unsent() {
             return;
         }
-        if let Err(error) = self.encrypt_frames() {
-            return self.fail(error.into());
+        if let Err(error) = self.seal_frames() {
+            return self.fail(error);
         }
         let mut cx = Context::from_waker(&self.waker);
-        match Pin::new(&mut self.socket).poll_flush(&mut cx) {
-            Poll::Ready(Err(error)) => self.fail(error.into()),
+        match self.socket.poll_flush(&mut cx) {
+            Poll::Ready(Err(error)) => self.fail(error),
             Poll::Ready(Ok(())) if self.has_queued() => self.waker.wake_by_ref(),
             Poll::Ready(Ok(())) | Poll::Pending => {}
         }
     }
 
-    /// Encrypts frames until the TLS buffer is full. A TLS record cannot be decrypted until all of
-    /// it has arrived, so no record spans two frames.
-    fn encrypt_frames(&mut self) -> io::Result<()> {
-        let mut records = match &mut self.socket {
-            Socket::Client(client) => client.get_mut().1.writer(),
-            Socket::Server(server) => server.get_mut().1.writer(),
-        };
-        let mut encrypted = 0;
+    /// Seals frames up to [`WRITE_BATCH`]. A TLS record cannot be opened until all of it has arrived,
+    /// so no record spans two frames.
+    fn seal_frames(&mut self) -> Result<(), Error> {
+        let mut sealed = 0;
         for frame in self.outbox.chunks() {
-            let len = records.write(frame)?;
-            encrypted += len;
+            let len = frame.len().min(WRITE_BATCH.saturating_sub(self.socket.sealed()));
+            self.socket.seal(&frame[..len])?;
+            sealed += len;
             if len < frame.len() {
                 break;
             }
         }
-        self.outbox.advance(encrypted);
-        self.sent_bytes += encrypted as u64;
+        self.outbox.advance(sealed);
+        self.sent_bytes += sealed as u64;
         Ok(())
     }
 

@@ -43,9 +43,12 @@ fn decode<P: Payload>(
     step: usize,
 ) -> (Vec<P>, Result<(), FrameError>) {
     let (mut inbox, mut messages) = (Inbox::new(channel), Vec::new());
+    let (mut taken, mut arrived) = (0, 0);
     let outcome = bytes.chunks(step).try_for_each(|chunk| {
-        inbox.room(chunk.len()).put_slice(chunk);
-        while inbox.deliver_frame(|message| messages.push(message))?.is_some() {}
+        arrived += chunk.len();
+        let mut rest = &bytes[taken..arrived];
+        while inbox.deliver_frame(&mut rest, |message| messages.push(message))?.is_some() {}
+        taken = arrived - rest.len();
         Ok(())
     });
     (messages, outcome)

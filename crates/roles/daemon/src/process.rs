@@ -65,6 +65,7 @@ pub(crate) fn spawn_lane<
 ) -> anyhow::Result<impl Future<Output = anyhow::Error>> {
     let (fail, failure) = oneshot::channel();
     let serve = move || {
+        twinsite_busy_poll::wake_promptly();
         let _span = tracing::info_span!("lane", lane).entered();
         // Destructors could wait for a disk that has hung.
         let runtime = std::mem::ManuallyDrop::new(runtime()?);

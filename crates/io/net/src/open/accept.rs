@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -16,7 +15,7 @@ use twinsite_settings::LANES_MAX;
 
 use super::{
     AuthenticatedPeer, CONFIRMATION, Endpoint, HANDSHAKE_TIMEOUT, LastFailure, Opened, Socket,
-    read_hello, send,
+    read_hello, tls,
 };
 use crate::Error;
 use crate::wire::{ConnectionId, Hello};
@@ -78,7 +77,7 @@ async fn answer(
 ) -> Result<ConfirmedChannel, Error> {
     let endpoint = &lanes[0];
     slot.wait_until_started(&stream).await?;
-    let (mut socket, proven) = endpoint.tls.accept(stream).await?;
+    let (mut socket, proven) = tls::accept(&endpoint.tls, stream).await?;
     if endpoint.revocations.contains(proven.peer) {
         return Err(Error::Revoked(proven.peer));
     }
@@ -89,9 +88,9 @@ async fn answer(
     let proven = AuthenticatedPeer { peer: hello.from, ..proven };
     endpoint.mutes.lifted(hello.from).await;
     let answered = Instant::now();
-    send(&mut socket, &hello.answer(hello.to).encode()).await?;
-    match socket.read_u8().await? {
-        CONFIRMATION => Ok(ConfirmedChannel { lane, proven, hello, answered, socket }),
+    socket.send(&hello.answer(hello.to).encode()).await?;
+    match socket.receive().await? {
+        [CONFIRMATION] => Ok(ConfirmedChannel { lane, proven, hello, answered, socket }),
         _ => Err(Error::Handshake),
     }
 }

@@ -13,7 +13,7 @@ use twinsite_protocol::wire::message::Channel;
 
 use super::{
     AuthenticatedPeer, CONFIRMATION, Endpoint, HANDSHAKE_TIMEOUT, LastFailure, Opened, Socket,
-    read_hello, send,
+    read_hello, tls,
 };
 use crate::Error;
 use crate::addresses::{AddressBook, Destination};
@@ -107,8 +107,8 @@ async fn dial(
     let ((mut heartbeat, proven), (mut data, _)) =
         tokio::try_join!(channel(Channel::Heartbeat), channel(Channel::Data))?;
     endpoint.mutes.lifted(peer).await;
-    send(&mut heartbeat, &[CONFIRMATION]).await?;
-    send(&mut data, &[CONFIRMATION]).await?;
+    heartbeat.send(&[CONFIRMATION]).await?;
+    data.send(&[CONFIRMATION]).await?;
     Ok((proven, heartbeat, data))
 }
 
@@ -119,11 +119,11 @@ async fn greet(
     eager: bool,
 ) -> Result<(Socket, AuthenticatedPeer), Error> {
     let stream = timeout(CONNECT_TIMEOUT, connect(address, eager)).await;
-    let (mut socket, proven) = endpoint.tls.connect(stream.map_err(|_| Error::TimedOut)??).await?;
+    let (mut socket, proven) = tls::connect(&endpoint.tls, stream.map_err(|_| Error::TimedOut)??).await?;
     if proven.peer != hello.to.process() {
         return Err(Error::Misdirected { expected: hello.to, found: proven.peer });
     }
-    send(&mut socket, &hello.encode()).await?;
+    socket.send(&hello.encode()).await?;
     if read_hello(&mut socket).await? != hello.answer(hello.to) {
         return Err(Error::Handshake);
     }

@@ -11,21 +11,19 @@ mod tcp;
 mod tls;
 
 use std::io;
-use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 pub(crate) use accept::accept_forever;
 pub(crate) use dial::dial_forever;
-pub(crate) use tls::{AuthenticatedPeer, Socket, Tls};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+pub(crate) use tls::AuthenticatedPeer;
 use tokio::sync::{mpsc, oneshot};
 use twinsite_names::Names;
 use twinsite_protocol::types::ids::Peer;
 
 use crate::cuts::Mutes;
+use crate::tls::{Configs, Socket};
 use crate::wire::Hello;
 use crate::{Error, Revocations};
 
@@ -39,7 +37,7 @@ const CONFIRMATION: u8 = b'!';
 #[derive(Clone)]
 pub(crate) struct Endpoint {
     pub(crate) me: Peer,
-    pub(crate) tls: Tls,
+    pub(crate) tls: Configs,
     pub(crate) mutes: Mutes,
     pub(crate) revocations: Revocations,
     pub(crate) names: Names,
@@ -62,23 +60,13 @@ pub(crate) struct Opened {
 impl Opened {
     /// Has the current runtime watch the sockets, in place of the one that accepted them.
     pub(crate) fn move_here(&mut self) -> io::Result<()> {
-        for socket in [&mut self.heartbeat, &mut self.data] {
-            let stream = socket.get_mut().0.get_mut();
-            *stream = TcpStream::from_std(stream.as_fd().try_clone_to_owned()?.into())?;
-        }
-        Ok(())
+        self.heartbeat.move_here()?;
+        self.data.move_here()
     }
 }
 
-async fn send(socket: &mut Socket, bytes: &[u8]) -> Result<(), Error> {
-    socket.write_all(bytes).await?;
-    Ok(socket.flush().await?)
-}
-
 async fn read_hello(socket: &mut Socket) -> Result<Hello, Error> {
-    let mut bytes = [0; Hello::LEN];
-    socket.read_exact(&mut bytes).await?;
-    Ok(Hello::decode(&bytes)?)
+    Ok(Hello::decode(&socket.receive().await?)?)
 }
 
 /// Keeps a failure that recurs with every attempt from flooding the log.

@@ -159,34 +159,25 @@ impl Flavor for Appender<'_> {
     }
 }
 
-/// Decodes received bytes into messages. Its memory grows with the bytes that arrive and not with
-/// the lengths that they claim, except for up to 1 MiB to decompress a frame.
+/// Decodes received bytes into messages. It takes up to 1 MiB to decompress a frame.
 pub struct Inbox {
     channel: Channel,
-    buffer: BytesMut,
     decompressed: Vec<u8>,
-    outgrown: bool,
 }
 
 impl Inbox {
     pub fn new(channel: Channel) -> Inbox {
-        Inbox { channel, buffer: BytesMut::new(), decompressed: Vec::new(), outgrown: false }
+        Inbox { channel, decompressed: Vec::new() }
     }
 
-    /// Room for the next `len` bytes of the stream.
-    pub fn room(&mut self, len: usize) -> impl BufMut + '_ {
-        self.outgrown |= self.buffer.len() > BUFFER_KEPT_MAX;
-        self.buffer.reserve(len);
-        (&mut self.buffer).limit(len)
-    }
-
-    /// Delivers the messages of the first frame, if all of it is there, and returns their length.
-    /// After an error the stream is useless.
+    /// Takes the first frame off `bytes`, if all of it is there. Delivers its messages, and returns
+    /// their length. After an error the stream is useless.
     pub fn deliver_frame<P: Payload>(
         &mut self,
+        bytes: &mut &[u8],
         mut deliver: impl FnMut(P),
     ) -> Result<Option<usize>, FrameError> {
-        let Some(Frame { body, compressed }) = first_frame(&self.buffer)? else { return Ok(None) };
+        let Some(Frame { body, compressed }) = first_frame(bytes)? else { return Ok(None) };
         let mut plain = if compressed { decompress(body, &mut self.decompressed)? } else { body };
         let (frame_len, plain_len) = (HEADER_LEN + body.len(), plain.len());
         while !plain.is_empty() {
@@ -204,10 +195,7 @@ impl Inbox {
             }
             deliver(message);
         }
-        self.buffer.advance(frame_len);
-        if self.outgrown && self.buffer.is_empty() {
-            *self = Inbox::new(self.channel);
-        }
+        bytes.advance(frame_len);
         Ok(Some(plain_len))
     }
 }

@@ -125,6 +125,7 @@ fn run(
     points: &Sender<ReplayPoint>,
     mut context: Context,
 ) -> Result<(), DiskError> {
+    twinsite_busy_poll::wake_promptly();
     let mut wait = IDLE;
     while !context.is_stopped() {
         let first = jobs.recv_timeout(wait).ok();

@@ -158,7 +158,10 @@ impl Engine {
             journal: journal.jobs.clone(),
             ballast,
         };
-        threads.spawn("checkpoint", |context| saver.run(context))?;
+        threads.spawn("checkpoint", |context| {
+            twinsite_busy_poll::wake_patiently();
+            saver.run(context)
+        })?;
         let readers = Readers::start(&mut threads)?;
         let engine = Engine { journal, store, readers, checkpointer: to_saver, _threads: threads };
         Ok((engine, durable_state, last))

@@ -1,0 +1,111 @@
+//! Every test has rustls's own record layer at the other end.
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpListener;
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use twinsite_identity::{Anonymous, Authority, Credential, Identity, Role, Terms, server_name};
+use twinsite_protocol::types::ids::WitnessId;
+
+use super::records::HEADER_LEN;
+use super::*;
+
+fn credential(authority: &Authority) -> Credential {
+    let identity = Identity::new("test", Role::Witness(WitnessId(0))).unwrap();
+    authority.issue(&identity, &Terms::default()).unwrap()
+}
+
+async fn pair(we_dial: bool) -> (Socket, TlsStream<TcpStream>) {
+    let credential = credential(&Authority::generate().unwrap());
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let ours = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let (theirs, configs) = (listener.accept().await.unwrap().0, Configs::new(&credential));
+    if we_dial {
+        let theirs = TlsAcceptor::from(credential.server(Anonymous::Refused)).accept(theirs);
+        let (ours, theirs) = tokio::join!(configs.connect(ours), theirs);
+        return (ours.unwrap().0, theirs.unwrap().into());
+    }
+    let theirs = TlsConnector::from(credential.client()).connect(server_name(), theirs);
+    let (ours, theirs) = tokio::join!(configs.accept(ours), theirs);
+    (ours.unwrap().0, theirs.unwrap().into())
+}
+
+fn ask_for_new_keys(theirs: &mut TlsStream<TcpStream>) {
+    match theirs {
+        TlsStream::Client(client) => client.get_mut().1.refresh_traffic_keys().unwrap(),
+        TlsStream::Server(server) => server.get_mut().1.refresh_traffic_keys().unwrap(),
+    }
+}
+
+/// In tests, our end changes its key after every five records.
+#[tokio::test]
+async fn data_of_any_length_passes_both_ways_while_both_ends_change_their_keys() {
+    for we_dial in [true, false] {
+        let (mut ours, mut theirs) = pair(we_dial).await;
+        for len in [1, 2, 4096, 16_383, 16_384, 16_385, 100_000, 5 << 20, 7] {
+            let mut data = vec![0; len];
+            // Zeros at the end must not be taken for padding.
+            rand::fill(&mut data[..len / 2]);
+            let echo = async {
+                let mut got = vec![0; len];
+                theirs.read_exact(&mut got).await.unwrap();
+                ask_for_new_keys(&mut theirs);
+                theirs.write_all(&got).await.unwrap();
+                theirs.flush().await.unwrap();
+            };
+            let exchange = async {
+                ours.send(&data).await.unwrap();
+                while ours.data().len() < len {
+                    if !ours.open_record().unwrap() {
+                        let limit = rand::random_range(1..50_000);
+                        poll_fn(|cx| ours.poll_read(cx, limit)).await.unwrap();
+                    }
+                }
+            };
+            tokio::join!(echo, exchange);
+            assert!(ours.data() == data);
+            ours.consume(len);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_record_with_any_byte_changed_yields_no_data() {
+    for at in 0..HEADER_LEN + 8 + 1 + 16 {
+        let (mut ours, mut theirs) = pair(true).await;
+        // The second is there for a first whose length has grown.
+        for data in [&[7; 8][..], &[9; 400]] {
+            theirs.write_all(data).await.unwrap();
+        }
+        while ours.unopened.len() < 400 {
+            poll_fn(|cx| ours.poll_read(cx, 1000)).await.unwrap();
+        }
+        ours.incoming[ours.unopened.start + at] ^= 1;
+        assert!(matches!(ours.open_record(), Err(Error::Tls(_))), "byte {at}");
+        assert!(ours.data().is_empty());
+    }
+}
+
+#[tokio::test]
+async fn a_repeated_record_is_refused() {
+    let (mut ours, mut theirs) = pair(false).await;
+    theirs.write_all(b"once").await.unwrap();
+    while first_record(&ours.incoming[ours.unopened.clone()]).unwrap().is_none() {
+        poll_fn(|cx| ours.poll_read(cx, 1000)).await.unwrap();
+    }
+    ours.incoming.truncate(ours.unopened.end);
+    ours.incoming.extend_from_within(ours.unopened.clone());
+    ours.unopened.end = ours.incoming.len();
+    assert_eq!(&ours.receive().await.unwrap(), b"once");
+    assert!(matches!(ours.open_record(), Err(Error::Tls(rustls::Error::DecryptError))));
+}
+
+#[tokio::test]
+async fn an_end_that_refuses_a_certificate_says_why() {
+    let [dialler, acceptor] = [(); 2].map(|()| credential(&Authority::generate().unwrap()));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let tcp = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let accepted = Configs::new(&acceptor).accept(listener.accept().await.unwrap().0);
+    let (dialled, accepted) = tokio::join!(Configs::new(&dialler).connect(tcp), accepted);
+    assert!(matches!(dialled, Err(Error::Tls(rustls::Error::InvalidCertificate(_)))));
+    assert!(matches!(accepted, Err(Error::Tls(rustls::Error::AlertReceived(_)))));
+}
