@@ -275,8 +275,7 @@ impl<P: Payload> Network<P> {
         );
         let data =
             Stream::new(data, Channel::Data, compress, self.ready.waker(peer, Channel::Data));
-        self.connections
-            .insert(peer, Connection { site, heartbeat, data, _in_use: in_use });
+        self.connections.insert(peer, Connection { site, heartbeat, data, _in_use: in_use });
     }
 
     fn close_revoked(&mut self, deliver: &mut impl FnMut(Arrival<P>)) {

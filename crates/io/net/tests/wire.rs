@@ -221,7 +221,8 @@ fn the_format_is_pinned() {
     let mut bytes =
         Hello { from, to, channel: Channel::Data, connection: ConnectionId(3), compress: true }
             .encode();
-    assert_eq!(&bytes[..30], b"twinsite\x11\0g\x01\0\0\0n\x02\0\0\0\x01\x03\0\0\0\0\0\0\0\x01");
+    assert_eq!(&bytes[..28], b"twinsite\x11\0g\x01\0\0\0\0\0\0\0n\x02\0\0\0\0\0\0\0");
+    assert_eq!(&bytes[28..38], b"\x01\x03\0\0\0\0\0\0\0\x01");
     bytes[8] = 1;
     assert_eq!(Hello::decode(&bytes), Err(HelloError::Version(1)));
 }

@@ -119,7 +119,8 @@ async fn greet(
     eager: bool,
 ) -> Result<(Socket, AuthenticatedPeer), Error> {
     let stream = timeout(CONNECT_TIMEOUT, connect(address, eager)).await;
-    let (mut socket, proven) = tls::connect(&endpoint.tls, stream.map_err(|_| Error::TimedOut)??).await?;
+    let (mut socket, proven) =
+        tls::connect(&endpoint.tls, stream.map_err(|_| Error::TimedOut)??).await?;
     if proven.peer != hello.to.process() {
         return Err(Error::Misdirected { expected: hello.to, found: proven.peer });
     }

@@ -26,12 +26,18 @@ pub(crate) struct AuthenticatedPeer {
     pub(crate) site: Option<Site>,
 }
 
-pub(super) async fn connect(tls: &Configs, stream: TcpStream) -> Result<(Socket, AuthenticatedPeer), Error> {
+pub(super) async fn connect(
+    tls: &Configs,
+    stream: TcpStream,
+) -> Result<(Socket, AuthenticatedPeer), Error> {
     super::tcp::tune(&stream)?;
     shake_hands(tls.clone().connect(stream)).await
 }
 
-pub(super) async fn accept(tls: &Configs, stream: TcpStream) -> Result<(Socket, AuthenticatedPeer), Error> {
+pub(super) async fn accept(
+    tls: &Configs,
+    stream: TcpStream,
+) -> Result<(Socket, AuthenticatedPeer), Error> {
     super::tcp::tune(&stream)?;
     shake_hands(tls.clone().accept(stream)).await
 }

@@ -41,7 +41,11 @@ impl Configs {
         self.run(UnbufferedServerConnection::new(self.server.clone())?, tcp).await
     }
 
-    async fn run(&self, mut end: impl End, mut tcp: TcpStream) -> Result<(Socket, Identity), Error> {
+    async fn run(
+        &self,
+        mut end: impl End,
+        mut tcp: TcpStream,
+    ) -> Result<(Socket, Identity), Error> {
         // It is offered one more record at a time, so that it opens none after the handshake.
         let (mut received, mut start, mut offered) = (Vec::new(), 0, 0);
         loop {
@@ -93,7 +97,9 @@ fn advance(end: &mut impl End, records: &mut [u8], answer: &mut Vec<u8>) -> Resu
             }
             _ if failure.is_some() => return Err(failure.expect("it has been checked")),
             Ok(ConnectionState::TransmitTlsData(data)) => data.done(),
-            Ok(ConnectionState::BlockedHandshake | ConnectionState::WriteTraffic(_)) => return Ok(done),
+            Ok(ConnectionState::BlockedHandshake | ConnectionState::WriteTraffic(_)) => {
+                return Ok(done);
+            }
             Ok(_) => return Err(Error::Handshake),
             Err(error) => failure = Some(error.into()),
         }
@@ -104,7 +110,8 @@ fn advance(end: &mut impl End, records: &mut [u8], answer: &mut Vec<u8>) -> Resu
 trait End {
     type Side;
 
-    fn process<'c, 'i>(&'c mut self, records: &'i mut [u8]) -> UnbufferedStatus<'c, 'i, Self::Side>;
+    fn process<'c, 'i>(&'c mut self, records: &'i mut [u8])
+    -> UnbufferedStatus<'c, 'i, Self::Side>;
     fn state(&self) -> &CommonState;
     fn into_keys(self) -> Result<Keys, rustls::Error>;
 }
@@ -114,7 +121,10 @@ macro_rules! impl_end {
         impl End for $end {
             type Side = $side;
 
-            fn process<'c, 'i>(&'c mut self, records: &'i mut [u8]) -> UnbufferedStatus<'c, 'i, $side> {
+            fn process<'c, 'i>(
+                &'c mut self,
+                records: &'i mut [u8],
+            ) -> UnbufferedStatus<'c, 'i, $side> {
                 self.process_tls_records(records)
             }
 

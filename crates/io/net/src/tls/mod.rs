@@ -80,7 +80,9 @@ impl Socket {
     /// Adds the next record to the [`data`](Socket::data). Returns whether all of one had been read.
     pub(crate) fn open_record(&mut self) -> Result<bool, Error> {
         let at = self.unopened.start;
-        let Some(len) = first_record(&self.incoming[self.unopened.clone()])? else { return Ok(false) };
+        let Some(len) = first_record(&self.incoming[self.unopened.clone()])? else {
+            return Ok(false);
+        };
         if self.opened.is_empty() {
             self.opened = at..at;
         }
@@ -91,7 +93,11 @@ impl Socket {
     }
 
     /// Reads at least one byte of records and at most `limit`, and returns how many.
-    pub(crate) fn poll_read(&mut self, cx: &mut Context<'_>, limit: usize) -> Poll<Result<usize, Error>> {
+    pub(crate) fn poll_read(
+        &mut self,
+        cx: &mut Context<'_>,
+        limit: usize,
+    ) -> Poll<Result<usize, Error>> {
         self.drop_consumed();
         let (start, wanted) = (self.unopened.end, limit.min(self.read_size));
         if self.incoming.len() < start + wanted {

@@ -83,14 +83,17 @@ impl Keys {
     pub(super) fn open(&mut self, bytes: &mut [u8], at: usize) -> Result<usize, Error> {
         let header: [u8; HEADER_LEN] = *bytes[at..].first_chunk().expect("it is a whole record");
         let nonce = self.opening.next_nonce();
-        let opened = self.opening.key.open_within(nonce, Aad::from(header), bytes, at + HEADER_LEN..);
+        let opened =
+            self.opening.key.open_within(nonce, Aad::from(header), bytes, at + HEADER_LEN..);
         let padded = &*opened.map_err(|_| Error::DecryptError)?;
         // The content is followed by its kind, and then by any number of zeros.
         let len = padded.iter().rposition(|byte| *byte != 0).unwrap_or(0);
         match (padded.get(len).filter(|_| header[0] == DATA), &padded[..len]) {
             _ if len > CONTENT_MAX => Err(Error::PeerSentOversizedRecord),
             (Some(&DATA), _) => Ok(len),
-            (Some(&HANDSHAKE), message) if message == KEY_UPDATE || message == KEY_UPDATE_OF_BOTH => {
+            (Some(&HANDSHAKE), message)
+                if message == KEY_UPDATE || message == KEY_UPDATE_OF_BOTH =>
+            {
                 self.owes_update |= message == KEY_UPDATE_OF_BOTH;
                 self.opening = Key::new(match &mut self.schedule {
                     Schedule::Client(client) => client.update_rx_secret()?,
