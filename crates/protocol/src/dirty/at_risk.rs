@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::log::{Applied, Log, Write};
 use crate::mutants::{self, Mutant};
 use crate::types::ids::{GatewayId, Incarnation};
-use crate::types::position::{Index, Origin, RequestId, View};
+use crate::types::position::{Index, Origin, Position, RequestId, View};
 use crate::types::status::Exposure;
 use crate::types::validate::{COUNTER_MAX, Validate, Validity};
 
@@ -67,13 +67,34 @@ impl AtRisk {
 
     /// What the total will be once the tail of `log` has been applied up to `last`.
     pub(crate) fn with_tail_of(&self, log: &Log, last: Index) -> Exposure {
-        let last = last.min(log.end().index);
-        if !self.is_exposed() || last <= log.committed().index {
-            return self.total();
+        Forecast::default().at(self, log, last)
+    }
+}
+
+/// Counts ahead of the commit index. Only applying a write shows whether it is a repeat or is refused, so
+/// this applies the entries to a copy of the log. It keeps that copy, and so applies each entry once.
+///
+/// It is good for one configuration, under which nothing but entries changes a member's count.
+#[derive(Default)]
+pub(crate) struct Forecast(Option<Box<(AtRisk, Log)>>);
+
+impl Forecast {
+    /// What the total of `present` will be once the tail of `log` has been applied up to `last`.
+    pub(crate) fn at(&mut self, present: &AtRisk, log: &Log, last: Index) -> Exposure {
+        let (committed, last) = (log.committed().index, last.min(log.end().index));
+        if !present.is_exposed() || last <= committed {
+            return present.total();
         }
-        let (mut at_risk, mut log) = (self.clone(), log.clone());
-        while log.committed().index < last {
-            if let Some(applied) = log.apply_next() {
+        let leads_there = |it: Position| (committed..=last).contains(&it.index) && log.contains(it);
+        self.0.take_if(|it| !leads_there(it.1.committed()));
+        let (at_risk, copy) = &mut **self.0.get_or_insert_with(|| {
+            let mut copy = log.clone();
+            copy.truncate(committed);
+            Box::new((present.clone(), copy))
+        });
+        debug_assert!(copy.committed().index > committed || at_risk.counted == present.counted);
+        while copy.committed().index < last {
+            if let Some(applied) = copy.apply_from(log) {
                 at_risk.note_applied(&applied);
             }
         }

@@ -471,6 +471,13 @@ impl Log {
         }
     }
 
+    /// Applies the entry of `source` that follows our last. We must be a copy of it that has no tail.
+    pub(crate) fn apply_from(&mut self, source: &Log) -> Option<Applied> {
+        let offset = self.tail.last().0 - source.tail.base.index.0;
+        self.tail.entries.push_back(source.tail.entries[offset as usize].clone());
+        self.apply_next()
+    }
+
     /// The token is checked before repeats are dropped, or the repeat of a refused write would be
     /// reported as a success. The seat and the stamp are checked afterwards, and a write that they refuse
     /// keeps its id free, so a write is applied once however often it is sent again.

@@ -312,8 +312,14 @@ impl ProposerClient {
     ///
     /// A member that is not `trusted` reports only what is at risk. Even an old disk's count is a
     /// lower bound, and a survivor whose witness has lost the count may not be trusted for a long
-    /// time.
-    pub(super) fn report_progress(&mut self, cx: &mut Cx, trusted: bool, at_risk: Exposure) {
+    /// time. The progress `is_known` if the witnesses have saved it as recorders.
+    pub(super) fn report_progress(
+        &mut self,
+        cx: &mut Cx,
+        trusted: bool,
+        at_risk: Exposure,
+        is_known: bool,
+    ) {
         self.is_founding &= !trusted;
         let Some(config) = cx.membership() else { return self.vouch_for_survivor(cx) };
         // A witness can save a survivor's claim only once it has been told the configuration.
@@ -327,6 +333,9 @@ impl ProposerClient {
         let urgent = self
             .progress
             .is_none_or(|last| last.config != config.id || last.committed.is_some() != trusted);
+        if is_known && !urgent {
+            return;
+        }
         let informed = self.announcement_on(config).map(|it| it.term.witness);
         let news = urgent.then(|| GroupMessage::Active {
             key: cx.durable.layout.key,

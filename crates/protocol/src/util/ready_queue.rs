@@ -28,6 +28,10 @@ impl<T: Copy + Eq + Hash> ReadyQueue<T> {
         items.for_each(|item| self.push(item));
     }
 
+    pub(crate) fn contains(&self, item: T) -> bool {
+        self.queued.contains(&item)
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.order.is_empty()
     }

@@ -50,6 +50,10 @@ impl<K: Copy + Ord, V, const N: usize> SmallMap<K, V, N> {
         self.0.retain(|(it, _)| *it != key);
     }
 
+    pub(crate) fn take(&mut self, key: K) -> Option<V> {
+        self.find(key).ok().map(|at| self.0.remove(at).1)
+    }
+
     pub(crate) fn iter(&self) -> impl Iterator<Item = (K, &V)> {
         self.0.iter().map(|(key, value)| (*key, value))
     }

@@ -102,8 +102,10 @@ pub enum GroupMessage {
     Progress(Progress),
     Announcement(Box<Announcement>),
 
-    // Between a member and a witness or a stale copy. Each request is answered once.
+    // Between a member and a witness or a stale copy. A request is answered once, unless a newer one replaces it.
     AskWatermark(GroupKey, Box<WatermarkRequest>),
+    /// Only a witness is sent these.
+    RaiseFurther(FurtherRaise),
     Watermark(Box<Watermark>),
 
     // Between the copies of a shard.
@@ -254,6 +256,7 @@ pub struct Progress {
 /// A member's request to a recorder. See `node/replica/watermark.rs`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WatermarkRequest {
+    /// Requests share it if they differ only in a rising position, and in the count.
     pub id: u32,
     pub config: ConfigId,
     /// It is given while the shard's members lie in one site.
@@ -274,11 +277,21 @@ pub struct Raise {
     pub at_risk: Exposure,
 }
 
+/// Repeats the sender's last [`WatermarkRequest`] on this connection, with a later position.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FurtherRaise {
+    pub id: u32,
+    pub position: Position,
+    pub at_risk: Exposure,
+}
+
 /// What a recorder knows of a shard's log, in the timeline of the request.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Watermark {
     pub id: u32,
-    /// Whether the request's [`Raise`] has been saved.
+    /// The index in the request's [`Raise`].
+    pub asked: Option<Index>,
+    /// Whether that has been saved.
     pub is_raised: bool,
     /// Whether it comes from a witness that has a record of the group.
     pub knows_group: bool,
@@ -294,6 +307,14 @@ pub struct Watermark {
     pub recorders: SmallVec<NodeId>,
     /// A layout that is at least this new lacks such a copy only if that has lost its placement.
     pub layout_revision: u64,
+}
+
+impl Watermark {
+    /// The answer of a recorder that knows nothing.
+    pub(crate) fn empty_for(request: &WatermarkRequest) -> Watermark {
+        let asked = request.raise.as_ref().map(|it| it.position.index);
+        Watermark { id: request.id, asked, ..Watermark::default() }
+    }
 }
 
 /// A copy's status, as sent to the other copies of its shard.

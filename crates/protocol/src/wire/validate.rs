@@ -28,7 +28,7 @@ use crate::types::validate::{
     tail_limits, volume_size,
 };
 use crate::wire::message::{
-    GroupMessage, MemberState, Opening, PeerStatus, Progress, Raise, Reached, Reply, Request,
+    FurtherRaise, GroupMessage, MemberState, Opening, PeerStatus, Progress, Raise, Reached, Reply, Request,
     ResyncMessage, ViewMessage, ViewNonce, Watermark, WatermarkRequest,
 };
 
@@ -83,6 +83,7 @@ impl GroupMessage {
             | GroupMessage::Withdraw
             | GroupMessage::Progress(_)
             | GroupMessage::AskWatermark(..)
+            | GroupMessage::RaiseFurther(_)
             | GroupMessage::Open(_)
             | GroupMessage::InView(..)
             | GroupMessage::Resync(..)
@@ -129,11 +130,15 @@ impl Validate for GroupMessage {
                     position.validate().and(at_risk.validate())
                 })
             }
+            GroupMessage::RaiseFurther(FurtherRaise { id: _, position, at_risk }) => {
+                position.validate().and(at_risk.validate())
+            }
             GroupMessage::Route(_, _, shard) => shard.validate(),
             GroupMessage::Acknowledged(shard, point) => shard.validate().and(point.validate()),
             GroupMessage::Watermark(watermark) => {
                 let Watermark {
                     id: _,
+                    asked,
                     is_raised: _,
                     knows_group: _,
                     newer,
@@ -145,7 +150,7 @@ impl Validate for GroupMessage {
                 } = &**watermark;
                 per_copy(recorders).and(newer.validate())?;
                 counters([rival.unwrap_or(0)])?;
-                index.validate().and(position.validate())
+                asked.validate().and(index.validate()).and(position.validate())
             }
             GroupMessage::PeerStatus { peer_status, asks: _ } => peer_status.validate(),
             GroupMessage::Open(opening) => opening.validate(),

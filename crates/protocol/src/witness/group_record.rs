@@ -1,12 +1,14 @@
 //! What a witness keeps on disk about one group. The disk may be old, so all of it is a lower
 //! bound.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::membership::Proposer;
 use crate::types::claim::{Claim, Claims};
 use crate::types::config::{Config, ConfigId, LogPoint, TailLimit, Timeline};
-use crate::types::ids::{GroupKey, NodeId, ShardIndex};
+use crate::types::ids::{GroupId, GroupKey, NodeId, ShardIndex};
 use crate::types::layout::Placement;
 use crate::types::position::{Index, Position, View};
 use crate::types::status::Exposure;
@@ -44,6 +46,56 @@ impl ShardProgress {
         self.committed = self.committed.max(committed);
         self.at_risk.writes = self.at_risk.writes.max(at_risk.writes);
         self.at_risk.bytes = self.at_risk.bytes.max(at_risk.bytes);
+    }
+
+    fn raise_to(&mut self, position: Position, at_risk: Exposure) {
+        self.raise(Some(position.index), at_risk);
+        self.position = self.position.into_iter().chain([position]).max_by_key(|it| it.index);
+    }
+}
+
+/// What a witness has its disk do to a group's record.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RecordChange {
+    Put(Box<GroupRecord>),
+    Remove,
+    /// A member's new position and count, when the rest of the record is as it was last saved.
+    Raise(NodeId, Position, Exposure),
+}
+
+impl RecordChange {
+    pub(super) fn put(record: &GroupRecord) -> RecordChange {
+        RecordChange::Put(Box::new(record.clone()))
+    }
+
+    pub fn apply(self, group: GroupId, records: &mut BTreeMap<GroupId, GroupRecord>) {
+        match self {
+            RecordChange::Put(record) => _ = records.insert(group, *record),
+            RecordChange::Remove => _ = records.remove(&group),
+            RecordChange::Raise(node, position, at_risk) => {
+                if let Some(record) = records.get_mut(&group)
+                    && let Some(shard) = record.shard_of(node)
+                {
+                    let progress = record.shards.get_or_insert_with(shard, Default::default);
+                    progress.raise_to(position, at_risk);
+                }
+            }
+        }
+    }
+}
+
+/// What a member's request can change, apart from the position and the count.
+#[derive(Default, PartialEq, Eq)]
+pub(super) struct Terms {
+    claim: Option<Claim>,
+    recorders: SmallVec<(NodeId, NodeId), 1>,
+    layout_revision: u64,
+}
+
+impl Terms {
+    /// Whether the claim has changed to one that must be durable before it is answered.
+    pub(super) fn supersedes(&self, before: &Terms) -> bool {
+        self.claim != before.claim && self.claim.is_some_and(Claim::supersedes_others)
     }
 }
 
@@ -130,10 +182,10 @@ impl GroupRecord {
     }
 
     /// Carries out a member's request in memory. Its answer may go out once this record is durable.
-    pub(super) fn answer(&mut self, node: NodeId, request: WatermarkRequest) -> Watermark {
-        let WatermarkRequest { id, config, claim, raise } = request;
+    pub(super) fn answer(&mut self, node: NodeId, request: &WatermarkRequest) -> Watermark {
+        let WatermarkRequest { id: _, config, claim, ref raise } = *request;
         let active_config = &self.active_config;
-        let nothing = Watermark { id, knows_group: true, ..Watermark::default() };
+        let nothing = Watermark { knows_group: true, ..Watermark::empty_for(request) };
         if active_config.id > config {
             return Watermark { newer: Some(active_config.clone()), ..nothing };
         }
@@ -144,20 +196,19 @@ impl GroupRecord {
         let progress = self.shards.get_or_insert_with(shard, Default::default);
         if let Some(claim) = claim {
             if let rival @ Some(_) = progress.claims.rival_of(node, claim) {
-                return Watermark { id, rival, ..Watermark::default() };
+                return Watermark { rival, ..Watermark::empty_for(request) };
             }
             progress.claims.insert(node, claim);
         }
-        let raise = raise.filter(|_| active_config.id == config && active_config.has(node));
+        let raise = raise.as_ref().filter(|_| active_config.id == config && active_config.has(node));
         let is_raised = raise.is_some();
-        if let Some(Raise { position, recorders, layout_revision, at_risk }) = raise {
+        if let Some(&Raise { position, ref recorders, layout_revision, at_risk }) = raise {
             progress.layout_revision = progress.layout_revision.max(layout_revision);
-            progress.raise(Some(position.index), at_risk);
-            progress.position =
-                progress.position.into_iter().chain([position]).max_by_key(|it| it.index);
+            progress.raise_to(position, at_risk);
             // The position covers whatever a former member has committed.
             progress.recorders.retain(|(_, member)| *member != node && active_config.has(*member));
-            progress.recorders.extend(recorders.into_iter().map(|copy| (copy, node)));
+            progress.recorders.extend(recorders.iter().map(|copy| (*copy, node)));
+            progress.recorders.sort();
         }
         let mut recorders: SmallVec<_> = progress.recorders.iter().map(|(copy, _)| *copy).collect();
         recorders.sort();
@@ -166,8 +217,13 @@ impl GroupRecord {
         Watermark { is_raised, index, position, recorders, layout_revision, ..nothing }
     }
 
-    pub(super) fn claim_of(&self, node: NodeId) -> Option<Claim> {
-        self.shards.get(self.shard_of(node)?)?.claims.get(node)
+    pub(super) fn terms_of(&self, node: NodeId) -> Terms {
+        let progress = self.shard_of(node).and_then(|shard| self.shards.get(shard));
+        progress.map_or_else(Terms::default, |it| Terms {
+            claim: it.claims.get(node),
+            recorders: it.recorders.clone(),
+            layout_revision: it.layout_revision,
+        })
     }
 
     /// Records a member's limits for its shard. Returns false, and ignores them, unless they are of the

@@ -15,6 +15,7 @@
 //! has given up its seal. So the witness then stays aside until its disk is quick, or a member needs it.
 
 mod group_record;
+mod questions;
 mod quota;
 mod saves;
 mod state;
@@ -24,9 +25,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::group_record::GroupRecord;
+pub use self::group_record::{GroupRecord, RecordChange};
 use self::quota::Quotas;
-use self::saves::Saves;
+use self::saves::{Saves, Waiter};
 use self::state::GroupState;
 use crate::connections::{Change, Connections, Heard};
 use crate::machine::{GROUPS_PER_POLL, Rejection};
@@ -43,7 +44,7 @@ use crate::types::validate::{self, Validate};
 use crate::util::ready_queue::ReadyQueue;
 use crate::util::rng::Rng;
 use crate::util::tables::{Map, Set};
-use crate::wire::message::GroupMessage;
+use crate::wire::message::{GroupMessage, Watermark};
 use crate::{Effect, Event, Machine};
 
 /// A save that takes this long marks the disk as slow. No admission then begins, and the copies
@@ -110,8 +111,8 @@ pub struct UnsureGroup {
 /// What a witness asks of its driver, apart from network operations.
 #[derive(Debug)]
 pub enum WitnessOutput {
-    /// Store or remove a group record. Saves become durable in order, in batches of any size.
-    Save(SaveId, GroupId, Option<GroupRecord>),
+    /// Saves become durable in order, in batches of any size.
+    Save(SaveId, GroupId, RecordChange),
     Arbitration(Arbitration),
     /// The answer to a promotion. `Ok` means that it has been proposed, and the group's status
     /// shows when it is active.
@@ -239,7 +240,7 @@ impl Witness {
             return;
         };
         for (group, state) in &mut self.groups {
-            if state.proposer.concerns(node) || state.requests.get(node).is_some() {
+            if state.proposer.concerns(node) || state.questions.has(node) {
                 state.lose(node);
                 self.pending.push(*group);
             }
@@ -297,15 +298,23 @@ impl Witness {
             GroupMessage::TailLimits(config, limits) => {
                 let record = self.groups.get_mut(&group).and_then(|it| it.group_record.as_mut());
                 if record.is_some_and(|it| it.note_tail_limits(node, config, &limits)) {
-                    self.progressed.insert(group);
+                    self.save_soon(group);
                     self.changed.insert(group);
                 }
             }
             GroupMessage::AskWatermark(key, request) => {
                 let Some(state) = self.admit(node, group, key, []) else { return };
                 state.proposer.forget_old_acceptance(node);
-                state.requests.insert(node, *request);
+                state.questions.ask(node, *request);
                 self.pending.push(group);
+            }
+            GroupMessage::RaiseFurther(further) => {
+                let state = self.groups.get_mut(&group);
+                if state.is_some_and(|it| it.questions.ask_further(node, further)) {
+                    return self.answer_at_once(now, group);
+                }
+                let unknown = Box::new(Watermark { id: further.id, ..Watermark::default() });
+                self.connections.send(Peer::Node(node), group, GroupMessage::Watermark(unknown));
             }
             GroupMessage::Progress(progress) => {
                 let Some(state) = self.groups.get_mut(&group) else { return };
@@ -315,11 +324,30 @@ impl Witness {
                     self.pending.push(group);
                 }
                 if state.note(node, progress) {
-                    self.progressed.insert(group);
+                    self.save_soon(group);
                     self.changed.insert(group);
                 }
             }
             _ => {}
+        }
+    }
+
+    /// Has a change of the record saved with the next answer, or else with the next round of progress.
+    fn save_soon(&mut self, group: GroupId) {
+        if let Some(state) = self.groups.get_mut(&group) {
+            state.is_unsaved = true;
+            self.progressed.insert(group);
+        }
+    }
+
+    /// A survivor's stream of positions is no news to the proposer, which runs only if it has other news.
+    fn answer_at_once(&mut self, now: Instant, group: GroupId) {
+        match self.groups.get_mut(&group) {
+            Some(state) if state.is_answering && !self.pending.contains(group) => {
+                state.answer_requests(now, group, &mut self.disk, &mut self.connections);
+                self.changed.insert(group);
+            }
+            _ => self.pending.push(group),
         }
     }
 
@@ -351,16 +379,17 @@ impl Witness {
         if due && self.disk.is_idle() && !mutants::active(Mutant::UnsavedProgress) {
             self.next_progress_save = now + SAVE_PERIOD;
             let wants_probe = is_in_doubt || now >= self.disk.finished() + PROBE_PERIOD;
-            if self.progressed.is_empty() && wants_probe {
-                let recorded = self.groups.iter().find(|(_, it)| it.group_record.is_some());
-                self.progressed.extend(recorded.map(|(group, _)| *group));
-            }
             for group in std::mem::take(&mut self.progressed) {
-                self.disk.save(
-                    now,
-                    group,
-                    self.groups.get(&group).and_then(|it| it.group_record.clone()),
-                );
+                if let Some(state) = self.groups.get_mut(&group).filter(|it| it.is_unsaved) {
+                    self.disk.save(now, group, state.whole_record());
+                }
+            }
+            if wants_probe
+                && self.disk.is_idle()
+                && let Some((group, state)) =
+                    self.groups.iter_mut().find(|(_, it)| it.group_record.is_some())
+            {
+                self.disk.save(now, *group, state.whole_record());
             }
         }
         self.mind_disk(now);
@@ -387,7 +416,12 @@ impl Witness {
     fn handle_input(&mut self, now: Instant, input: WitnessInput) {
         match input {
             WitnessInput::Saved(saved) => {
-                for group in self.disk.handle_saved(now, self.connections.awake_since(), saved) {
+                let awake_since = self.connections.awake_since();
+                for (group, waiter) in self.disk.handle_saved(now, awake_since, saved) {
+                    if let Waiter::Answers = waiter {
+                        self.answer_at_once(now, group);
+                        continue;
+                    }
                     self.pending.push(group);
                     if let Some(state) = self.groups.get_mut(&group).filter(|it| it.save <= saved) {
                         let before = state.shown.take().flatten();
@@ -419,7 +453,7 @@ impl Witness {
             WitnessInput::DeleteGroup(group) => {
                 if let Some(state) = self.groups.swap_remove(&group) {
                     self.quotas.refund(&state.charges);
-                    self.disk.save(now, group, None);
+                    self.disk.save(now, group, RecordChange::Remove);
                     self.changed.insert(group);
                 }
             }
@@ -448,7 +482,7 @@ impl Witness {
         if let Some(group_record) = group_record.filter(|_| has_any && !is_hidden) {
             group_record.recall(config.id.timeline, &watermarks);
             group_record.add_missing_tail_limits(&tail_limits);
-            self.progressed.insert(group);
+            self.save_soon(group);
         }
     }
 
@@ -466,6 +500,7 @@ impl Witness {
     }
 
     fn advance(&mut self, now: Instant, group: GroupId) -> Option<()> {
+        self.groups.get_mut(&group)?.is_answering = false;
         if let Some(started) = self.awaits_recall.filter(|it| now < *it + RECALL_WAIT_UNTRUSTED) {
             let is_trusted = self.groups.get(&group)?.proposer.hears_a_trusted_copy();
             let due = started + if is_trusted { RECALL_WAIT } else { RECALL_WAIT_UNTRUSTED };
@@ -526,6 +561,7 @@ impl Witness {
         }
         self.save_group_record(now, group, rule);
         let state = self.groups.get_mut(&group)?;
+        state.is_answering = true;
         state.answer_requests(now, group, &mut self.disk, &mut self.connections);
         match state.shown {
             None => state.announce(group, &mut self.connections),
@@ -562,8 +598,8 @@ impl Witness {
             GroupRecord::updated(state.group_record.as_ref(), state.key, &state.proposer)?;
         let config = group_record.active_config().clone();
         let news = rule.map(|rule| Arbitration { group, at: self.wall, config, rule });
-        state.save = self.disk.save_awaited(now, group, Some(group_record.clone()), news);
         let replaced = state.group_record.replace(group_record);
+        state.save = self.disk.save_awaited(now, group, state.whole_record(), news);
         state.shown.get_or_insert(replaced);
         Some(())
     }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::{GroupRecord, SaveId, WitnessOutput};
+use super::{GroupRecord, RecordChange, SaveId, WitnessOutput};
 use crate::types::ids::GroupId;
 use crate::types::status::Arbitration;
 use crate::types::time::Instant;
@@ -20,7 +20,15 @@ const COUNTED_MAX: Duration = Duration::from_secs(3);
 struct Held {
     save: SaveId,
     group: GroupId,
+    waiter: Waiter,
     news: Option<Arbitration>,
+}
+
+/// What waits for a save.
+#[derive(Clone, Copy)]
+pub(super) enum Waiter {
+    Proposer,
+    Answers,
 }
 
 #[derive(Default)]
@@ -41,10 +49,10 @@ pub(super) struct Saves {
 }
 
 impl Saves {
-    pub(super) fn save(&mut self, now: Instant, group: GroupId, group_record: Option<GroupRecord>) {
+    pub(super) fn save(&mut self, now: Instant, group: GroupId, change: RecordChange) {
         self.last.0 += 1;
         self.busy_since.get_or_insert(now);
-        self.outputs.push(WitnessOutput::Save(self.last, group, group_record));
+        self.outputs.push(WitnessOutput::Save(self.last, group, change));
     }
 
     /// Saves a group record, and outputs the `news` only once the record is durable.
@@ -52,11 +60,25 @@ impl Saves {
         &mut self,
         now: Instant,
         group: GroupId,
-        group_record: Option<GroupRecord>,
+        change: RecordChange,
         news: Option<Arbitration>,
     ) -> SaveId {
-        self.save(now, group, group_record);
-        self.held.push_back(Held { save: self.last, group, news });
+        self.save(now, group, change);
+        self.hold(group, Waiter::Proposer, news)
+    }
+
+    pub(super) fn save_for_answers(
+        &mut self,
+        now: Instant,
+        group: GroupId,
+        change: RecordChange,
+    ) -> SaveId {
+        self.save(now, group, change);
+        self.hold(group, Waiter::Answers, None)
+    }
+
+    fn hold(&mut self, group: GroupId, waiter: Waiter, news: Option<Arbitration>) -> SaveId {
+        self.held.push_back(Held { save: self.last, group, waiter, news });
         self.last
     }
 
@@ -69,20 +91,19 @@ impl Saves {
         group_record: &GroupRecord,
     ) -> SaveId {
         if !matches!(self.outputs.last(), Some(WitnessOutput::Save(..))) {
-            self.save(now, group, Some(group_record.clone()));
+            self.save(now, group, RecordChange::put(group_record));
         }
-        self.held.push_back(Held { save: self.last, group, news: None });
-        self.last
+        self.hold(group, Waiter::Proposer, None)
     }
 
-    /// Notes that the saves up to `saved` are durable, and returns the groups whose announcements
+    /// Notes that the saves up to `saved` are durable, and returns the groups that
     /// were waiting for them.
     pub(super) fn handle_saved(
         &mut self,
         now: Instant,
         awake_since: Instant,
         saved: SaveId,
-    ) -> Vec<GroupId> {
+    ) -> Vec<(GroupId, Waiter)> {
         (self.finished, self.last_took) = (now, self.waited(now, awake_since));
         self.long_batches = match self.last_took >= LONG_BATCH {
             true => self.long_batches + self.last_took,
@@ -94,7 +115,7 @@ impl Saves {
         self.busy_since = (saved < self.last).then_some(now);
         let mut groups = Vec::new();
         while let Some(held) = self.held.pop_front_if(|held| held.save <= saved) {
-            groups.push(held.group);
+            groups.push((held.group, held.waiter));
             self.outputs.extend(held.news.map(WitnessOutput::Arbitration));
         }
         groups

@@ -4,17 +4,17 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use super::questions::{Filing, Questions};
 use super::quota::Charges;
 use super::saves::Saves;
-use super::{GroupRecord, SaveId};
+use super::{GroupRecord, RecordChange, SaveId};
 use crate::connections::Connections;
 use crate::membership::{Announcement, HealthCheck, Proposer, Timeout};
-use crate::types::claim::Claim;
 use crate::types::config::Term;
 use crate::types::ids::{GroupId, GroupKey, NodeId, Peer};
 use crate::types::time::Instant;
 use crate::util::tables::SmallMap;
-use crate::wire::message::{GroupMessage, Progress, Watermark, WatermarkRequest};
+use crate::wire::message::{GroupMessage, Progress};
 
 /// How long the preferred site has to answer a health check once the other site suspects it.
 const HEAD_START: Duration = Duration::from_millis(700);
@@ -51,11 +51,11 @@ pub(super) struct GroupState {
     told: SmallMap<NodeId, Announcement>,
     /// The nodes that may have dropped theirs. They may also have kept it, so it must still be revoked.
     pub(super) to_repeat: SmallMap<NodeId, (), 1>,
-    /// Each node's request for the watermark, until the earlier answers have gone out.
-    pub(super) requests: SmallMap<NodeId, WatermarkRequest, 1>,
-    /// The answers that wait for `answers_due` to be durable.
-    answers: SmallMap<NodeId, Watermark, 1>,
-    answers_due: SaveId,
+    pub(super) questions: Questions,
+    /// Whether nothing kept the witness from answering those when it last looked at the group.
+    pub(super) is_answering: bool,
+    /// Whether the record differs from what the saves so far will leave.
+    pub(super) is_unsaved: bool,
 }
 
 impl GroupState {
@@ -90,11 +90,15 @@ impl GroupState {
         self.proposer.lose(node);
         self.told.remove(node);
         self.to_repeat.remove(node);
-        self.requests.remove(node);
-        self.answers.remove(node);
+        self.questions.lose(node);
     }
 
-    /// Answers the requests for the watermark. One save serves all that arrived during the last.
+    /// The change that saves the whole record.
+    pub(super) fn whole_record(&mut self) -> RecordChange {
+        self.is_unsaved = false;
+        self.group_record.as_ref().map_or(RecordChange::Remove, RecordChange::put)
+    }
+
     pub(super) fn answer_requests(
         &mut self,
         now: Instant,
@@ -102,31 +106,9 @@ impl GroupState {
         disk: &mut Saves,
         connections: &mut Connections,
     ) {
-        while disk.is_durable(self.answers_due) {
-            for (node, answer) in std::mem::take(&mut self.answers).iter() {
-                let message = GroupMessage::Watermark(Box::new(answer.clone()));
-                connections.send(Peer::Node(node), group, message);
-            }
-            let mut needs_save = false;
-            for (node, request) in std::mem::take(&mut self.requests).iter() {
-                let nothing = Watermark { id: request.id, ..Watermark::default() };
-                let record = self.group_record.as_mut();
-                let held = record.as_ref().and_then(|it| it.claim_of(node));
-                let answer = record.map_or(nothing, |it| it.answer(node, request.clone()));
-                let claim = self.group_record.as_ref().and_then(|it| it.claim_of(node));
-                needs_save |= answer.is_raised
-                    || claim != held && claim.is_some_and(Claim::supersedes_others);
-                self.answers.insert(node, answer);
-            }
-            if self.answers.values().next().is_none() {
-                return;
-            }
-            // An answer may also reveal a configuration, which must be durable first.
-            self.answers_due = match needs_save {
-                true => disk.save_awaited(now, group, self.group_record.clone(), None),
-                false => self.save,
-            };
-        }
+        let (record, is_unsaved) = (self.group_record.as_mut(), &mut self.is_unsaved);
+        let filing = Filing { group, record, is_unsaved, config_save: self.save };
+        self.questions.answer(now, filing, disk, connections);
     }
 
     fn waiting_since(&self, awake_since: Instant) -> Option<Instant> {

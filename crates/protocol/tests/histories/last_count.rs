@@ -1,10 +1,10 @@
 //! The count of writes at risk includes those that a survivor acknowledged just before it died.
 
 use twinsite_protocol::node::NodeInput;
-use twinsite_protocol::types::ids::Site;
+use twinsite_protocol::types::ids::{Peer, Site};
 use twinsite_protocol::types::layout::ResyncLimit;
 
-use crate::cluster::{A, B, Cluster};
+use crate::cluster::{A, B, Cluster, WITNESS};
 
 /// Site a has won a split, and will not resync site b.
 fn split() -> Cluster {
@@ -33,8 +33,9 @@ fn a_stale_copy_passes_on_the_count_of_those_that_it_has_recorded() {
     cluster.heal_link();
     cluster.write(Site::A, 30..31, 7);
     cluster.run_for(3000);
-    // The stale copy now answers long before the witness does.
+    // The stale copy now hears and answers long before the witness does.
     cluster.witness_period = 100;
+    cluster.hold_notes(Peer::Node(A), WITNESS);
     assert_eq!(count_after_twenty_writes_and_a_crash(cluster), 21);
 }
 
@@ -45,6 +46,7 @@ fn that_count_outlives_a_restart_of_the_stale_copy() {
     cluster.write(Site::A, 30..31, 7);
     cluster.run_for(3000);
     cluster.witness_period = 100;
+    cluster.hold_notes(Peer::Node(A), WITNESS);
     (0..20).for_each(|sector| cluster.write(Site::A, sector..sector + 1, 7));
     cluster.stop(A);
     cluster.restart(B);

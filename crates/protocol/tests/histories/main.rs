@@ -20,6 +20,7 @@ mod moves;
 mod old_lease;
 mod old_placements;
 mod omission;
+mod one_trip;
 mod pacing;
 mod passed_over;
 mod paused_gateway;

@@ -10,6 +10,7 @@ mod laps;
 mod omission;
 mod opening;
 mod peer_status;
+mod recording;
 mod set_aside;
 mod slowness;
 mod space;
@@ -18,10 +19,11 @@ mod watermark;
 
 use self::laps::Laps;
 use self::omission::Omission;
+use self::recording::Recording;
 use self::set_aside::SetAside;
 use self::slowness::Dispute;
 use self::space::WritePolicy;
-use self::watermark::{Answers, Recorders};
+use self::watermark::Recorders;
 use super::durable_state::DurableReplica;
 use super::other_shards::OtherShards;
 use super::peers::{PeerReplica, PeerReplicas};
@@ -89,7 +91,7 @@ pub(super) struct Replica {
     recorders: Recorders,
     /// This run's claim, while it is a member of a shard whose members lie in one site.
     claim: Option<Claim>,
-    watermark_answers: Answers,
+    recording: Recording,
     /// See [`Report::cleared_by`](crate::membership::Report::cleared_by).
     cleared_by: SmallVec<WitnessId>,
     /// The furthest write that any gateway has said was acknowledged.
@@ -147,7 +149,7 @@ impl Replica {
             proposer_client: ProposerClient::new(),
             recorders: Recorders::default(),
             claim: None,
-            watermark_answers: Answers::default(),
+            recording: Recording::default(),
             cleared_by: SmallVec::new(),
             acknowledged: None,
             omission: Omission::default(),
@@ -206,7 +208,8 @@ impl Replica {
         }
         self.joiner.advance(cx);
         let at_risk = self.at_risk(cx.durable);
-        self.proposer_client.report_progress(cx, self.trust == Fitness::Trusted, at_risk);
+        let is_known = !self.tail_in_doubt && self.recorders.have_informed_witnesses(cx);
+        self.proposer_client.report_progress(cx, self.trust == Fitness::Trusted, at_risk, is_known);
         self.proposer_client.report_tail_limits(cx, self.tail_limits(cx));
         if let Some((config, at_risk)) =
             cx.durable.recorded_count.filter(|_| cx.membership().is_none())
@@ -214,7 +217,7 @@ impl Replica {
             self.proposer_client.pass_on_count(cx, Progress { config, committed: None, at_risk });
         }
         self.ask_recorders(cx);
-        self.send_watermarks(cx);
+        self.recording.send_answers(cx);
     }
 
     fn completeness(&self, durable: &DurableReplica) -> Completeness {
@@ -506,7 +509,7 @@ impl Replica {
             GroupMessage::PeerStatus { peer_status, asks } => {
                 self.handle_peer_status(cx, from, *peer_status, asks)
             }
-            GroupMessage::AskWatermark(_, request) => self.record_watermark(cx, from, *request),
+            GroupMessage::AskWatermark(_, request) => self.recording.hear(cx, from, *request),
             GroupMessage::Open(opening) => self.handle_opening(cx, *opening),
             // This may overtake the opening of its view, which comes from a third member.
             GroupMessage::InView(view, ViewMessage::Reached(reached)) => {

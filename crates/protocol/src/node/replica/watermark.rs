@@ -11,12 +11,16 @@
 //! only the copies that a witness has saved as its recorders, and has them taken off that list when it
 //! loses them.
 //!
+//! A member tells every recorder each new position at once, however many are unanswered, so a write waits for
+//! one trip. Only a request that changes anything else waits for the earlier answers.
+//!
 //! A recorder also saves each member's [claim](crate::types::claim), so that two runs of one node cannot
 //! serve through different recorders.
 //!
 //! `journal/bugs/L12-survivor-loses-newest-writes.md` shows why the list is needed.
 
 use super::Replica;
+use crate::dirty::at_risk::Forecast;
 use crate::log::Log;
 use crate::membership::Fitness;
 use crate::mutants::{self, Mutant};
@@ -24,11 +28,11 @@ use crate::node::Step;
 use crate::node::durable_state::DurableReplica;
 use crate::node::shared::{Cx, Shared};
 use crate::types::claim::Claim;
-use crate::types::ids::{Lsn, NodeId, Peer, WitnessId};
+use crate::types::ids::{NodeId, Peer, WitnessId};
 use crate::types::position::{Index, Position};
 use crate::types::status::Exposure;
 use crate::util::tables::{SmallMap, SmallVec};
-use crate::wire::message::{GroupMessage, MemberState, Raise, Watermark, WatermarkRequest};
+use crate::wire::message::{FurtherRaise, GroupMessage, MemberState, Raise, Watermark, WatermarkRequest};
 
 /// What a member has asked of the recorders and heard from them, under one configuration.
 #[derive(Default)]
@@ -42,28 +46,27 @@ pub(super) struct Recorders {
     highest: Option<Index>,
     /// In a shard that has both sites, the witness that the copy had promised when it asked.
     promised: Option<WitnessId>,
+    forecast: Forecast,
 }
 
 #[derive(Default)]
 struct Recorder {
-    /// The one request that is unanswered on the present connection.
-    awaited: Option<WatermarkRequest>,
+    /// The last request on the present connection. Any others that are unanswered have its id.
+    last_request: Option<WatermarkRequest>,
+    /// Whether that request is unanswered.
+    is_awaited: bool,
     /// Whether it has answered on the present connection.
     is_in_touch: bool,
-    /// What it was last asked to save on the present connection.
-    told: Option<Raise>,
     last_answer: Option<Watermark>,
     /// The stale copies that this witness is sure to list as our recorders.
     allows: SmallVec<NodeId>,
 }
 
-/// A stale copy's answers to the members, each waiting for a journal record to be durable.
-pub(super) type Answers = SmallMap<NodeId, (Lsn, Watermark), 1>;
-
 impl Recorders {
     pub(super) fn lose(&mut self, peer: Peer) {
         if let Some(recorder) = self.all.get_mut(peer) {
-            (recorder.awaited, recorder.is_in_touch, recorder.told) = (None, false, None);
+            (recorder.last_request, recorder.is_awaited) = (None, false);
+            recorder.is_in_touch = false;
         }
     }
 
@@ -94,6 +97,16 @@ impl Recorders {
         self.all.get(peer).is_some_and(|it| it.is_in_touch) && self.is_allowed(peer)
     }
 
+    /// Whether every witness within reach has saved all that is committed, and its count.
+    pub(super) fn have_informed_witnesses(&self, cx: &Cx) -> bool {
+        let committed = Some(cx.durable.log.committed().index);
+        let has_saved = |it: &Watermark| it.is_raised && it.asked >= committed;
+        let is_informed = |it: &Recorder| it.is_in_touch && it.last_answer.iter().any(has_saved);
+        let mut witnesses = cx.shared.witnesses.iter().copied().map(Peer::Witness);
+        witnesses
+            .all(|it| self.all.get(it).is_some_and(is_informed) || !cx.shared.connections.is_up(it))
+    }
+
     fn is_allowed(&self, peer: Peer) -> bool {
         let Peer::Node(node) = peer else { return true };
         self.all.values().any(|it| it.allows.contains(&node))
@@ -112,22 +125,36 @@ impl Recorders {
     fn ask(&mut self, cx: &mut Cx, peer: Peer, claim: Option<Claim>, raise: Option<Raise>) {
         let Some(config) = cx.membership().map(|config| config.id) else { return };
         let recorder = self.all.get_or_insert_with(peer, Recorder::default);
-        let raise = raise.filter(|it| recorder.is_in_touch && recorder.told.as_ref() != Some(it));
-        if recorder.awaited.is_some() || (recorder.is_in_touch && raise.is_none()) {
-            return;
-        }
-        if let Some(raise) = &raise {
-            recorder.allows.retain(|node| raise.recorders.contains(node));
-            recorder.told = Some(raise.clone());
-        }
-        // Counting is costly, so it waits until the request is sure to go out.
-        let raise = raise.map(|raise| Raise {
-            at_risk: cx.durable.at_risk.with_tail_of(&cx.durable.log, raise.position.index),
-            ..raise
+        let raise = raise.filter(|_| recorder.is_in_touch);
+        let last = recorder.last_request.as_ref();
+        let repeated = last.filter(|it| (it.config, it.claim) == (config, claim));
+        let repeated = repeated.zip(raise.as_ref()).and_then(|(last, new)| {
+            let old = last.raise.as_ref()?;
+            (old.recorders == new.recorders && old.layout_revision == new.layout_revision)
+                .then_some((last.id, old.position, new.position))
         });
-        let request = WatermarkRequest { id: cx.shared.rng.next_u32(), config, claim, raise };
-        recorder.awaited = Some(request.clone());
-        let message = GroupMessage::AskWatermark(cx.durable.layout.key, Box::new(request));
+        let series = match repeated {
+            Some((_, old, new)) if old == new => return,
+            Some((id, old, new)) if old.index < new.index => Some(id),
+            // An answer to an earlier request would otherwise allow a copy that this one takes off the list.
+            _ if recorder.is_awaited => return,
+            _ if recorder.is_in_touch && raise.is_none() => return,
+            _ => None,
+        };
+        let raise = raise.map(|raise| {
+            recorder.allows.retain(|node| raise.recorders.contains(node));
+            let DurableReplica { at_risk, log, .. } = &cx.durable;
+            Raise { at_risk: self.forecast.at(at_risk, log, raise.position.index), ..raise }
+        });
+        let id = series.unwrap_or_else(|| cx.shared.rng.next_u32());
+        let request = WatermarkRequest { id, config, claim, raise };
+        let message = match (&request.raise, series, peer) {
+            (&Some(Raise { position, at_risk, .. }), Some(id), Peer::Witness(_)) => {
+                GroupMessage::RaiseFurther(FurtherRaise { id, position, at_risk })
+            }
+            _ => GroupMessage::AskWatermark(cx.durable.layout.key, Box::new(request.clone())),
+        };
+        (recorder.last_request, recorder.is_awaited) = (Some(request), true);
         cx.shared.connections.send(peer, cx.group, message);
     }
 }
@@ -283,7 +310,15 @@ impl Replica {
 
     pub(super) fn handle_watermark(&mut self, cx: &mut Cx, from: Peer, mut answer: Watermark) {
         let Some(recorder) = self.recorders.all.get_mut(from) else { return };
-        let Some(request) = recorder.awaited.take_if(|it| it.id == answer.id) else { return };
+        let request = recorder.last_request.as_ref().filter(|it| it.id == answer.id);
+        let Some(request) = request.filter(|_| recorder.is_awaited) else { return };
+        let last_asked = request.raise.as_ref().map(|it| it.position.index);
+        if answer.asked.is_none() && last_asked.is_some() {
+            // The witness has forgotten the request that was repeated.
+            self.needs_reconcile = true;
+            return self.recorders.lose(from);
+        }
+        recorder.is_awaited = answer.asked < last_asked;
         if let Some(config) = answer.newer.take() {
             return self.learn(cx, &config);
         }
@@ -299,60 +334,15 @@ impl Replica {
             self.cleared_by.push(witness);
             self.needs_reconcile = true;
         }
-        if let Some(raise) = request.raise.filter(|_| answer.is_raised) {
-            self.recorders.saved = self.recorders.saved.max(raise.position.index);
+        if let Some(raise) = request.raise.as_ref().filter(|_| answer.is_raised) {
+            let saved = answer.asked.min(last_asked).unwrap_or_default();
+            self.recorders.saved = self.recorders.saved.max(saved);
             if matches!(from, Peer::Witness(_)) && recorder.allows != raise.recorders {
-                (recorder.allows, self.needs_reconcile) = (raise.recorders, true);
+                (recorder.allows, self.needs_reconcile) = (raise.recorders.clone(), true);
             }
         }
         self.recorders.highest = self.recorders.highest.max(answer.index);
         recorder.last_answer = Some(answer);
         self.needs_reconcile |= !self.recorders.are_met_by(&cx.durable.log);
-    }
-
-    /// As a stale copy, saves a member's position if asked to, and prepares the answer.
-    pub(super) fn record_watermark(
-        &mut self,
-        cx: &mut Cx,
-        from: NodeId,
-        request: WatermarkRequest,
-    ) {
-        let WatermarkRequest { id, config, claim, raise } = request;
-        if let rival @ Some(_) = claim.and_then(|it| cx.durable.claims.rival_of(from, it)) {
-            let refusal = Watermark { id, rival, ..Watermark::default() };
-            return self.watermark_answers.insert(from, (Lsn(0), refusal));
-        }
-        // A connection's first request has nothing to raise. Its claim may be known but not yet durable.
-        let claim = claim.filter(|_| raise.is_none());
-        let claimed = claim.map_or(Lsn(0), |it| cx.record_and_wait(Step::Claim(from, it)));
-        let known = cx.durable.acceptor.active_config.as_ref();
-        let is_from_member = known.is_some_and(|it| it.id == config && it.has(from));
-        let raise = raise.filter(|_| is_from_member && cx.membership().is_none());
-        let lsn = match &raise {
-            Some(raise) => {
-                cx.record(Step::RecordedCount(config, raise.at_risk));
-                cx.record_and_wait(Step::Watermark(config.timeline, raise.position))
-            }
-            None => claimed,
-        };
-        let position = cx.durable.watermark.filter(|(timeline, _)| *timeline == config.timeline);
-        let position = position.map(|(_, position)| position);
-        let answer = Watermark {
-            id,
-            is_raised: raise.is_some(),
-            index: position.map(|position| position.index),
-            position,
-            ..Watermark::default()
-        };
-        self.watermark_answers.insert(from, (lsn, answer));
-    }
-
-    pub(super) fn send_watermarks(&mut self, cx: &mut Cx) {
-        for (node, (lsn, answer)) in std::mem::take(&mut self.watermark_answers).iter() {
-            match cx.is_synced(*lsn) {
-                true => cx.send(node, GroupMessage::Watermark(Box::new(answer.clone()))),
-                false => self.watermark_answers.insert(node, (*lsn, answer.clone())),
-            }
-        }
     }
 }

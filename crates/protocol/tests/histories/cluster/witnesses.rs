@@ -119,11 +119,10 @@ impl Cluster {
         for effect in poll(&mut self.witnesses[index(id)].witness, self.now) {
             let output = self.carry_out(id, effect);
             let host = &mut self.witnesses[index(id)];
-            if let Some(WitnessOutput::Save(save, group, record)) = output
+            if let Some(WitnessOutput::Save(save, group, change)) = output
                 && !host.hangs
             {
-                host.disk.remove(&group);
-                host.disk.extend(record.map(|record| (group, record)));
+                change.apply(group, &mut host.disk);
                 match self.witness_save_time {
                     Duration::ZERO => self.tell_witness_at(id, WitnessInput::Saved(save)),
                     _ => host.unsaved = Some(save),

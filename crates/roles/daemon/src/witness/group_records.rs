@@ -1,8 +1,8 @@
-//! The witness's durable state: a database with one checksummed record for each group.
+//! The witness's database, with one checksummed record for each group.
 
-use std::collections::BTreeMap;
+use std::borrow::Borrow;
 use std::fs::File;
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::marker::PhantomData;
 use std::path::Path;
 
@@ -12,6 +12,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use twinsite_protocol::types::ids::GroupId;
 
+use super::ring::Mark;
 use crate::checksummed::{create_private, decode, encode};
 use crate::format_12::GROUP_RECORD;
 
@@ -20,8 +21,11 @@ const DRAFT: &str = "group-records.draft";
 const SET_ASIDE: &str = "group-records.unreadable";
 const TABLE: TableDefinition<u128, &[u8]> = TableDefinition::new("group-records");
 
-/// Group records to store, or with `None` to remove.
-pub(super) type Batch<D> = BTreeMap<GroupId, Option<D>>;
+/// The last batch of the ring that the records include. Without one, the ring means nothing.
+const FOLDED: TableDefinition<(), Mark> = TableDefinition::new("folded");
+
+/// The database, its records, and what has been saved since.
+type Opened<D, T> = (GroupRecords<D>, Vec<(GroupId, D)>, T);
 
 pub(super) struct GroupRecords<D> {
     database: Database,
@@ -32,18 +36,24 @@ impl<D: Serialize + DeserializeOwned> GroupRecords<D> {
     /// Opens the database and returns its records. A damaged record is skipped and a damaged file
     /// is moved aside. That is safe because a witness treats what its disk says only as a lower
     /// bound. After any other error, such as a record of an unknown format, the records are left
-    /// for the next start.
-    pub(super) fn open(dir: &Path) -> Result<(Self, Vec<(GroupId, D)>), redb::Error> {
-        Self::load(dir).or_else(|error| {
+    /// for the next start. An error of `replay`, which reads the ring, counts as the database's.
+    pub(super) fn open<T: Default>(
+        dir: &Path,
+        replay: impl Fn(Mark) -> io::Result<T>,
+    ) -> Result<Opened<D, T>, redb::Error> {
+        Self::load(dir, &replay).or_else(|error| {
             if !is_damage(&error) || std::fs::rename(dir.join(FILE), dir.join(SET_ASIDE)).is_err() {
                 return Err(error);
             }
             tracing::error!(%error, "cannot read {FILE}: kept it as {SET_ASIDE}, and starting empty");
-            Self::load(dir)
+            Self::load(dir, &replay)
         })
     }
 
-    fn load(dir: &Path) -> Result<(Self, Vec<(GroupId, D)>), redb::Error> {
+    fn load<T: Default>(
+        dir: &Path,
+        replay: impl Fn(Mark) -> io::Result<T>,
+    ) -> Result<Opened<D, T>, redb::Error> {
         if !dir.join(FILE).try_exists()? {
             create(dir)?;
         }
@@ -52,8 +62,8 @@ impl<D: Serialize + DeserializeOwned> GroupRecords<D> {
         builder.set_check_integrity_on_open(true);
         // redb writes to what it opens, and a file of an unknown format must stay as it is.
         let copy = builder.create_with_backend(in_memory(&dir.join(FILE))?)?;
-        let mut known = Vec::new();
-        for entry in copy.begin_write()?.open_table(TABLE)?.iter()? {
+        let (transaction, mut known) = (copy.begin_write()?, Vec::new());
+        for entry in transaction.open_table(TABLE)?.iter()? {
             let (key, value) = entry?;
             match decode(value.value(), &GROUP_RECORD).map_err(|it| it.at(&dir.join(FILE)))? {
                 Some(entry) => known.push(entry),
@@ -62,19 +72,29 @@ impl<D: Serialize + DeserializeOwned> GroupRecords<D> {
                 }
             }
         }
+        let folded = transaction.open_table(FOLDED)?.get(())?.map(|it| it.value());
+        let later = folded.map(replay).transpose()?.unwrap_or_default();
         let database = builder.open(dir.join(FILE))?;
-        Ok((GroupRecords { database, group_record: PhantomData }, known))
+        Ok((GroupRecords { database, group_record: PhantomData }, known, later))
     }
 
-    /// Writes the batch atomically. It is durable when this returns.
-    pub(super) fn save(&self, batch: Batch<D>) -> Result<(), redb::Error> {
+    /// Stores the records atomically, or with `None` removes them. They are durable when this returns.
+    pub(super) fn save(
+        &self,
+        batch: impl IntoIterator<Item = (GroupId, Option<impl Borrow<D>>)>,
+        folded: Option<Mark>,
+    ) -> Result<(), redb::Error> {
         let transaction = self.database.begin_write()?;
+        match folded {
+            Some(mark) => _ = transaction.open_table(FOLDED)?.insert((), mark)?,
+            None => _ = transaction.open_table(FOLDED)?.remove(())?,
+        }
         let mut table = transaction.open_table(TABLE)?;
         for (group, group_record) in batch {
             match group_record {
                 // The checksum covers the group's id too, so a damaged key cannot attach the record
                 // to another group.
-                Some(group_record) => table.insert(group.0, &*encode(&(group, group_record)))?,
+                Some(record) => table.insert(group.0, &*encode(&(group, record.borrow())))?,
                 None => table.remove(group.0)?,
             };
         }
@@ -117,10 +137,15 @@ mod tests {
     use crate::checksummed::encode_as;
 
     fn open(dir: &Path) -> (GroupRecords<String>, Vec<(GroupId, String)>) {
-        GroupRecords::open(dir).unwrap()
+        let (group_records, known, ()) = try_open(dir).unwrap();
+        (group_records, known)
     }
 
-    fn batch(entries: &[(u64, Option<&str>)]) -> Batch<String> {
+    fn try_open(dir: &Path) -> Result<Opened<String, ()>, redb::Error> {
+        GroupRecords::open(dir, |_| Ok(()))
+    }
+
+    fn batch(entries: &[(u64, Option<&str>)]) -> Vec<(GroupId, Option<String>)> {
         entries
             .iter()
             .map(|(group, group_record)| (GroupId((*group).into()), group_record.map(Into::into)))
@@ -133,8 +158,8 @@ mod tests {
         std::fs::write(dir.path().join(DRAFT), "left by a crash").unwrap();
         let (group_records, known) = open(dir.path());
         assert!(known.is_empty());
-        group_records.save(batch(&[(1, Some("old")), (2, Some("gone"))])).unwrap();
-        group_records.save(batch(&[(1, Some("new")), (2, None)])).unwrap();
+        group_records.save(batch(&[(1, Some("old")), (2, Some("gone"))]), None).unwrap();
+        group_records.save(batch(&[(1, Some("new")), (2, None)]), None).unwrap();
         drop(group_records);
         assert_eq!(open(dir.path()).1, [(GroupId(1), "new".to_owned())]);
     }
@@ -149,7 +174,7 @@ mod tests {
             let (group_records, known) = open(dir.path());
             assert!(known.is_empty());
             assert!(std::fs::read(dir.path().join(SET_ASIDE)).unwrap() == damaged);
-            group_records.save(batch(&[(1, Some("new"))])).unwrap();
+            group_records.save(batch(&[(1, Some("new"))]), None).unwrap();
             drop(group_records);
             assert_eq!(open(dir.path()).1, [(GroupId(1), "new".to_owned())]);
         }
@@ -166,7 +191,7 @@ mod tests {
             let (dir, mut damaged) = (tempfile::tempdir().unwrap(), good.clone());
             damaged[at] ^= 1;
             std::fs::write(dir.path().join(FILE), damaged).unwrap();
-            open(dir.path()).0.save(batch(&[(1, Some("new"))])).unwrap();
+            open(dir.path()).0.save(batch(&[(1, Some("new"))]), None).unwrap();
         }
     }
 
@@ -174,11 +199,11 @@ mod tests {
     fn an_error_that_does_not_show_damage_leaves_the_records_in_place() {
         let dir = tempfile::tempdir().unwrap();
         let (file, elsewhere) = (dir.path().join(FILE), dir.path().join("elsewhere"));
-        open(dir.path()).0.save(batch(&[(1, Some("kept"))])).unwrap();
+        open(dir.path()).0.save(batch(&[(1, Some("kept"))]), None).unwrap();
         // The system refuses to open a link to a folder for writing.
         std::fs::rename(&file, &elsewhere).unwrap();
         std::os::unix::fs::symlink(dir.path(), &file).unwrap();
-        assert!(matches!(GroupRecords::<String>::open(dir.path()), Err(redb::Error::Io(_))));
+        assert!(matches!(try_open(dir.path()), Err(redb::Error::Io(_))));
         assert!(file.is_symlink() && !dir.path().join(SET_ASIDE).exists());
         std::fs::rename(&elsewhere, &file).unwrap();
         assert_eq!(open(dir.path()).1, [(GroupId(1), "kept".to_owned())]);
@@ -196,7 +221,7 @@ mod tests {
             let left_open = std::fs::read(dir.path().join(FILE)).unwrap();
             drop(group_records);
             std::fs::write(dir.path().join(FILE), &left_open).unwrap();
-            let error = GroupRecords::<String>::open(dir.path()).err().unwrap();
+            let error = try_open(dir.path()).err().unwrap();
             assert!(error.to_string().contains("unknown format"), "{error}");
             assert!(std::fs::read(dir.path().join(FILE)).unwrap() == left_open);
         }
@@ -206,7 +231,7 @@ mod tests {
     fn a_damaged_group_record_is_left_out() {
         let dir = tempfile::tempdir().unwrap();
         let (group_records, _) = open(dir.path());
-        group_records.save(batch(&[(2, Some("fine"))])).unwrap();
+        group_records.save(batch(&[(2, Some("fine"))]), None).unwrap();
         // The damage is done before redb takes its own checksums, which would otherwise find it.
         let mut damaged = encode(&(GroupId(1), "to be damaged"));
         damaged[5] ^= 1;

@@ -3,10 +3,11 @@
 mod command;
 mod control;
 mod group_records;
+mod ring;
 mod saver;
+mod store;
 
 use std::convert::Infallible;
-use std::mem::ManuallyDrop;
 use std::sync::mpsc;
 use std::task::{Context, Poll};
 
@@ -18,14 +19,14 @@ use twinsite_protocol::types::ids::WitnessId;
 use twinsite_protocol::types::status::GroupStatus;
 use twinsite_protocol::types::time::Instant;
 use twinsite_protocol::wire::message::Message;
-use twinsite_protocol::witness::{GroupRecord, Witness, WitnessInput, WitnessOutput};
+use twinsite_protocol::witness::{RecordChange, Witness, WitnessInput, WitnessOutput};
 use twinsite_settings::WitnessSettings;
 use twinsite_storage::{Folder, Owner};
 
 pub use self::command::Command;
 use self::control::{Control, Request};
-use self::group_records::GroupRecords;
 use self::saver::Saver;
+use self::store::Store;
 use crate::mailbox::{Mailbox, MailboxSender, mailbox};
 use crate::monitor::Monitor;
 use crate::{Args, process, removals};
@@ -41,11 +42,8 @@ async fn serve(settings: WitnessSettings) -> anyhow::Result<Infallible> {
     let (address, metrics_cell) = (settings.manager, monitor.metrics_cell());
     let (removals, revocations) = removals::load(&settings.dir, &credential)?;
     let manager = Contact { address, credential: credential.clone(), metrics_cell, removals };
-    let (group_records, known) = GroupRecords::open(&settings.dir)
+    let (mut store, known) = Store::open(&settings.dir)
         .with_context(|| format!("cannot read the group records in {}", settings.dir.display()))?;
-    // The database is never closed. redb verifies a file on opening only if it was not closed
-    // cleanly, and otherwise panics on a damaged page.
-    let group_records = ManuallyDrop::new(group_records);
     let network = Network::start(Options {
         credential,
         listener: Some(process::listen(&settings.listen).await?),
@@ -57,7 +55,7 @@ async fn serve(settings: WitnessSettings) -> anyhow::Result<Infallible> {
     tracing::info!(group_records = known.len(), "the witness is up");
 
     let (sender, mailbox) = mailbox();
-    let saver = Saver::start(move |batch| group_records.save(batch))?;
+    let saver = Saver::start(move |batch| store.save(batch))?;
     let (asked, promotions) = mpsc::channel();
     let manager = follow_manager(&manager, settings.id, sender, asked);
     let (requests, commands) = tokio::sync::mpsc::channel(1);
@@ -96,7 +94,7 @@ fn follow_manager(
 }
 
 struct WitnessEnvironment {
-    saver: Saver<GroupRecord>,
+    saver: Saver<RecordChange>,
     mailbox: Mailbox<WitnessInput, Update<GroupStatus>>,
     commands: tokio::sync::mpsc::Receiver<Request>,
     manager: WitnessSync,
@@ -139,9 +137,7 @@ impl Environment<Witness> for WitnessEnvironment {
 
     fn output(&mut self, output: WitnessOutput) {
         match output {
-            WitnessOutput::Save(id, group, group_record) => {
-                self.saver.queue(id, group, group_record)
-            }
+            WitnessOutput::Save(id, group, change) => self.saver.queue(id, group, change),
             WitnessOutput::Arbitration(arbitration) => {
                 self.monitor.vitals.arbitrations += 1;
                 self.manager.arbitration(arbitration);

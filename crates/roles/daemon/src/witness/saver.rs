@@ -1,5 +1,6 @@
 //! Group commit: one batch is written to the disk while the next accumulates.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::task::{Context, Poll, ready};
 
@@ -7,29 +8,32 @@ use tokio::sync::mpsc;
 use twinsite_protocol::types::ids::GroupId;
 use twinsite_protocol::witness::SaveId;
 
-use super::group_records::Batch;
+use super::store::Change;
 
-pub(super) struct Saver<D> {
-    /// The next batch. A group's newer record replaces its older one, so a slow disk cannot make
+type Batch<C> = BTreeMap<GroupId, Vec<C>>;
+
+pub(super) struct Saver<C> {
+    /// The next batch. A group's whole record replaces its earlier changes, so a slow disk cannot make
     /// this grow without bound.
-    gathering: Batch<D>,
+    gathering: Batch<C>,
     last_queued: SaveId,
     /// The id of the last save in the batch that is being written.
     saving: Option<SaveId>,
-    batches: mpsc::Sender<Batch<D>>,
+    batches: mpsc::Sender<Batch<C>>,
     outcomes: mpsc::Receiver<Result<(), redb::Error>>,
 }
 
-impl<D: Send + 'static> Saver<D> {
+impl<C: Change> Saver<C> {
     /// Starts the thread that calls `save`.
     pub(super) fn start(
-        mut save: impl FnMut(Batch<D>) -> Result<(), redb::Error> + Send + 'static,
-    ) -> io::Result<Saver<D>> {
-        let (batches, mut to_save) = mpsc::channel(1);
+        mut save: impl FnMut(Vec<(GroupId, C)>) -> Result<(), redb::Error> + Send + 'static,
+    ) -> io::Result<Saver<C>> {
+        let (batches, mut to_save) = mpsc::channel::<Batch<C>>(1);
         let (saved, outcomes) = mpsc::channel(1);
         std::thread::Builder::new().name("group-records".into()).spawn(move || {
             while let Some(batch) = to_save.blocking_recv() {
-                let _ = saved.blocking_send(save(batch));
+                let of_group = |(group, all)| Vec::into_iter(all).map(move |it| (group, it));
+                let _ = saved.blocking_send(save(batch.into_iter().flat_map(of_group).collect()));
             }
         })?;
         Ok(Saver {
@@ -41,8 +45,12 @@ impl<D: Send + 'static> Saver<D> {
         })
     }
 
-    pub(super) fn queue(&mut self, id: SaveId, group: GroupId, group_record: Option<D>) {
-        self.gathering.insert(group, group_record);
+    pub(super) fn queue(&mut self, id: SaveId, group: GroupId, change: C) {
+        let changes = self.gathering.entry(group).or_default();
+        if change.is_whole() {
+            changes.clear();
+        }
+        changes.push(change);
         self.last_queued = id;
     }
 
@@ -67,6 +75,17 @@ mod tests {
 
     use super::*;
 
+    /// An odd number stands for a whole record.
+    impl Change for u64 {
+        type Record = ();
+
+        fn apply(self, _: GroupId, _: &mut BTreeMap<GroupId, ()>) {}
+
+        fn is_whole(&self) -> bool {
+            self % 2 == 1
+        }
+    }
+
     #[tokio::test]
     async fn saves_gather_behind_a_busy_disk_and_are_reported_only_when_durable() {
         let (disk, written) = std::sync::mpsc::sync_channel(0);
@@ -74,19 +93,19 @@ mod tests {
             disk.send(batch).map_err(|_| io::Error::other("the disk is gone").into())
         })
         .unwrap();
-        for (id, group) in [(1, 7), (2, 8), (3, 8)] {
-            saver.queue(SaveId(id), GroupId(group), Some(id));
+        for (id, group) in [(1, 7), (2, 8), (3, 8), (4, 8)] {
+            saver.queue(SaveId(id), GroupId(group), id);
             saver.commit();
         }
         assert!(poll_fn(|cx| Poll::Ready(saver.poll_saved(cx))).await.is_pending());
-        assert_eq!(written.recv().unwrap(), [(GroupId(7), Some(1))].into());
+        assert_eq!(written.recv().unwrap(), [(GroupId(7), 1)]);
         assert_eq!(poll_fn(|cx| saver.poll_saved(cx)).await.unwrap(), SaveId(1));
         saver.commit();
-        assert_eq!(written.recv().unwrap(), [(GroupId(8), Some(3))].into());
-        assert_eq!(poll_fn(|cx| saver.poll_saved(cx)).await.unwrap(), SaveId(3));
+        assert_eq!(written.recv().unwrap(), [(GroupId(8), 3), (GroupId(8), 4)]);
+        assert_eq!(poll_fn(|cx| saver.poll_saved(cx)).await.unwrap(), SaveId(4));
 
         drop(written);
-        saver.queue(SaveId(4), GroupId(7), None);
+        saver.queue(SaveId(5), GroupId(7), 5);
         saver.commit();
         assert!(poll_fn(|cx| saver.poll_saved(cx)).await.is_err());
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use twinsite_protocol::types::ids::{GroupId, Peer, WitnessId};
 use twinsite_protocol::types::time::Instant;
-use twinsite_protocol::witness::{GroupRecord, SaveId, Witness, WitnessInput, WitnessOutput};
+use twinsite_protocol::witness::{GroupRecord, RecordChange, SaveId, Witness, WitnessInput, WitnessOutput};
 
 use super::{DiskHealth, Happening, Input, Notice, World};
 use crate::agenda::Time;
@@ -17,7 +17,7 @@ pub(crate) type GroupRecords = BTreeMap<GroupId, GroupRecord>;
 #[derive(Default)]
 pub(super) struct Cabinet {
     durable: GroupRecords,
-    unsaved: VecDeque<(SaveId, GroupId, Option<GroupRecord>)>,
+    unsaved: VecDeque<(SaveId, GroupId, RecordChange)>,
     /// The end of the last save that a sick disk had a part in.
     sluggish_until: Time,
 }
@@ -26,11 +26,8 @@ impl Cabinet {
     /// Makes the oldest `count` saves durable, and names the last of them.
     fn save(&mut self, count: usize) -> Option<SaveId> {
         let mut last = None;
-        for (id, group, group_record) in self.unsaved.drain(..count) {
-            match group_record {
-                Some(group_record) => self.durable.insert(group, group_record),
-                None => self.durable.remove(&group),
-            };
+        for (id, group, change) in self.unsaved.drain(..count) {
+            change.apply(group, &mut self.durable);
             last = Some(id);
         }
         last
@@ -50,15 +47,16 @@ impl World {
         self.cabinets[usize::from(witness.0)].durable.get(&group)
     }
 
-    /// The last group record that the witness has written, whether or not it is durable yet.
+    /// The last whole group record that the witness has written, whether or not it is durable yet.
     pub(crate) fn latest_group_record(
         &self,
         witness: WitnessId,
         group: GroupId,
     ) -> Option<&GroupRecord> {
         let mut unsaved = self.cabinets[usize::from(witness.0)].unsaved.iter();
-        match unsaved.rfind(|(_, of, _)| *of == group) {
-            Some((.., group_record)) => group_record.as_ref(),
+        match unsaved.rfind(|(_, of, it)| *of == group && !matches!(it, RecordChange::Raise(..))) {
+            Some((.., RecordChange::Put(group_record))) => Some(group_record),
+            Some(_) => None,
             None => self.saved_group_record(witness, group),
         }
     }
@@ -82,11 +80,11 @@ impl World {
         let peer = Peer::Witness(witness);
         trace!(self, "witness", "{} {output:?}", Name(peer));
         match output {
-            WitnessOutput::Save(id, group, group_record) => {
+            WitnessOutput::Save(id, group, change) => {
                 if self.has_saved_all(witness) {
                     self.schedule_save(witness);
                 }
-                self.cabinets[usize::from(witness.0)].unsaved.push_back((id, group, group_record));
+                self.cabinets[usize::from(witness.0)].unsaved.push_back((id, group, change));
                 self.notices.push_back(Notice::Did(peer, Mark::new("witness", "Save")));
             }
             WitnessOutput::Arbitration(arbitration) => {

@@ -16,7 +16,7 @@ use twinsite_protocol::types::status::ReplicaStatus;
 use twinsite_protocol::types::store::StoreOp;
 use twinsite_protocol::types::time::{Instant, TICK};
 use twinsite_protocol::wire::message::{GroupMessage, Message};
-use twinsite_protocol::witness::{GroupRecord, SaveId, Witness, WitnessInput, WitnessOutput};
+use twinsite_protocol::witness::{GroupRecord, RecordChange, SaveId, Witness, WitnessInput, WitnessOutput};
 use twinsite_protocol::{Effect, Event, Machine};
 use twinsite_storage::{Checkpoint, Geometry, Journal, Recovered, SimDisk, Store, recover};
 
@@ -89,7 +89,7 @@ pub(crate) struct Cluster {
     pub(crate) witness_disk: BTreeMap<GroupId, GroupRecord>,
     /// While this is set, the witness's disk finishes nothing.
     pub(crate) witness_disk_hangs: bool,
-    witness_saves: Vec<(SaveId, GroupId, Option<GroupRecord>)>,
+    witness_saves: Vec<(SaveId, GroupId, RecordChange)>,
     gateways: Vec<Router>,
     layouts: BTreeMap<GroupId, Layout>,
     /// What is on its way over each open connection.
@@ -318,13 +318,13 @@ impl Cluster {
                 self.witness.take_changes();
                 let polled = poll(&mut self.witness, now);
                 for output in self.carry_out(peer, polled) {
-                    if let WitnessOutput::Save(save, group, record) = output {
-                        self.witness_saves.push((save, group, record));
+                    if let WitnessOutput::Save(save, group, change) = output {
+                        self.witness_saves.push((save, group, change));
                     }
                 }
                 let hangs = self.witness_disk_hangs;
-                for (save, group, record) in self.witness_saves.extract_if(.., |_| !hangs) {
-                    self.witness_disk.extend(record.map(|record| (group, record)));
+                for (save, group, change) in self.witness_saves.extract_if(.., |_| !hangs) {
+                    change.apply(group, &mut self.witness_disk);
                     self.witness.handle(now, Event::Local(WitnessInput::Saved(save)));
                 }
             }

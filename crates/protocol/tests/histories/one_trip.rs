@@ -1,0 +1,67 @@
+//! A survivor's write waits for one trip to a recorder, whatever other writes are waiting.
+
+use twinsite_protocol::gateway::Tag;
+use twinsite_protocol::node::NodeInput;
+use twinsite_protocol::types::ids::{Peer, Site};
+use twinsite_protocol::types::layout::ResyncLimit;
+use twinsite_protocol::witness::WitnessInput;
+
+use crate::cluster::{A, B, Cluster, WITNESS};
+
+const SURVIVOR: Peer = Peer::Node(A);
+
+/// Site a has won a split, has taken one write, and will not resync site b.
+fn split() -> Cluster {
+    let mut cluster = Cluster::in_sync();
+    cluster.tell(A, NodeInput::ResyncLimit(ResyncLimit { paused: true, bytes_per_second: None }));
+    cluster.cut_link();
+    cluster.run_for(3000);
+    cluster.write(Site::A, 30..31, 7);
+    cluster
+}
+
+/// Ten writes come one after another while the recorder's answers are on their way. Those answers
+/// then arrive, but nothing more that the survivor sends does.
+fn ten_writes_succeed_in_one_trip(cluster: &mut Cluster, recorder: Peer) {
+    cluster.hold_notes(recorder, SURVIVOR);
+    let submit = |sector| {
+        let tag = cluster.submit(Site::A, sector..sector + 1, 7);
+        cluster.run_for(10);
+        tag
+    };
+    let tags: Vec<Tag> = (0..10).map(submit).collect();
+    cluster.run_for(100);
+    assert!(tags.iter().all(|tag| cluster.outcome(*tag).is_none()));
+    cluster.hold_notes(SURVIVOR, recorder);
+    cluster.release_notes(recorder, SURVIVOR);
+    cluster.run_for(50);
+    assert!(tags.iter().all(|tag| cluster.outcome(*tag) == Some(true)));
+}
+
+#[test]
+fn the_witness_is_told_each_position_at_once_and_has_saved_its_count() {
+    let mut cluster = split();
+    ten_writes_succeed_in_one_trip(&mut cluster, WITNESS);
+    cluster.stop(A);
+    cluster.restart_witness(WITNESS, cluster.witness_disk(WITNESS));
+    assert_eq!(cluster.writes_at_risk(), 11);
+}
+
+#[test]
+fn so_is_a_stale_copy() {
+    let mut cluster = split();
+    cluster.heal_link();
+    cluster.run_for(3000);
+    cluster.stop(WITNESS);
+    ten_writes_succeed_in_one_trip(&mut cluster, Peer::Node(B));
+}
+
+#[test]
+fn a_witness_that_has_forgotten_the_last_request_is_asked_in_full() {
+    let mut cluster = split();
+    let recollection = cluster.recollection();
+    cluster.tell_witness(WitnessInput::DeleteGroup(recollection.group));
+    cluster.tell_witness(WitnessInput::Recall(vec![recollection]));
+    cluster.write(Site::A, 0..1, 8);
+    assert_eq!(cluster.writes_at_risk(), 2);
+}
