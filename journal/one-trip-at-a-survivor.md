@@ -1,0 +1,70 @@
+# One trip for a survivor's write
+
+## The problem
+A survivor commits an entry only once a recorder has saved its position. A shard had one request unanswered at a time, so under load a write waited for the
+rest of the last trip and then for its own: a p99 of 24 ms with the witness 10 ms away. Three costs came with each request:
+
+- The node cloned the shard's whole log, tail and fences included, to count the writes at risk.
+- The witness ran the group's proposer twice.
+- It rewrote the group's whole record in its database, in a transaction with a sync.
+
+Every busy shard also sent its progress ten times a second, for which a timer woke it and it worked out its whole position again.
+
+## The decision
+The rules are as they were. The recorder gets the same requests, and more of them.
+
+| Change | Where |
+|---|---|
+| Requests that differ only in a rising position form a **series** with one id. Any number may be unanswered, and an answer names its index. | `node/replica/watermark.rs` |
+| The witness is sent all but the first in a short form: the id, the position and the count. It fills in the rest from the last whole request on that connection. | `witness/questions.rs` |
+| A recorder has one save of answers under way for a group, and meanwhile keeps only each member's newest request. | The same, and `node/replica/recording.rs` |
+| The node keeps a second log that applies each entry once, ahead of the commit. | `dirty/at_risk.rs` |
+| A short request does not run the proposer, and a shard whose witnesses have saved all its commits sends no progress. | `witness/mod.rs`, `node/proposer_client.rs` |
+| If nothing else in the record has changed since it was saved, only the position and the count are saved. | `RecordChange::Raise` |
+| Every save is one append to a ring of 32 MiB, and one sync. A thread folds the ring into the database. | `crates/roles/daemon/src/witness/` |
+
+A request that changes the list of stale copies waits until its series has been answered. An older answer would otherwise allow a copy that the witness no longer lists.
+
+## Options
+These were reasoned, and only the chosen ones were built.
+
+| Option | Why not |
+|---|---|
+| A message for a whole lane, with one numbered answer | A lane's turn already sends one frame to each peer, and the witness already saves all that has arrived with one sync. The node must visit each group on an answer anyway. It would save the answers' bytes, and need its own validation, refusals and resending. |
+| Send every request in full | It has the key, the configuration's id and the claim, and is about three times as long. The key is hashed for each. A stale copy does get them in full, since the link is fast. |
+| Count every write in the tail as at risk | Repeats and refused writes would count, and the figure is promised to be a lower bound. |
+| Append only positions, and write other changes to the database | Saves must become durable in order, so a position would wait for the database. A stampede gains from the ring too. |
+| One file that begins with a snapshot | Replacing it needs a second file to be written in full beside the syncs, and the database must stay for 0.3's folders. |
+
+## Two files that can go back apart
+The database names the last batch that it has taken in, by the salt of its run and its number. A start needs that batch or a later one, and no hole after it.
+
+| Fault | Before | Now |
+|---|---|---|
+| The power fails | The last commit may be lost, unanswered | The last batch may be lost, unanswered |
+| The folder goes back | An old disk | The same |
+| One file goes back | An old disk | The disk of some moment, or else an empty one |
+| A file is missing or cut short | An empty disk | The same |
+| Rot | An empty disk, or an old one if it is in the last commit | An empty disk, or an old one if it is in the last batches. A fold begins every 5 s, which bounds those. |
+
+The simulator's witnesses apply the same changes with the same code, and lose any suffix of them. It does not run the ring, which has tests of its own.
+
+## Another node of the other site cannot record
+When a disk is lost, its site may have other nodes 1.5 ms away. We looked at letting one of them record and confirm reads. It is not as safe.
+
+1. Site b's copy is cut off, and site a's goes on alone. It uses b2, which has no copy.
+2. Site a and b2 lose the witness. The copy at b reaches the witness again, but not site a.
+3. The operator takes site a for lost, and promotes b. The witness and the copy wait out their leases, and stop recording.
+4. Nobody has told b2. Site a goes on writing through it, and b2 confirms its stale reads.
+
+A stale copy is safe because it is itself what a promotion promotes. The simulator has this history as the planted bug `ServeCrossedAfterPromotion`, in which any node across the link is enough
+for a lease and a check. Two of its first eight seeds with `--scenario crossed-shards` fail with "a removed copy still serves", and [a lab](crossed-shards.md#what-a-lab-found) once had both sites write.
+The model of membership takes leases to do their job, so it cannot show this, and was not changed.
+
+| Remedy | What is left |
+|---|---|
+| Keep the witness's lease as well | Step 4 needs a clock that stands still. Today no clock can make a read stale or a write succeed after a promotion. |
+| Have a promotion stop b2 first | The copy left before b2 was chosen, so only the witness knows of b2, and its disk may be old or empty. |
+| Name b2 in the configuration while both sites are in sync | It seems safe, but a promotion then waits for a node that holds nothing, in the site that has just had a fault. It was not modelled. |
+
+A second copy in each site avoids the wait. So does a new copy on b2, which records as soon as it is placed there, as `repair_after` or a drain does.
