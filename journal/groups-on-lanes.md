@@ -15,7 +15,7 @@ would have needed a migration, and would have been lost with the catalog.
 ## How many lanes a group takes
 The witness's work at a cut grows with the copies: 12,000 groups of four shards cost it about 3 s of CPU, against 0.6 s with one each. An empty shard carries no load. So an import gives a group no more shards than
 volumes, and it gets more as it grows. `group create` takes every lane at once. Growing from one would have cost a reconfiguration for each volume, and volumes that are created in parallel, or during a split, would have shared a lane for good.
-A fleet of 12,000 small groups should therefore be imported.
+It does so only while the catalog has [fewer than 2,000 shards to spare](stampede.md#with-lanes).
 
 Within a bundle, volumes are dealt in turn. Dealing by size would put a group's small, busy journals on one lane.
 

@@ -67,4 +67,7 @@ The model of membership takes leases to do their job, so it cannot show this, an
 | Have a promotion stop b2 first | The copy left before b2 was chosen, so only the witness knows of b2, and its disk may be old or empty. |
 | Name b2 in the configuration while both sites are in sync | It seems safe, but a promotion then waits for a node that holds nothing, in the site that has just had a fault. It was not modelled. |
 
-A second copy in each site avoids the wait. So does a new copy on b2, which records as soon as it is placed there, as `repair_after` or a drain does.
+A second copy in each site avoids the wait. So does a new copy on b2, which records as soon as a rebuild places it there.
+
+That last case showed that the history exists already, wherever the promoted site has a second stale copy which neither the witness nor the promoted copy reaches. It is now listed with the
+promotion beside a hidden survivor, and `histories/one_trip.rs` replays it. Letting any node record would extend it to every group with one copy a site, from the moment of the first fault.

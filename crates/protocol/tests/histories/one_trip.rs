@@ -6,7 +6,7 @@ use twinsite_protocol::types::ids::{Peer, Site};
 use twinsite_protocol::types::layout::ResyncLimit;
 use twinsite_protocol::witness::WitnessInput;
 
-use crate::cluster::{A, B, Cluster, WITNESS};
+use crate::cluster::{A, B, Cluster, SPARE_B, WITNESS};
 
 const SURVIVOR: Peer = Peer::Node(A);
 
@@ -64,4 +64,24 @@ fn a_witness_that_has_forgotten_the_last_request_is_asked_in_full() {
     cluster.tell_witness(WitnessInput::Recall(vec![recollection]));
     cluster.write(Site::A, 0..1, 8);
     assert_eq!(cluster.writes_at_risk(), 2);
+}
+
+/// The stale copy is being replaced, and the survivor records at the new one, which no promotion tells.
+#[test]
+#[should_panic(expected = "both sites serve")]
+fn known_issue_a_survivor_serves_through_a_copy_that_a_promotion_has_not_reached() {
+    let mut cluster = split();
+    cluster.stop(B);
+    cluster.place(&[A, SPARE_B], &[B]);
+    cluster.heal_link();
+    cluster.write(Site::A, 0..1, 8);
+    cluster.run_for(3000);
+    cluster.cut(&[SURVIVOR, Peer::Node(SPARE_B)], &[WITNESS, Peer::Node(B)]);
+    cluster.restart(B);
+    cluster.run_for(3000);
+    cluster.promote(Site::B);
+    cluster.run_for(4000);
+    assert_eq!(cluster.serving_members(), Some([B].into()));
+    let serving = cluster.serving_nodes();
+    assert!(!serving.contains(&SURVIVOR), "both sites serve");
 }

@@ -127,10 +127,10 @@ fn plan(
             "enough nodes are open in each site"
         );
         let mut group = Group::new(name, prefer, options, placements);
-        // An empty shard carries no load, and costs the witness as much as any. So only a group whose
-        // volumes are unknown, and whose shape the operator has left open, gets every lane at once.
-        let wanted =
-            if (totals.volumes, options.shards) == (0, 1) { u64::MAX } else { totals.volumes };
+        let wanted = match (totals.volumes, options.shards) {
+            (0, 1) => lanes::shards_in_advance(state.wanted.groups()),
+            (volumes, _) => volumes,
+        };
         lanes::spread(&mut group, wanted, |node| state.reports.lanes(node), &[]);
         group.options.shards = group.shards_placed();
         let id = group.id;

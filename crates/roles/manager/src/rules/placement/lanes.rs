@@ -8,6 +8,16 @@ use crate::catalog::Group;
 /// The other shards that a group may have are kept for its growth onto more nodes.
 const SPREAD_MAX: u16 = SHARDS_MAX / 2;
 
+/// A shard with no volume carries no load, and costs a failover as much as any. So many add about a tenth
+/// of a second to one.
+const SPARE_SHARDS_MAX: usize = 2000;
+
+/// How many shards a new group may take before its volumes are known. It gets more with each volume.
+pub(crate) fn shards_in_advance<'a>(groups: impl Iterator<Item = &'a Group>) -> u64 {
+    let spare = |it: &Group| usize::from(it.options.shards).saturating_sub(it.volumes.len().max(1));
+    1 + SPARE_SHARDS_MAX.saturating_sub(groups.map(spare).sum()) as u64
+}
+
 /// Adds shards on the group's own nodes until it has `wanted`, or no lane is free. `former` are the
 /// lanes that still hold a copy of the group without a placement.
 pub(crate) fn spread(
@@ -35,5 +45,34 @@ pub(crate) fn spread(
         };
         let Some((.., new)) = (0..bundles.count()).filter_map(next_in).min() else { return };
         group.placements.extend(new);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use twinsite_protocol::types::ids::Site;
+
+    use super::*;
+
+    #[test]
+    fn groups_take_lanes_in_advance_only_while_few_shards_are_spare() {
+        let mut groups = Vec::<Group>::new();
+        let create = |groups: &mut Vec<Group>| {
+            let placement =
+                |site: Site| Placement { shard: ShardIndex(0), site, node: NodeId(site as u64) };
+            let placements = Site::BOTH.map(placement).into();
+            let mut group = Group::new("g".parse().unwrap(), Site::A, <_>::default(), placements);
+            spread(&mut group, shards_in_advance(groups.iter()), |_| 4, &[]);
+            group.options.shards = group.shards_placed();
+            groups.push(group);
+            groups[groups.len() - 1].options.shards
+        };
+        let shards = Vec::from_iter((0..1000).map(|_| usize::from(create(&mut groups))));
+        assert_eq!((shards[600], shards[999]), (4, 1));
+        assert_eq!(shards.iter().sum::<usize>(), 1000 + SPARE_SHARDS_MAX);
+        for shard in (0..4).map(ShardIndex) {
+            groups[0].add_volume("v".parse().unwrap(), shard, 512);
+        }
+        assert_eq!(create(&mut groups), 4);
     }
 }
