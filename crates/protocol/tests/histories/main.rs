@@ -24,6 +24,7 @@ mod one_trip;
 mod pacing;
 mod passed_over;
 mod paused_gateway;
+mod read_trips;
 mod refill;
 mod repairs;
 mod resync;
