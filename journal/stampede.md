@@ -86,3 +86,10 @@ the target is 200. It now hands over 256 at a time, and they stalled for 114 and
   and in memory, stalled for 1.06 s at most. Stopping every process for 14 s gives 14.2 and 16.0 s, and hanging every node's
   disk for as long gives 15.0 and 16.2 s. Either would explain it, and neither is proved. The audit's diary now says when the
   machine or its disk stood still.
+
+## With lanes
+The cost follows the shards. A profile of `examples/stampede.rs` with 3,000 groups of four divides the witness's time into encoding and decoding (35%), making announcements (19%),
+taking reports in (10%), the proposer's rules (11%) and much else. A node's lane needs 40% of the witness's time. So no change to the witness alone, threads included, brings 48,000 shards under 2 s.
+
+But 12,000 volumes need only 12,000 shards. The other 36,000 were empty ones, which `group create` took in advance. It now takes them only while the catalog has fewer than 2,000 to spare,
+and later groups gain a shard with each volume, as imported ones do. Halden's 600 groups are created as before, and no way of creating its 12,000 volumes gives it more than about 14,000 shards.
