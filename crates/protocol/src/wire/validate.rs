@@ -28,8 +28,8 @@ use crate::types::validate::{
     tail_limits, volume_size,
 };
 use crate::wire::message::{
-    FurtherRaise, GroupMessage, MemberState, Opening, PeerStatus, Progress, Raise, Reached, Reply, Request,
-    ResyncMessage, ViewMessage, ViewNonce, Watermark, WatermarkRequest,
+    FurtherRaise, GroupMessage, MemberState, Opening, PeerStatus, Progress, Raise, Reached, Reply,
+    Request, ResyncMessage, ViewMessage, ViewNonce, Watermark, WatermarkRequest,
 };
 
 /// The most bytes of data in one chunk.

@@ -200,7 +200,8 @@ impl GroupRecord {
             }
             progress.claims.insert(node, claim);
         }
-        let raise = raise.as_ref().filter(|_| active_config.id == config && active_config.has(node));
+        let raise =
+            raise.as_ref().filter(|_| active_config.id == config && active_config.has(node));
         let is_raised = raise.is_some();
         if let Some(&Raise { position, ref recorders, layout_revision, at_risk }) = raise {
             progress.layout_revision = progress.layout_revision.max(layout_revision);

@@ -32,7 +32,9 @@ use crate::types::ids::{NodeId, Peer, WitnessId};
 use crate::types::position::{Index, Position};
 use crate::types::status::Exposure;
 use crate::util::tables::{SmallMap, SmallVec};
-use crate::wire::message::{FurtherRaise, GroupMessage, MemberState, Raise, Watermark, WatermarkRequest};
+use crate::wire::message::{
+    FurtherRaise, GroupMessage, MemberState, Raise, Watermark, WatermarkRequest,
+};
 
 /// What a member has asked of the recorders and heard from them, under one configuration.
 #[derive(Default)]

@@ -53,7 +53,8 @@ impl Ring {
     /// Begins a run with an empty batch. A new file is written in full, so that no append has to allocate.
     pub(super) fn begin(dir: &Path) -> io::Result<Ring> {
         let path = dir.join(FILE);
-        let file = File::options().write(true).create(true).truncate(false).mode(0o600).open(path)?;
+        let file =
+            File::options().write(true).create(true).truncate(false).mode(0o600).open(path)?;
         if file.metadata()?.len() != LEN {
             file.set_len(0)?;
             let zeros = vec![0; 1 << 16];
@@ -76,7 +77,8 @@ impl Ring {
     pub(super) fn prepare<T: Serialize>(&self, items: &[T]) -> Append {
         let (salt, last) = self.last;
         let body = checksummed::encode(&(last + 1, items));
-        let mut bytes = [&salt.to_le_bytes(), &(body.len() as u64).to_le_bytes(), &body[..]].concat();
+        let mut bytes =
+            [&salt.to_le_bytes(), &(body.len() as u64).to_le_bytes(), &body[..]].concat();
         bytes.resize(bytes.len().next_multiple_of(SECTOR), 0);
         let fits = self.end % LEN + bytes.len() as u64 <= LEN;
         Append { bytes, offset: if fits { self.end } else { self.end.next_multiple_of(LEN) } }

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 
 use twinsite_protocol::types::ids::{GroupId, Peer, WitnessId};
 use twinsite_protocol::types::time::Instant;
-use twinsite_protocol::witness::{GroupRecord, RecordChange, SaveId, Witness, WitnessInput, WitnessOutput};
+use twinsite_protocol::witness::{
+    GroupRecord, RecordChange, SaveId, Witness, WitnessInput, WitnessOutput,
+};
 
 use super::{DiskHealth, Happening, Input, Notice, World};
 use crate::agenda::Time;

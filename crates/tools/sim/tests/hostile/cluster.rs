@@ -16,7 +16,9 @@ use twinsite_protocol::types::status::ReplicaStatus;
 use twinsite_protocol::types::store::StoreOp;
 use twinsite_protocol::types::time::{Instant, TICK};
 use twinsite_protocol::wire::message::{GroupMessage, Message};
-use twinsite_protocol::witness::{GroupRecord, RecordChange, SaveId, Witness, WitnessInput, WitnessOutput};
+use twinsite_protocol::witness::{
+    GroupRecord, RecordChange, SaveId, Witness, WitnessInput, WitnessOutput,
+};
 use twinsite_protocol::{Effect, Event, Machine};
 use twinsite_storage::{Checkpoint, Geometry, Journal, Recovered, SimDisk, Store, recover};
 
