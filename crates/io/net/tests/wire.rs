@@ -218,7 +218,13 @@ fn the_format_is_pinned() {
     let mut bytes =
         Hello { from, to, channel: Channel::Data, connection: ConnectionId(3), compress: true }
             .encode();
-    assert_eq!(&bytes[..30], b"twinsite\x11\0g\x01\0\0\0n\x02\0\0\0\x01\x03\0\0\0\0\0\0\0\x01");
+    let expected = [
+        &b"twinsite\x11\0"[..],
+        b"g\x01\0\0\0\0\0\0\0",
+        b"n\x02\0\0\0\0\0\0\0",
+        b"\x01\x03\0\0\0\0\0\0\0\x01",
+    ];
+    assert_eq!(&bytes[..38], expected.concat());
     bytes[8] = 1;
     assert_eq!(Hello::decode(&bytes), Err(HelloError::Version(1)));
 }

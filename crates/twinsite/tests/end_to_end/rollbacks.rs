@@ -12,7 +12,16 @@ const BLOCK: u64 = 4 * KIB;
 
 /// A lab in sync, in which one block has been written.
 fn lab() -> Lab {
-    let lab = Lab::with_volume("8MiB");
+    written(Lab::up(""))
+}
+
+/// The same, for a test that takes the catalog away. On etcd, the data sites have managers too.
+fn lab_with_one_manager() -> Lab {
+    written(Lab::up("--catalog embedded"))
+}
+
+fn written(lab: Lab) -> Lab {
+    lab.add_volume("v", "g", "a", "8MiB");
     lab.fill("a", "v", 0, BLOCK);
     lab.wait_in_sync();
     lab
@@ -125,7 +134,7 @@ fn expect_the_witness_to_wait(lab: &Lab, at: &str) {
 
 #[test]
 fn the_witness_waits_if_it_goes_back_with_the_survivor_and_the_gateway() {
-    let lab = lab();
+    let lab = lab_with_one_manager();
     control(&lab, "kill", &["b-node-0"]);
     lab.wait_alone_at("g", "a");
     lab.fill("a", "v", 0, BLOCK);
@@ -139,7 +148,7 @@ fn the_witness_waits_if_it_goes_back_with_the_survivor_and_the_gateway() {
 
 #[test]
 fn the_witness_waits_for_the_manager_to_tell_it_of_a_split_that_all_have_forgotten() {
-    let lab = lab();
+    let lab = lab_with_one_manager();
     control(&lab, "pause", &["witness-0"]);
     back_up(&lab, &["a-node-0"]);
     eventually("a read is served", || serves(&lab, "a"));
@@ -181,7 +190,7 @@ fn back_up_the_catalog_once(lab: &Lab, is_wanted: fn(&Value) -> bool) {
 
 /// Site b is promoted, and is down when the third site is lost. The former survivor then starts.
 fn a_former_survivor_beside_an_empty_third_site() -> (Lab, Vec<u8>) {
-    let lab = lab();
+    let lab = lab_with_one_manager();
     control(&lab, "power-loss", &["b"]);
     lab.wait_alone_at("g", "a");
     lab.fill("a", "v", 0, BLOCK);
@@ -235,7 +244,7 @@ fn the_witness_waits_for_the_operator_before_a_group_is_rebuilt_around_a_survivo
 
 #[test]
 fn the_witness_waits_after_a_total_loss_of_power_until_a_command_or_the_manager_ends_that() {
-    let lab = lab();
+    let lab = lab_with_one_manager();
     let written = lab.fill("a", "v", 0, BLOCK);
     let lose_power = || {
         control(&lab, "power-loss", &["witness", "a", "b"]);

@@ -127,7 +127,8 @@ fn a_node_that_comes_back_empty_with_fewer_lanes_takes_its_groups_again() {
 
 #[test]
 fn a_node_is_needed_for_what_only_a_later_lane_holds() {
-    let lab = Lab::up("--lanes 4");
+    // Both sites go down, and etcd would have no majority.
+    let lab = Lab::up("--lanes 4 --catalog embedded");
     lab.admin("group create first --prefer a").succeeds();
     let rows = "group,volume,size_bytes,prefer_site\ng,v0,67108864,a\ng,v1,67108864,a\n";
     std::fs::write(lab.path("rows.csv"), rows).unwrap();
