@@ -1,6 +1,6 @@
 //! The decoders, fed with good, damaged and hostile bytes.
 
-use bytes::Bytes;
+use bytes::{BufMut, Bytes};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use serde::{Deserialize, Serialize};
