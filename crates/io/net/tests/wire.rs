@@ -43,9 +43,12 @@ fn decode<P: Payload>(
     step: usize,
 ) -> (Vec<P>, Result<(), FrameError>) {
     let (mut inbox, mut messages) = (Inbox::new(channel), Vec::new());
+    let (mut taken, mut arrived) = (0, 0);
     let outcome = bytes.chunks(step).try_for_each(|chunk| {
-        inbox.room(chunk.len()).put_slice(chunk);
-        while inbox.deliver_frame(|message| messages.push(message))?.is_some() {}
+        arrived += chunk.len();
+        let mut rest = &bytes[taken..arrived];
+        while inbox.deliver_frame(&mut rest, |message| messages.push(message))?.is_some() {}
+        taken = arrived - rest.len();
         Ok(())
     });
     (messages, outcome)
@@ -218,7 +221,13 @@ fn the_format_is_pinned() {
     let mut bytes =
         Hello { from, to, channel: Channel::Data, connection: ConnectionId(3), compress: true }
             .encode();
-    assert_eq!(&bytes[..30], b"twinsite\x11\0g\x01\0\0\0n\x02\0\0\0\x01\x03\0\0\0\0\0\0\0\x01");
+    let expected = [
+        &b"twinsite\x11\0"[..],
+        b"g\x01\0\0\0\0\0\0\0",
+        b"n\x02\0\0\0\0\0\0\0",
+        b"\x01\x03\0\0\0\0\0\0\0\x01",
+    ];
+    assert_eq!(&bytes[..38], expected.concat());
     bytes[8] = 1;
     assert_eq!(Hello::decode(&bytes), Err(HelloError::Version(1)));
 }
