@@ -27,6 +27,7 @@ use std::sync::atomic::AtomicBool;
 
 use anyhow::Context;
 use signal_hook::consts::{SIGINT, SIGTERM};
+use twinsite_busy_poll::BusyPoll;
 
 pub use args::BenchArgs;
 use args::{Command, MergeArgs, OutputArgs};
@@ -108,6 +109,11 @@ fn conclude(reports: &[Report], output: &OutputArgs) -> anyhow::Result<()> {
 
 fn write(path: &Path, text: &str) -> anyhow::Result<()> {
     std::fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// The generator and the floor poll between steady requests on the machines on which the mirror does.
+fn busy_poll() -> BusyPoll {
+    BusyPoll::new(std::thread::available_parallelism().is_ok_and(|cores| cores.get() >= 8))
 }
 
 /// The first signal lets the run clean up before it ends. The second ends it at once.

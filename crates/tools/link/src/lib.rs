@@ -2,14 +2,14 @@
 //!
 //! A [`Route`] is a listening address that leads to one process, for the use of one other. The
 //! `switchboard` answers there and dials the target. From then on each direction of the connection
-//! is a flow in a `direction`: one direction of one link, with its own queue, speed and delay.
+//! is a flow of the `relay`, in one direction of one link, which has its own queue, speed and delay.
 //! A cut closes a `gate`, which holds a flow's bytes and its end until the gate opens again.
 
 mod command;
 pub mod control;
-mod direction;
 mod gate;
 mod link;
+mod relay;
 mod settings;
 mod switchboard;
 

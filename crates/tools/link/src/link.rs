@@ -1,6 +1,5 @@
 //! The running link.
 
-use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::net::SocketAddr;
@@ -9,8 +8,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::{Builder, Runtime};
 
-use crate::direction::Direction;
 use crate::gate::Gates;
+use crate::relay::{Direction, Relay};
 use crate::settings::{Cut, End, Place, Route, Shape};
 use crate::switchboard::{self, Line, Way};
 
@@ -18,6 +17,7 @@ use crate::switchboard::{self, Line, Way};
 pub struct Link {
     shape: Shape,
     switchboard: Runtime,
+    relay: Arc<Relay>,
     directions: HashMap<(Place, Place), Arc<Direction>>,
     gates: Gates,
 }
@@ -36,7 +36,8 @@ impl Link {
             .thread_name("switchboard")
             .enable_all()
             .build()?;
-        Ok(Link { shape, switchboard, directions: HashMap::new(), gates: Gates::default() })
+        let relay = Arc::new(Relay::start(shape.bandwidth)?);
+        Ok(Link { shape, switchboard, relay, directions: HashMap::new(), gates: Gates::default() })
     }
 
     /// Returns the address to connect to, which matters if `route.listen` has port 0.
@@ -44,8 +45,9 @@ impl Link {
         let line = Line {
             target: route.target,
             round_trip: self.shape.round_trip(route.from.place, route.to.place),
-            out: self.way(&route.from, &route.to)?,
-            back: self.way(&route.to, &route.from)?,
+            relay: self.relay.clone(),
+            out: self.way(&route.from, &route.to),
+            back: self.way(&route.to, &route.from),
         };
         let _context = self.switchboard.enter();
         switchboard::open(route.listen, line)
@@ -54,7 +56,7 @@ impl Link {
     /// Puts these cuts in force and heals all others.
     pub fn set_cuts(&mut self, cuts: &BTreeSet<Cut>) {
         self.gates.close_only(cuts);
-        self.directions.values().for_each(|direction| direction.review_gates());
+        self.relay.review_gates();
     }
 
     pub fn stats(&self) -> Stats {
@@ -66,21 +68,12 @@ impl Link {
         }
     }
 
-    fn way(&mut self, from: &End, to: &End) -> io::Result<Way> {
-        let direction = match self.directions.entry((from.place, to.place)) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => {
-                let name = format!("{}>{}", from.place.name(), to.place.name());
-                let delay = self.shape.round_trip(from.place, to.place) / 2;
-                let jitter = self.shape.jitter(from.place, to.place) / 2;
-                entry.insert(Arc::new(Direction::start(
-                    &name,
-                    delay,
-                    jitter,
-                    self.shape.bandwidth,
-                )?))
-            }
-        };
-        Ok(Way { direction: direction.clone(), gate: self.gates.between(from, to) })
+    fn way(&mut self, from: &End, to: &End) -> Way {
+        let direction = self.directions.entry((from.place, to.place)).or_insert_with(|| {
+            let delay = self.shape.round_trip(from.place, to.place) / 2;
+            let jitter = self.shape.jitter(from.place, to.place) / 2;
+            Arc::new(Direction::new(delay, jitter, self.shape.bandwidth))
+        });
+        Way { direction: direction.clone(), gate: self.gates.between(from, to) }
     }
 }

@@ -1,4 +1,4 @@
-//! Answers connections, plays out their handshake and hands them to the directions.
+//! Answers connections, plays out their handshake and hands them to the relay.
 
 use std::io;
 use std::net::SocketAddr;
@@ -10,8 +10,8 @@ use tokio::io::Interest;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
 
-use crate::direction::{Direction, Flow};
 use crate::gate::Gate;
+use crate::relay::{Direction, Flow, Relay};
 
 /// When Linux gives up on a handshake that nobody answers.
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(127);
@@ -24,6 +24,7 @@ const RECEIVE_BUFFER_BYTES: u32 = 512 << 10;
 pub(crate) struct Line {
     pub(crate) target: SocketAddr,
     pub(crate) round_trip: Duration,
+    pub(crate) relay: Arc<Relay>,
     pub(crate) out: Way,
     pub(crate) back: Way,
 }
@@ -34,8 +35,8 @@ pub(crate) struct Way {
 }
 
 impl Way {
-    fn carry(&self, source: std::net::TcpStream, sink: std::net::TcpStream) {
-        self.direction.carry(Flow { source, sink, gate: self.gate.clone() });
+    fn flow(&self, source: std::net::TcpStream, sink: std::net::TcpStream) -> Flow {
+        Flow::new(source, sink, self.gate.clone(), self.direction.clone())
     }
 }
 
@@ -56,7 +57,7 @@ fn new_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
     // Both only sharpen the timing: a default such as BBR would pace what the direction has timed.
     let _ = sockopt::set_tcp_congestion(&socket, "reno");
-    let _ = crate::direction::stamp_arrivals(&socket);
+    let _ = crate::relay::stamp_arrivals(&socket);
     Ok(socket)
 }
 
@@ -88,7 +89,7 @@ async fn put_through(caller: TcpStream, line: Arc<Line>) -> io::Result<()> {
     }
     let callee = new_socket(line.target)?.connect(line.target).await?;
     let (caller, callee) = (caller.into_std()?, callee.into_std()?);
-    line.out.carry(caller.try_clone()?, callee.try_clone()?);
-    line.back.carry(callee, caller);
+    let out = line.out.flow(caller.try_clone()?, callee.try_clone()?);
+    line.relay.carry([out, line.back.flow(callee, caller)]);
     Ok(())
 }

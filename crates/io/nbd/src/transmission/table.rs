@@ -77,6 +77,7 @@ pub struct Table<V> {
     /// It is made for the first socket.
     epoll: Option<AsyncFd<OwnedFd>>,
     events: Vec<Event>,
+    expects_events: bool,
     buffer: Vec<u8>,
     /// The task that polls the table.
     owner: Waker,
@@ -110,6 +111,7 @@ impl<V> Table<V> {
             timer: None,
             epoll: None,
             events: Vec::with_capacity(EVENTS_MAX),
+            expects_events: false,
             buffer: vec![0; READ_MAX],
             owner: Waker::noop().clone(),
         }
@@ -228,6 +230,11 @@ impl<V> Table<V> {
         !self.due.is_empty() || !self.answered.is_empty()
     }
 
+    /// Makes the next poll ask the kernel, without waiting for the runtime to report the sockets.
+    pub fn expect_events(&mut self) {
+        self.expects_events = true;
+    }
+
     /// Passes a bounded batch of requests to the backend. `cx` is woken when there may be more to do.
     pub fn poll(&mut self, cx: &mut Context<'_>, backend: &mut impl Backend<Volume = V>) {
         self.owner.clone_from(cx.waker());
@@ -271,7 +278,7 @@ impl<V> Table<V> {
 
     fn collect_events(&mut self, cx: &mut Context<'_>) {
         // The runtime may not have noticed a hang-up yet.
-        let mut must_ask = !self.due.is_empty();
+        let mut must_ask = std::mem::take(&mut self.expects_events) || !self.due.is_empty();
         while let Some(epoll) = &self.epoll {
             match epoll.poll_read_ready(cx) {
                 Poll::Ready(Ok(mut ready)) => ready.clear_ready(),

@@ -11,6 +11,7 @@ use rustix::time::{
     timerfd_settime,
 };
 use socket2::Socket;
+use twinsite_busy_poll::BusyPoll;
 
 const TIMER: Token = Token(usize::MAX);
 
@@ -32,6 +33,9 @@ pub(super) struct Poller {
     timer: OwnedFd,
     /// The time for which the timer was last set.
     armed_for: Option<Instant>,
+    /// Under load, a timer and a wake-up for each request would cost more than the request, and the
+    /// server would pay for the wake-up.
+    busy_poll: BusyPoll,
 }
 
 impl Poller {
@@ -39,7 +43,8 @@ impl Poller {
         let poll = Poll::new()?;
         let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
         poll.registry().register(&mut SourceFd(&timer.as_raw_fd()), TIMER, Interest::READABLE)?;
-        Ok(Poller { poll, events: Events::with_capacity(256), timer, armed_for: None })
+        let (events, busy_poll) = (Events::with_capacity(256), crate::busy_poll());
+        Ok(Poller { poll, events, timer, armed_for: None, busy_poll })
     }
 
     pub(super) fn watch(&self, stream: Socket, key: u32) -> io::Result<Socket> {
@@ -56,13 +61,17 @@ impl Poller {
         self.poll.registry().reregister(source, Token(key as usize), Interest::READABLE | room)
     }
 
+    pub(super) fn note_sent(&mut self) {
+        self.busy_poll.worked();
+    }
+
     /// This may return before `until`, with nothing ready.
     pub(super) fn wait(
         &mut self,
         until: Option<Instant>,
         ready: &mut Vec<Ready>,
     ) -> io::Result<()> {
-        let timeout = until.map_or(Ok(TICK), |until| self.timeout_for(until))?;
+        let timeout = self.timeout_for(until)?;
         match self.poll.poll(&mut self.events, Some(timeout)) {
             Err(error) if error.kind() == io::ErrorKind::Interrupted => return Ok(()),
             other => other?,
@@ -74,15 +83,19 @@ impl Poller {
                 closed: event.is_read_closed(),
             }
         }));
+        if !ready.is_empty() {
+            self.busy_poll.worked();
+        }
         Ok(())
     }
 
     /// Sets the timer if it is not set for `target` already.
-    fn timeout_for(&mut self, target: Instant) -> io::Result<Duration> {
+    fn timeout_for(&mut self, target: Option<Instant>) -> io::Result<Duration> {
         let now = Instant::now();
-        if target <= now + SLEEP_MIN {
+        if target.is_some_and(|target| target <= now + SLEEP_MIN) || self.busy_poll.should_poll() {
             return Ok(Duration::ZERO);
         }
+        let Some(target) = target else { return Ok(TICK) };
         if self.armed_for.replace(target) != Some(target) {
             self.arm(target - now)?;
         }

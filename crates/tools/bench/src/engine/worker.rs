@@ -105,6 +105,7 @@ impl<'a> Sockets<'a> {
             let failed = Completion { op, due, ended: Instant::now(), outcome: Outcome::Error };
             return self.shared.completions.push(failed);
         };
+        self.poller.note_sent();
         let result = connection.submit(op, due, &mut self.shared);
         if let Err(error) = result.and(connection.watch_room(&self.poller, op.place.volume)) {
             self.fail(op.place.volume, &error);

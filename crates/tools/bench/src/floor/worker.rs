@@ -43,6 +43,7 @@ impl Batch {
 /// Serves the clients that it is sent, until their channel closes.
 pub(super) async fn run(mut ring: Ring, budgets: Budgets, mut clients: UnboundedReceiver<Client>) {
     let (mut table, mut batch) = (Table::new(budgets), Batch::default());
+    let mut busy_poll = crate::busy_poll();
     poll_fn(|cx| {
         while let Poll::Ready(client) = clients.poll_recv(cx) {
             let Some(client) = client else { return Poll::Ready(()) };
@@ -58,9 +59,11 @@ pub(super) async fn run(mut ring: Ring, budgets: Budgets, mut clients: Unbounded
         if !batch.0.is_empty() {
             batch.commit(&mut ring, &mut table);
             while table.flush() {}
-            if table.is_busy() {
-                cx.waker().wake_by_ref();
-            }
+            busy_poll.worked();
+        }
+        if table.is_busy() || busy_poll.should_poll() {
+            table.expect_events();
+            cx.waker().wake_by_ref();
         }
         Poll::Pending
     })

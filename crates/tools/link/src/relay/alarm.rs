@@ -43,15 +43,10 @@ impl Alarm {
 }
 
 /// Learns how late this machine wakes a thread, sets the alarm that much early, and polls through
-/// the rest. In dense traffic that would be a busy loop, so it then makes up only for the lateness that
-/// most wake-ups have. Polling is rationed besides.
+/// the rest. Polling is rationed, so that dense traffic does not turn it into a busy loop.
 pub(super) struct EarlyRiser {
     alarm: Alarm,
-    /// For sparse traffic, and for dense.
-    leads: [Duration; 2],
-    /// The latest deadline, and a running mean of the time between deadlines.
-    last_due: Instant,
-    gap: Duration,
+    lead: Duration,
     /// When the polling done so far will have been paid for.
     in_debt_until: Instant,
 }
@@ -61,16 +56,12 @@ impl EarlyRiser {
     /// Nine steps up for each step down settle where nine wake-ups in ten are in time.
     const STEP_UP: Duration = Duration::from_nanos(4500);
     const STEP_DOWN: Duration = Duration::from_nanos(500);
-    /// With deadlines this close, the steps settle where one in three is early.
-    const DENSE_GAP: Duration = Duration::from_micros(400);
-    const DENSE_STEP_UP: Duration = Duration::from_nanos(250);
     /// Polling may take one part in this many of the time.
     const RATION: u32 = 8;
     const CREDIT: Duration = Duration::from_millis(10);
 
     pub(super) fn new(alarm: Alarm) -> EarlyRiser {
-        let (leads, now) = ([Self::LONGEST_LEAD / 2, Duration::ZERO], Instant::now());
-        EarlyRiser { alarm, leads, last_due: now, gap: Self::DENSE_GAP, in_debt_until: now }
+        EarlyRiser { alarm, lead: Self::LONGEST_LEAD / 2, in_debt_until: Instant::now() }
     }
 
     pub(super) fn sleep(
@@ -84,22 +75,15 @@ impl EarlyRiser {
         let Some(due) = deadline.filter(|due| affordable && *due > start) else {
             return self.alarm.sleep(poll, events, deadline);
         };
-        if due > self.last_due {
-            let gap = due - std::mem::replace(&mut self.last_due, due);
-            self.gap = (self.gap * 15 + gap.min(Self::DENSE_GAP * 8)) / 16;
-        }
-        let is_dense = self.gap < Self::DENSE_GAP;
-        let lead = &mut self.leads[usize::from(is_dense)];
-        let rise = due - *lead;
+        let rise = due - self.lead;
         self.alarm.sleep(poll, events, Some(rise))?;
         let end = Instant::now();
         if rise <= start {
             self.in_debt_until = self.in_debt_until.max(start) + (end - start) * Self::RATION;
         } else if end > due {
-            let step = if is_dense { Self::DENSE_STEP_UP } else { Self::STEP_UP };
-            *lead = (*lead + step).min(Self::LONGEST_LEAD);
+            self.lead = (self.lead + Self::STEP_UP).min(Self::LONGEST_LEAD);
         } else if end >= rise {
-            *lead = lead.saturating_sub(Self::STEP_DOWN);
+            self.lead = self.lead.saturating_sub(Self::STEP_DOWN);
         }
         Ok(())
     }

@@ -37,10 +37,6 @@ impl Wire {
         Wire { delay, jitter, wander, last_arrival: now, bandwidth, queue_span, idle_at: now }
     }
 
-    pub(super) fn packet_bytes(&self) -> usize {
-        self.bandwidth.bytes_in(PACKET_SPAN).clamp(SMALLEST_PACKET_BYTES, LARGEST_PACKET_BYTES)
-    }
-
     /// When the queue takes another packet, or None if it does now.
     pub(super) fn full_until(&self, now: Instant) -> Option<Instant> {
         (self.idle_at > now + self.queue_span).then(|| self.idle_at - self.queue_span)
@@ -57,6 +53,10 @@ impl Wire {
         self.last_arrival = self.last_arrival.max(self.idle_at + self.delay + self.wander.0);
         self.last_arrival
     }
+}
+
+pub(super) fn packet_bytes(bandwidth: Bandwidth) -> usize {
+    bandwidth.bytes_in(PACKET_SPAN).clamp(SMALLEST_PACKET_BYTES, LARGEST_PACKET_BYTES)
 }
 
 fn exponential(mean: Duration) -> Duration {
