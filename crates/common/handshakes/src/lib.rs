@@ -11,6 +11,7 @@ use std::net::IpAddr;
 use std::os::fd::AsFd;
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use rustix::process::{Resource, getrlimit};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
 
@@ -70,6 +71,13 @@ impl Handshakes {
     pub fn with_capacity(capacity: usize) -> Handshakes {
         let (silent, started) = Default::default();
         Handshakes(Arc::new(Mutex::new(Pools { capacity, last_number: 0, silent, started })))
+    }
+
+    /// For a listener at which so many `callers` may come at once. Beyond the default, each pool takes at
+    /// most a third of the files that the process may open.
+    pub fn for_up_to(callers: usize) -> Handshakes {
+        let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |it| it as usize);
+        Handshakes::with_capacity(callers.min(files / 3).max(CAPACITY))
     }
 
     pub fn admit(&self, source: Option<IpAddr>) -> Slot {

@@ -26,8 +26,7 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// request is [overdue](crate::Backend::is_overdue).
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// The most open connections. This includes those in their handshake, which have a much lower
-    /// limit of their own and so cannot use this one up.
+    /// The most connections that have chosen an export. A further one is closed.
     pub connections: usize,
     /// The most connections of one host, or of all clients without a certificate together. A further
     /// one is closed, so that no host can use up `connections`.
@@ -97,18 +96,16 @@ pub async fn accept<E: Exports + 'static>(
     exports: Rc<E>,
     limits: Limits,
 ) -> Infallible {
-    let (pace, hosts) = Default::default();
-    let server = Rc::new(Server { exports, tls, limits, pace, hosts });
-    let (slots, mut handshakes) = (Handshakes::default(), JoinSet::new());
-    let places = Arc::new(Semaphore::new(limits.connections));
+    let ((pace, hosts), places) = (Default::default(), Semaphore::new(limits.connections).into());
+    let server = Rc::new(Server { exports, tls, limits, pace, places, hosts });
+    // After a loss of power a host opens all its connections at once.
+    let (slots, mut handshakes) = (Handshakes::for_up_to(limits.host_connections), JoinSet::new());
     loop {
-        let next = async { (places.clone().acquire_owned().await, listener.accept().await) };
         tokio::select! {
-            (place, accepted) = next => match accepted {
+            accepted = listener.accept() => match accepted {
                 Ok(accepted) => {
-                    let place = place.expect("the semaphore is never closed");
                     let slot = slots.admit(accepted.origin.address());
-                    handshakes.spawn_local(server.clone().greet(accepted, slot, place));
+                    handshakes.spawn_local(server.clone().greet(accepted, slot));
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept an NBD connection");
@@ -132,6 +129,7 @@ struct Server<E> {
     tls: Option<Tls>,
     limits: Limits,
     pace: Pace,
+    places: Arc<Semaphore>,
     /// Each open connection holds a reference to its host's entry.
     hosts: RefCell<HashMap<Option<String>, Arc<()>>>,
 }
@@ -150,12 +148,11 @@ impl<E: Exports> Server<E> {
         self: Rc<Self>,
         Accepted { socket, client, origin }: Accepted,
         slot: Slot,
-        place: OwnedSemaphorePermit,
     ) {
         match slot.run(self.negotiate(socket, origin, &slot)).await {
             Err(Evicted) => tracing::debug!(%client, "evicted an NBD client in its handshake"),
             Ok(Ok(Some(chosen))) => {
-                if let failed @ Err(_) = self.hand_over(chosen, client.clone(), place) {
+                if let failed @ Err(_) = self.hand_over(chosen, client.clone()) {
                     log_ending(&client, &failed);
                 }
             }
@@ -209,8 +206,10 @@ impl<E: Exports> Server<E> {
         &self,
         Chosen { volume, session, socket, tls, host }: Chosen<E::Volume>,
         address: String,
-        place: OwnedSemaphorePermit,
     ) -> Result<(), ConnectionError> {
+        let Ok(place) = self.places.clone().try_acquire_owned() else {
+            return Err(ConnectionError::Refused("the server has too many connections".into()));
+        };
         let of_host = self.hosts.borrow_mut().entry(host).or_default().clone();
         if Arc::strong_count(&of_host) - 1 > self.limits.host_connections {
             return Err(ConnectionError::Refused("its host has too many connections".into()));

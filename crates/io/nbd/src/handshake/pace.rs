@@ -1,6 +1,6 @@
 //! Limits the share of the thread that handshakes take.
 //!
-//! Anybody who can connect can start a handshake, and the same thread carries every host's requests
+//! Anybody who can connect can start a handshake, and the lanes need the cores for the hosts' requests
 //! and the gateway's heartbeats. So handshakes take their steps one at a time, in the order in
 //! which they became ready, and rest in proportion to the time that the steps took.
 
