@@ -1,11 +1,13 @@
 //! A process's connections to its peers: which are up, and what is sent and received on them.
 //!
+//! - `backlog` says how far behind the heartbeats a peer's messages are.
 //! - `dialling` keeps a connection open while it has users.
 //! - `heartbeats` detects failures.
 //! - `leases` says what a process may rely on.
 //! - `path_test` finds paths that carry heartbeats but no data.
 //! - `peer` is the state that all these keep of one peer.
 
+mod backlog;
 mod dialling;
 mod heartbeats;
 mod leases;

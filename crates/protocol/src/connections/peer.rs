@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::backlog::Backlog;
 use crate::pace::PathPace;
 use crate::types::time::{Instant, LEASE};
 use crate::wire::heartbeat::{Heartbeat, LeaseCheck, PathVerdict};
@@ -31,6 +32,7 @@ pub(super) struct Connection {
     pub(super) data_stalled_since: Option<Instant>,
     /// How many messages the peer had sent by its last heartbeat.
     pub(super) announced: u64,
+    pub(super) backlog: Backlog,
     pub(super) owes_padding: bool,
     pub(super) awaits_ping: bool,
     pub(super) ping_answered: Option<Instant>,
@@ -57,6 +59,7 @@ impl Connection {
         (self.announced, self.owes_padding) = (heartbeat.sent, heartbeat.wants_padding);
         if heartbeat.sent > self.received {
             self.data_stalled_since.get_or_insert(now);
+            self.backlog.note_announced(now, heartbeat.sent);
         }
         let Some(echo) = heartbeat.echo.filter(|echo| *echo <= now) else { return };
         self.echoed = self.echoed.max(echo);
@@ -72,6 +75,7 @@ impl Connection {
     pub(super) fn count_message(&mut self) {
         self.received += 1;
         self.data_stalled_since = None;
+        self.backlog.note_received(self.received);
         if let Some((_, until, check)) = self.lease_deferred.take_if(|it| it.0 <= self.received) {
             self.checks.passed = self.checks.passed.max(check);
             self.lease_until = self.lease_until.max(until);

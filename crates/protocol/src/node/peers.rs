@@ -26,6 +26,9 @@ const SUSPICION_OF_BLOCKED: Duration = Duration::from_secs(3);
 /// after. No extra time is given when the whole link is lost, since a stampede may follow.
 const BLIP: Duration = Duration::from_millis(400);
 
+/// How often a member's messages are looked at, while they are late but arriving.
+const BACKLOG_POLL: Duration = Duration::from_millis(100);
+
 /// How long a new copy is given to hear of its placement and to connect.
 const FIRST_CONTACT: Duration = Duration::from_secs(3);
 
@@ -196,7 +199,15 @@ impl PeerReplica {
         };
         let since = *self.troubled_since.get_or_insert(onset.max(self.fellow_since));
         let due = since.max(connections.awake_since()) + grace;
-        cx.has_passed(due) && (!self.may_be_a_blip(cx) || cx.has_passed(due + BLIP))
+        cx.has_passed(due)
+            && (!self.may_be_a_blip(cx) || cx.has_passed(due + BLIP))
+            && !self.may_have_answered(cx, due)
+    }
+
+    /// A status waits behind the peer's data. Whether that is too slow is for the path's pace to say.
+    fn may_have_answered(&self, cx: &mut Cx, due: Instant) -> bool {
+        let is_arriving = cx.shared.connections.is_arriving_from_before(cx.now, self.id(), due);
+        is_arriving && !cx.has_passed(cx.now + BACKLOG_POLL)
     }
 
     fn may_be_a_blip(&self, cx: &Cx) -> bool {

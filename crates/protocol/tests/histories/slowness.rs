@@ -30,6 +30,26 @@ fn is_served(cluster: &mut Cluster, site: Site) -> bool {
 }
 
 #[test]
+fn a_member_whose_status_waits_behind_its_data_is_not_removed() {
+    let (mut cluster, all) = (Cluster::in_sync(), [A, B, SPARE_A, SPARE_B]);
+    cluster.place(&all, &[]);
+    cluster.await_members(&all);
+    cluster.run_for(1000);
+    cluster.slow_down(&[A, SPARE_A].map(Peer::Node), &[B, SPARE_B].map(Peer::Node));
+    for write in 0..600 {
+        cluster.submit(Site::A, write * 4..write * 4 + 4, 1);
+    }
+    cluster.run_for(50);
+    cluster.stop(SPARE_B);
+    for _ in 0..200 {
+        cluster.run_for(50);
+        let config = cluster.witness_config().unwrap();
+        assert!([A, B, SPARE_A].into_iter().all(|node| config.has(node)), "{config:?}");
+    }
+    assert_eq!(cluster.serving_members(), Some([A, B, SPARE_A].into()));
+}
+
+#[test]
 fn a_copy_with_a_slow_disk_never_calls_its_exit_clean() {
     let mut cluster = Cluster::in_sync();
     cluster.set_sync_time(A, 1000);

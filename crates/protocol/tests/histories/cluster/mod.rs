@@ -142,6 +142,8 @@ pub(crate) struct Cluster {
     cut: BTreeSet<Path>,
     /// The paths on which only heartbeats arrive.
     held: BTreeSet<Path>,
+    /// The paths that carry heartbeats, and one other message in each step.
+    slow: BTreeSet<Path>,
     /// If this is set, the requests of site a's gateway to [`A`] wait here.
     stalled: Option<VecDeque<Message>>,
     /// The paths that drop large messages, each with whether one has blocked its data channel.
@@ -275,6 +277,7 @@ impl Cluster {
             in_flight: BTreeMap::new(),
             is_split: false,
             cut: BTreeSet::new(),
+            slow: BTreeSet::new(),
             held: BTreeSet::new(),
             stalled: None,
             narrow: BTreeMap::new(),

@@ -56,6 +56,10 @@ impl Cluster {
         self.held.remove(&(from, to));
     }
 
+    pub(crate) fn slow_down(&mut self, these: &[Peer], those: &[Peer]) {
+        self.slow.extend(paths(these, those));
+    }
+
     pub(crate) fn drop_large_messages(&mut self, node: NodeId, other: Peer) {
         self.narrow
             .extend([(Peer::Node(node), other), (other, Peer::Node(node))].map(|it| (it, false)));
@@ -134,6 +138,13 @@ impl Cluster {
                 let held;
                 (held, queue) = queue.into_iter().partition(|it| matches!(it, Message::Group(..)));
                 self.in_flight.insert(path, held);
+            }
+            if self.slow.contains(&path) {
+                let mut waiting: VecDeque<_>;
+                (queue, waiting) =
+                    queue.into_iter().partition(|it| matches!(it, Message::Heartbeat(_)));
+                queue.extend(waiting.pop_front());
+                self.in_flight.insert(path, waiting);
             }
             queue.into_iter().for_each(|message| self.deliver(path, Some(message)));
         }

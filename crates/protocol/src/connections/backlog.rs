@@ -1,0 +1,59 @@
+//! How far a peer's messages lag behind its heartbeats, which take a channel of their own.
+
+use std::time::Duration;
+
+use super::Connections;
+use crate::types::ids::Peer;
+use crate::types::time::Instant;
+
+/// Messages are no longer arriving if none has come for this long.
+const GAP_MAX: Duration = Duration::from_millis(750);
+
+/// The messages that heartbeats have announced, and that have yet to arrive.
+#[derive(Default)]
+pub(super) struct Backlog(Option<Lag>);
+
+struct Lag {
+    /// No heartbeat before this time has announced any of them.
+    since: Instant,
+    /// How many messages the peer had sent by one heartbeat and by the latest, and when those came.
+    next: (u64, Instant),
+    latest: (u64, Instant),
+}
+
+impl Backlog {
+    /// A heartbeat says that more have been `sent` than have arrived.
+    pub(super) fn note_announced(&mut self, now: Instant, sent: u64) {
+        let latest = (sent, now);
+        self.0.get_or_insert(Lag { since: now, next: latest, latest }).latest = latest;
+    }
+
+    pub(super) fn note_received(&mut self, received: u64) {
+        self.0.take_if(|lag| lag.latest.0 <= received);
+        if let Some(lag) = self.0.as_mut().filter(|lag| lag.next.0 <= received) {
+            (lag.since, lag.next) = (lag.next.1, lag.latest);
+        }
+    }
+}
+
+impl Connections {
+    /// Whether messages that the peer may have sent before that `time` are still coming in.
+    pub(crate) fn is_arriving_from_before(&self, now: Instant, peer: Peer, time: Instant) -> bool {
+        self.connection(peer).is_some_and(|it| {
+            it.backlog.0.as_ref().is_some_and(|lag| lag.since < time)
+                && it.data_stalled_since.is_none_or(|since| now.since(since) < GAP_MAX)
+        })
+    }
+}
+
+#[test]
+fn a_backlog_that_never_empties_still_moves_on() {
+    let mut backlog = Backlog::default();
+    for beat in 0..100 {
+        backlog.note_announced(Instant(beat), beat + 5);
+        backlog.note_received(beat);
+        assert!(backlog.0.as_ref().is_some_and(|lag| beat - lag.since.0 <= 10));
+    }
+    backlog.note_received(104);
+    assert!(backlog.0.is_none());
+}
