@@ -36,13 +36,14 @@ fn a_member_whose_status_waits_behind_its_data_is_not_removed() {
     cluster.await_members(&all);
     cluster.run_for(1000);
     cluster.slow_down(&[A, SPARE_A].map(Peer::Node), &[B, SPARE_B].map(Peer::Node));
-    for write in 0..600 {
-        cluster.submit(Site::A, write * 4..write * 4 + 4, 1);
-    }
-    cluster.run_for(50);
     cluster.stop(SPARE_B);
-    for _ in 0..200 {
-        cluster.run_for(50);
+    for write in 0..4000 {
+        if write < 1000 {
+            cluster.submit(Site::A, write * 2..write * 2 + 2, 1);
+        }
+        if write > 700 {
+            cluster.step();
+        }
         let config = cluster.witness_config().unwrap();
         assert!([A, B, SPARE_A].into_iter().all(|node| config.has(node)), "{config:?}");
     }

@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{LocalSet, spawn_local};
@@ -93,6 +94,35 @@ async fn one_host_cannot_hold_every_connection() {
             stream.write_all(&bytes).await.unwrap();
             assert_eq!(stream.read_exact(&mut [0; 512]).await.is_ok(), is_served);
             open.push(stream);
+        }
+    };
+    LocalSet::new().run_until(test).await;
+}
+
+#[tokio::test]
+async fn thousands_of_hosts_that_connect_at_once_are_all_served() {
+    const HOSTS: usize = 3000;
+    let files = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).unwrap();
+    let test = async {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        spawn_local(serve(Listener::Tcp(listener), None, memory(), Limits::default()));
+        let mut hosts = Vec::new();
+        for _ in 0..HOSTS {
+            let mut host = TcpStream::connect(address).await.unwrap();
+            host.read_exact(&mut [0; 18]).await.unwrap();
+            hosts.push(host);
+        }
+        let mut bytes = encode_option(option::EXPORT_NAME, b"disk");
+        header(command::READ, 0, 512).encode(&mut bytes);
+        for step in [&[0, 0, 0, 3], &bytes[..]] {
+            for host in &mut hosts {
+                host.write_all(step).await.unwrap();
+            }
+        }
+        for host in &mut hosts {
+            host.read_exact(&mut [0; 512]).await.unwrap();
         }
     };
     LocalSet::new().run_until(test).await;
