@@ -10,6 +10,7 @@ mod laps;
 mod omission;
 mod opening;
 mod peer_status;
+mod recording;
 mod set_aside;
 mod slowness;
 mod space;
@@ -18,23 +19,24 @@ mod watermark;
 
 use self::laps::Laps;
 use self::omission::Omission;
+use self::recording::Recording;
 use self::set_aside::SetAside;
 use self::slowness::Dispute;
 use self::space::WritePolicy;
-use self::watermark::{Answers, Recorders};
+use self::watermark::Recorders;
 use super::durable_state::DurableReplica;
 use super::other_shards::OtherShards;
 use super::peers::{PeerReplica, PeerReplicas};
 use super::proposer_client::ProposerClient;
 use super::resync::{Allowances, Joiner, SourceQuery, Sources};
-use super::shared::{Caller, Cx, Shared, Written};
-use super::view::{Damage, OpenView, ViewQuery};
+use super::shared::{Cx, Shared, Written};
+use super::view::{ClientQuery, Damage, OpenView, ViewQuery};
 use crate::connections::Change;
 use crate::membership::Fitness;
 use crate::types::claim::Claim;
 use crate::types::class::Class;
 use crate::types::config::{Config, ConfigId, LogPoint};
-use crate::types::ids::{Lsn, NodeId, Peer, Site, VolumeId, WitnessId};
+use crate::types::ids::{Lsn, NodeId, Peer, Site, WitnessId};
 use crate::types::position::View;
 use crate::types::resync::Attempt;
 use crate::types::scrub::{Completeness, Rescrub};
@@ -50,12 +52,6 @@ use crate::wire::message::{
 /// How often a copy may work out its position again with no new event. A few rounds settle it. Two
 /// rules that undid each other would go on, and queue messages until the machine had no memory left.
 const ROUNDS_MAX: u32 = 1000;
-
-/// A gateway's read or block status request that is at the store.
-pub(super) struct ClientQuery {
-    pub(super) caller: Caller,
-    pub(super) volume: VolumeId,
-}
 
 /// Why a query was sent to the store, which decides who handles the answer.
 pub(super) enum Purpose {
@@ -89,7 +85,7 @@ pub(super) struct Replica {
     recorders: Recorders,
     /// This run's claim, while it is a member of a shard whose members lie in one site.
     claim: Option<Claim>,
-    watermark_answers: Answers,
+    recording: Recording,
     /// See [`Report::cleared_by`](crate::membership::Report::cleared_by).
     cleared_by: SmallVec<WitnessId>,
     /// The furthest write that any gateway has said was acknowledged.
@@ -147,7 +143,7 @@ impl Replica {
             proposer_client: ProposerClient::new(),
             recorders: Recorders::default(),
             claim: None,
-            watermark_answers: Answers::default(),
+            recording: Recording::default(),
             cleared_by: SmallVec::new(),
             acknowledged: None,
             omission: Omission::default(),
@@ -206,7 +202,8 @@ impl Replica {
         }
         self.joiner.advance(cx);
         let at_risk = self.at_risk(cx.durable);
-        self.proposer_client.report_progress(cx, self.trust == Fitness::Trusted, at_risk);
+        let is_known = !self.tail_in_doubt && self.recorders.have_informed_witnesses(cx);
+        self.proposer_client.report_progress(cx, self.trust == Fitness::Trusted, at_risk, is_known);
         self.proposer_client.report_tail_limits(cx, self.tail_limits(cx));
         if let Some((config, at_risk)) =
             cx.durable.recorded_count.filter(|_| cx.membership().is_none())
@@ -214,7 +211,7 @@ impl Replica {
             self.proposer_client.pass_on_count(cx, Progress { config, committed: None, at_risk });
         }
         self.ask_recorders(cx);
-        self.send_watermarks(cx);
+        self.recording.send_answers(cx);
     }
 
     fn completeness(&self, durable: &DurableReplica) -> Completeness {
@@ -506,7 +503,7 @@ impl Replica {
             GroupMessage::PeerStatus { peer_status, asks } => {
                 self.handle_peer_status(cx, from, *peer_status, asks)
             }
-            GroupMessage::AskWatermark(_, request) => self.record_watermark(cx, from, *request),
+            GroupMessage::AskWatermark(_, request) => self.recording.hear(cx, from, *request),
             GroupMessage::Open(opening) => self.handle_opening(cx, *opening),
             // This may overtake the opening of its view, which comes from a third member.
             GroupMessage::InView(view, ViewMessage::Reached(reached)) => {
