@@ -19,7 +19,7 @@ pub(crate) const BLOCK: u32 = 4096;
 
 /// The requests a second that one thread is given. The thread keeps this rate with time to spare,
 /// so that its own queue adds little to the latencies.
-pub(crate) const THREAD_RATE: f64 = 30_000.0;
+pub(crate) const THREAD_RATE: f64 = 40_000.0;
 
 /// The report has separate figures for each class.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -36,7 +36,7 @@ const ALARM: Token = Token(usize::MAX - 1);
 /// So many flows begin at the first pump. More can only be a floor's, of which few are busy enough to move.
 const FEW_FLOWS: usize = 512;
 
-const PUMPS_MAX: usize = 8;
+const PUMPS_MAX: usize = 12;
 
 /// A smaller machine has no core to spare for polling.
 const POLLING_CORES_MIN: usize = 16;
@@ -90,7 +90,7 @@ impl Relay {
     pub(crate) fn start(bandwidth: Bandwidth) -> io::Result<Relay> {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         let (mut pumps, mut ends) = (Vec::new(), Vec::new());
-        for _ in 0..(cores / 4).clamp(2, PUMPS_MAX) {
+        for _ in 0..(cores * 3 / 8).clamp(2, PUMPS_MAX) {
             let (poll, (orders, inbox)) = (Poll::new()?, channel());
             let bell = Waker::new(poll.registry(), BELL)?;
             pumps.push(Post { orders, bell, load: Load::default() });
