@@ -144,11 +144,7 @@ struct Chosen<V> {
 }
 
 impl<E: Exports> Server<E> {
-    async fn greet(
-        self: Rc<Self>,
-        Accepted { socket, client, origin }: Accepted,
-        slot: Slot,
-    ) {
+    async fn greet(self: Rc<Self>, Accepted { socket, client, origin }: Accepted, slot: Slot) {
         match slot.run(self.negotiate(socket, origin, &slot)).await {
             Err(Evicted) => tracing::debug!(%client, "evicted an NBD client in its handshake"),
             Ok(Ok(Some(chosen))) => {

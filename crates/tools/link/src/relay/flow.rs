@@ -57,7 +57,16 @@ impl Flow {
         direction: Arc<Direction>,
     ) -> Flow {
         let (now, input, packets) = (Instant::now(), Input::Empty, VecDeque::new());
-        Flow { source, sink, gate, direction, input, free_since: Some(now), queued_at: now, packets }
+        Flow {
+            source,
+            sink,
+            gate,
+            direction,
+            input,
+            free_since: Some(now),
+            queued_at: now,
+            packets,
+        }
     }
 
     pub(super) fn register(&self, registry: &Registry, token: Token) -> io::Result<()> {
