@@ -35,7 +35,8 @@ mod store;
 
 pub use checkpoint::Checkpoint;
 pub use disk::{
-    Disk, DiskError, FileDisk, FileFault, FileId, FileKind, ReadDisk, ReadFault, SimDisk, Wanted};
+    Disk, DiskError, FileDisk, FileFault, FileId, FileKind, ReadDisk, ReadFault, SimDisk, Wanted,
+};
 pub use engine::{Engine, EngineOptions};
 pub use error::{OpenError, Senseless};
 pub use folder::{ClaimError, Folder, lane_folder};

@@ -196,7 +196,9 @@ fn a_rebuild_that_runs_out_of_room_goes_to_a_node_that_has_some() {
     eventually("another node has the placement", || scene.holder() != old);
     let tight = scene.holder();
     scene.lab.control(&format!("disk-fault {tight} low-space")).succeeds();
-    eventually("it has no room", || scene.node(&tight).unwrap()["free_bytes"].as_u64() < Some(4 << 20));
+    eventually("it has no room", || {
+        scene.node(&tight).unwrap()["free_bytes"].as_u64() < Some(4 << 20)
+    });
     scene.lab.admin("resync resume").succeeds();
     scene.lab.wait_in_sync();
     assert!(![old, tight].contains(&scene.holder()));

@@ -23,7 +23,8 @@ thread_local! {
 }
 
 /// Runs a wait for the disk, or refuses to.
-pub(super) type Watch<'a> = &'a (dyn Fn(&mut dyn FnMut() -> io::Result<()>) -> io::Result<()> + Sync);
+pub(super) type Watch<'a> =
+    &'a (dyn Fn(&mut dyn FnMut() -> io::Result<()>) -> io::Result<()> + Sync);
 
 /// A file, an offset and a length.
 pub(super) type Place = (Arc<File>, u64, usize);
@@ -66,7 +67,8 @@ fn read_into_arena(places: &[Place], read: impl FnOnce(&mut [Read])) -> Vec<Opti
     read(&mut reads);
     let outcomes = Vec::from_iter(reads.iter().map(|it| (it.is_done, it.buffer.len())));
     let mut rest = Bytes::from_owner(arena);
-    let contents = |(is_done, len)| Some(rest.split_to(padded(len)).slice(..len)).filter(|_| is_done);
+    let contents =
+        |(is_done, len)| Some(rest.split_to(padded(len)).slice(..len)).filter(|_| is_done);
     outcomes.into_iter().map(contents).collect()
 }
 
@@ -113,7 +115,9 @@ fn read_by_ring(ring: &mut IoUring, reads: &mut [Read], depth: usize, watch: Wat
 fn wait(ring: &IoUring, count: usize) -> io::Result<()> {
     use io::ErrorKind::{Interrupted, OutOfMemory, ResourceBusy, WouldBlock};
     match ring.submit_and_wait(count) {
-        Err(it) if !matches!(it.kind(), Interrupted | OutOfMemory | ResourceBusy | WouldBlock) => Err(it),
+        Err(it) if !matches!(it.kind(), Interrupted | OutOfMemory | ResourceBusy | WouldBlock) => {
+            Err(it)
+        }
         _ => Ok(()),
     }
 }

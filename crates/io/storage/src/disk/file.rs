@@ -187,7 +187,8 @@ impl ReadDisk for FileDisk {
 
     fn read_all(&mut self, wanted: &[Wanted], depth: usize) -> Vec<Option<Bytes>> {
         let place = |it: &Wanted| Ok((self.open(it.file, OFlags::empty())?, it.offset, it.len));
-        match self.watch(Access::Other, || wanted.iter().map(place).collect::<io::Result<Vec<_>>>()) {
+        match self.watch(Access::Other, || wanted.iter().map(place).collect::<io::Result<Vec<_>>>())
+        {
             Ok(places) => batch::read_all(&places, depth, &|wait| self.watch(Access::Other, wait)),
             Err(_) => vec![None; wanted.len()],
         }

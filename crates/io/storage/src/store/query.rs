@@ -63,8 +63,12 @@ impl PendingRead {
                 (volume, extents, QueryKind::Read { budget })
             }
             Query::Map { volume, extent } => (volume, vec![extent], QueryKind::Map),
-            Query::Digest { volume, from, limit } => (volume, rest(from), QueryKind::Digest { limit }),
-            Query::Inventory { volume, from, limit } => (volume, rest(from), QueryKind::Inventory { limit }),
+            Query::Digest { volume, from, limit } => {
+                (volume, rest(from), QueryKind::Digest { limit })
+            }
+            Query::Inventory { volume, from, limit } => {
+                (volume, rest(from), QueryKind::Inventory { limit })
+            }
         };
         let (mut stack, mut patches) = (store.stacks.to_read(volume, is_staged), &store.active);
         let mut frozen = store.frozen.clone();
@@ -270,7 +274,10 @@ fn digest(
         } else {
             let (end, mut pieces) = (end.min(first + left), Vec::new());
             let entries = span.entries().iter().take_while(|it| it.block < end);
-            if trusts_index && !span.entries().is_empty() && entries.clone().all(|it| it.sum != zero_sum) {
+            if trusts_index
+                && !span.entries().is_empty()
+                && entries.clone().all(|it| it.sum != zero_sum)
+            {
                 blocks.extend(entries.map(|it| (it.block, (it.lost == 0).then_some([0; _]))));
             } else {
                 lookup.fetch(disk, span, end * BLOCK, &mut pieces)?;

@@ -75,7 +75,9 @@ impl Plan<'_> {
         let Plan { lookup, extents, budget, checks_copies } = self;
         extents.retain_mut(|extent| {
             while extent.len > 0 && *budget > 0 {
-                let Ok(span) = lookup.span(survey, extent.offset..extent.end()) else { return true };
+                let Ok(span) = lookup.span(survey, extent.offset..extent.end()) else {
+                    return true;
+                };
                 if *checks_copies {
                     lookup.check_copies(survey).ok();
                 }

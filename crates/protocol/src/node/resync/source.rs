@@ -431,7 +431,8 @@ impl Source {
         match self.dirty_log(cx).next_to_compare().filter(|_| self.comparison.is_none()) {
             Some((volume, from)) => {
                 cx.shared.resync.window.take(COMPARISON_COST);
-                let (step, query) = DigestCompare::begin(cx.now, (volume, from), self.expects_blank);
+                let (step, query) =
+                    DigestCompare::begin(cx.now, (volume, from), self.expects_blank);
                 self.comparison = Some(step);
                 self.send(cx, ResyncMessage::Survey { volume, from });
                 query.into_iter().for_each(|it| self.query(cx, it, SourceQuery::DigestCompare));

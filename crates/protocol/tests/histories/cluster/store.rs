@@ -111,7 +111,9 @@ impl Store {
                 let kept = Store { image: self.kept[&id].clone(), ..Store::default() };
                 kept.answer(Query::Read { volume, extents, budget })
             }
-            Query::Digest { from, limit, .. } | Query::Inventory { from, limit, .. } => Answer::Digest(self.digests(from, limit as usize)),
+            Query::Digest { from, limit, .. } | Query::Inventory { from, limit, .. } => {
+                Answer::Digest(self.digests(from, limit as usize))
+            }
             Query::Map { .. } => unreachable!("no host asks for a map"),
         }
     }

@@ -139,8 +139,10 @@ pub(crate) fn moves(state: &State) -> Vec<(Group, Vec<Move>)> {
                 Some(Move { from: placement, to, reason })
             }
             (None, MoveReason::LostBlocks) => None,
-            (None, MoveReason::NoRoom) => room_wanted(state, &GroupHealth::of(state, original), original, placement)
-                .and_then(|bytes| placer.relocate_for_room(group, placement, bytes, &former)),
+            (None, MoveReason::NoRoom) => {
+                room_wanted(state, &GroupHealth::of(state, original), original, placement)
+                    .and_then(|bytes| placer.relocate_for_room(group, placement, bytes, &former))
+            }
             (None, _) => placer.relocate(group, placement, reason, &former),
         };
         let Some(step) = step else { continue };
@@ -308,7 +310,7 @@ fn move_candidates(state: &State) -> Vec<(MoveReason, &Group, Placement)> {
                 let is_stuck = (blocks_its_site(config, &health, placement)
                     && predecessor(state, group, placement).is_some())
                     || (room_wanted(state, &health, group, placement).is_some()
-                    && predecessor(state, group, placement).is_none());
+                        && predecessor(state, group, placement).is_none());
                 let shared_host = (shares_host(state, group, placement)
                     && health.is_fully_in_sync())
                 .then_some(MoveReason::SharedHost);

@@ -69,7 +69,13 @@ impl<'a> Scenario<'a> {
             args,
             testbed: Testbed::start(args)?,
             stale: VolumeSet::add_to(&mut volumes, args, "stale", groups, blocks),
-            bystanders: VolumeSet::add_to(&mut volumes, args, "bystander", args.pairs, BYSTANDER_BLOCKS),
+            bystanders: VolumeSet::add_to(
+                &mut volumes,
+                args,
+                "bystander",
+                args.pairs,
+                BYSTANDER_BLOCKS,
+            ),
             checker: Checker::new(&volumes, 1.0, Initial::Zeros),
             volumes,
             skew,
@@ -81,10 +87,13 @@ impl<'a> Scenario<'a> {
     }
 
     pub(super) fn create(&self, set: &VolumeSet) -> anyhow::Result<()> {
-        for (group, volumes) in set.groups.iter().zip(set.volumes.chunks(self.args.volumes as usize)) {
+        for (group, volumes) in
+            set.groups.iter().zip(set.volumes.chunks(self.args.volumes as usize))
+        {
             self.testbed.admin(&format!("group create {group} --prefer a"))?;
             for Volume { name, used, .. } in volumes.iter().map(|it| self.volumes.get(*it)) {
-                self.testbed.admin(&format!("volume create {name} --group {group} --size {used}"))?;
+                self.testbed
+                    .admin(&format!("volume create {name} --group {group} --size {used}"))?;
             }
         }
         self.await_state(set, "in-sync")
@@ -217,7 +226,13 @@ impl<'a> Scenario<'a> {
 
 impl VolumeSet {
     /// Adds `groups` groups of `blocks` blocks each.
-    fn add_to(volumes: &mut Volumes, args: &ResyncArgs, prefix: &str, groups: u32, blocks: u64) -> VolumeSet {
+    fn add_to(
+        volumes: &mut Volumes,
+        args: &ResyncArgs,
+        prefix: &str,
+        groups: u32,
+        blocks: u64,
+    ) -> VolumeSet {
         let (count, blocks) = (groups * args.volumes, blocks.div_ceil(args.volumes.into()));
         let groups = (0..groups).map(|it| format!("{prefix}-{it}")).collect();
         let (first, used) = (volumes.all.len() as u32, blocks * u64::from(BLOCK));

@@ -162,7 +162,9 @@ fn run(
         }
         // A thread that holds the lock may be waiting for a job.
         if let Ok(queued) = jobs.try_lock() {
-            batch.extend(queued.try_iter().take((1 + habits.sharers_max).saturating_sub(batch.len())));
+            batch.extend(
+                queued.try_iter().take((1 + habits.sharers_max).saturating_sub(batch.len())),
+            );
         }
         let (ids, all): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
         let answers = PendingRead::answer_all(&all, disk)?;
