@@ -43,6 +43,7 @@ pub(super) fn work(
     times: &Times,
     progress: &Progress,
 ) -> io::Result<StatsByClass> {
+    twinsite_busy_poll::wake_promptly();
     let Context { volumes, stop, .. } = sockets.context;
     let mut schedule = Schedule::new(job.requests, times.start, times.end);
     let mut recorder = Recorder::new(job.site, volumes, times);

@@ -43,6 +43,7 @@ impl Batch {
 /// Serves the clients that it is sent, until their channel closes.
 pub(super) async fn run(mut ring: Ring, budgets: Budgets, mut clients: UnboundedReceiver<Client>) {
     let (mut table, mut batch) = (Table::new(budgets), Batch::default());
+    twinsite_busy_poll::wake_promptly();
     let mut busy_poll = crate::busy_poll();
     poll_fn(|cx| {
         while let Poll::Ready(client) = clients.poll_recv(cx) {

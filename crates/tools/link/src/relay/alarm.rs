@@ -88,21 +88,3 @@ impl EarlyRiser {
         Ok(())
     }
 }
-
-/// Asks for the shortest time slice, with which a waking thread goes ahead of busy ones without
-/// getting a larger share. It needs no privilege, and Linux before 6.12 ignores it.
-#[allow(unsafe_code)]
-pub(super) fn ask_for_prompt_wakeups() {
-    let attributes = libc::sched_attr {
-        size: size_of::<libc::sched_attr>() as u32,
-        sched_policy: libc::SCHED_OTHER as u32,
-        sched_flags: 0,
-        sched_nice: rustix::process::getpriority_process(None).unwrap_or(0),
-        sched_priority: 0,
-        sched_runtime: 100_000,
-        sched_deadline: 0,
-        sched_period: 0,
-    };
-    // SAFETY: the kernel reads `size` bytes of `attributes`, which outlives the call.
-    unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
-}

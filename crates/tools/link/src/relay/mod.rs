@@ -21,7 +21,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use mio::{Poll, Token, Waker};
-use twinsite_busy_poll::BusyPoll;
+use twinsite_busy_poll::{BusyPoll, wake_promptly};
 
 use crate::settings::Bandwidth;
 use balance::Load;
@@ -104,7 +104,7 @@ impl Relay {
             let pump = Pump::new(number, poll, inbox, shared, bytes, busy_poll)?;
             let thread = std::thread::Builder::new().name(format!("pump-{number}"));
             relay.threads.push(thread.spawn(move || {
-                alarm::ask_for_prompt_wakeups();
+                wake_promptly();
                 pump.run().expect("a pump's own poller and timer work");
             })?);
         }

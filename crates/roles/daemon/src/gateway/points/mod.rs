@@ -161,6 +161,7 @@ impl<D: Disk> Shared<D> {
         done: watch::Sender<u64>,
         step: fn(&Self) -> io::Result<Option<u64>>,
     ) {
+        twinsite_busy_poll::wake_promptly();
         let mut is_failing = false;
         while woken.recv().is_ok() {
             match step(self) {
