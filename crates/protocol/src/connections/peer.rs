@@ -1,7 +1,9 @@
 //! The state of one peer, and of the present connection to it.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::backlog::Backlog;
 use crate::pace::PathPace;
 use crate::types::time::{Instant, LEASE};
 use crate::wire::heartbeat::{Heartbeat, LeaseCheck, PathVerdict};
@@ -9,6 +11,10 @@ use crate::wire::heartbeat::{Heartbeat, LeaseCheck, PathVerdict};
 /// A connection is closed if messages are outstanding on its data channel and none arrives for this
 /// long.
 const DATA_CHANNEL_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The most lease checks that may be unanswered on a connection. It bounds their cost, and a read that
+/// finds no room waits about this fraction of a round trip.
+pub(super) const UNANSWERED_CHECKS_MAX: usize = 16;
 
 /// The state of one connection to a peer.
 #[derive(Default)]
@@ -31,6 +37,7 @@ pub(super) struct Connection {
     pub(super) data_stalled_since: Option<Instant>,
     /// How many messages the peer had sent by its last heartbeat.
     pub(super) announced: u64,
+    pub(super) backlog: Backlog,
     pub(super) owes_padding: bool,
     pub(super) awaits_ping: bool,
     pub(super) ping_answered: Option<Instant>,
@@ -41,11 +48,23 @@ pub(super) struct Connection {
 pub(super) struct Checks {
     pub(super) wanted: LeaseCheck,
     pub(super) sent: LeaseCheck,
-    pub(super) echoed: LeaseCheck,
+    /// Those that got a heartbeat of their own and have no echo yet, the oldest first.
+    unanswered: VecDeque<LeaseCheck>,
     /// Its echo counted as a lease.
     pub(super) passed: LeaseCheck,
+    /// The group that waited for it has been woken.
+    pub(super) woken: LeaseCheck,
     /// The peer's own.
     pub(super) received: LeaseCheck,
+}
+
+impl Checks {
+    /// Whether the caller must send a heartbeat now, for a check that is wanted and has room.
+    pub(super) fn take_turn(&mut self) -> bool {
+        let is_due = self.sent < self.wanted && self.unanswered.len() < UNANSWERED_CHECKS_MAX;
+        self.unanswered.extend(is_due.then_some(self.wanted));
+        is_due
+    }
 }
 
 impl Connection {
@@ -53,10 +72,11 @@ impl Connection {
         self.peer_clock = Some((heartbeat.clock, now));
         self.checks.received = self.checks.received.max(heartbeat.check);
         let check = heartbeat.check_echo.min(self.checks.sent);
-        self.checks.echoed = self.checks.echoed.max(check);
+        self.checks.unanswered.retain(|it| *it > check);
         (self.announced, self.owes_padding) = (heartbeat.sent, heartbeat.wants_padding);
         if heartbeat.sent > self.received {
             self.data_stalled_since.get_or_insert(now);
+            self.backlog.note_announced(now, heartbeat.sent);
         }
         let Some(echo) = heartbeat.echo.filter(|echo| *echo <= now) else { return };
         self.echoed = self.echoed.max(echo);
@@ -72,6 +92,7 @@ impl Connection {
     pub(super) fn count_message(&mut self) {
         self.received += 1;
         self.data_stalled_since = None;
+        self.backlog.note_received(self.received);
         if let Some((_, until, check)) = self.lease_deferred.take_if(|it| it.0 <= self.received) {
             self.checks.passed = self.checks.passed.max(check);
             self.lease_until = self.lease_until.max(until);
