@@ -15,7 +15,7 @@ fn the_printed_commands_work_also_on_a_second_run() {
         for line in lines {
             let mut shell = lab.run("bash", "-c");
             if line.ends_with("# fails") {
-                shell.arg(format!("exec >&2; {line}")).fails_saying("no current copy serves");
+                shell.arg(format!("exec >&2; {line}")).fails_saying("Input/output error");
             } else {
                 shell.arg(line).succeeds();
             }

@@ -66,7 +66,7 @@ impl<'r> Client<'r> {
         Ok(())
     }
 
-    /// A site that does not serve the volume refuses the handshake, which is no error here.
+    /// A site that reaches neither a serving copy nor the manager refuses the handshake, which is no error here.
     pub fn connect_if_served(&mut self) -> io::Result<bool> {
         match self.connect() {
             Err(refusal) if refusal.to_string().contains("no current copy serves") => Ok(false),

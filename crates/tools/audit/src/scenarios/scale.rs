@@ -42,7 +42,7 @@ pub(super) fn stampede(stage: &mut Stage) -> Result<()> {
 
     let (first, rest) = winners.split_at(width.min(winners.len()));
     let mut clients = connect(stage, first)?;
-    // After the cut the losing site refuses handshakes, so only these can try its writes.
+    // After the cut the losing site may refuse handshakes, but these can try its writes.
     let sample = losers.iter().copied().step_by(losers.len().div_ceil(width.min(2400) / 4));
     let mut stranded = connect(stage, &Vec::from_iter(sample))?;
     let cut = stage.inject(LINK)?;

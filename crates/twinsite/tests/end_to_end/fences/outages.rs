@@ -7,6 +7,10 @@ for_each_way! {
     the_connection_gets_errors_and_works_afterwards: process grant anonymous;
 }
 
+fn connect_at_once(host: &Host) -> Connection {
+    Connection::negotiate(host.dial().unwrap(), &host.export).unwrap()
+}
+
 fn heal(lab: &Lab) {
     control(lab, &["heal"]);
     lab.wait_in_sync();
@@ -19,7 +23,7 @@ fn the_connection_gets_errors_and_works_afterwards(way: Way) {
     disconnect(connection);
     let host = Host::start(&lab, way, "b", "v");
     lab.split(&[("g", "a")]);
-    let mut connection = Connection::negotiate(host.dial().unwrap(), &host.export).unwrap();
+    let mut connection = connect_at_once(&host);
     assert_eq!([connection.read(0, BLOCK).map(drop), write(&mut connection, 1)], [REFUSED; 2]);
     lab.admin("volume grow v --size 16MiB").succeeds();
     heal(&lab);
@@ -32,8 +36,8 @@ fn a_process_that_was_replaced_meanwhile_does_not_take_over() {
     let lab = lab_with("auto");
     lab.wait_in_sync();
     lab.split(&[("g", "a")]);
-    let (old, mut connection) = reader(&lab, Way::Process, "b");
-    let (unused, _) = reader(&lab, Way::Process, "b");
+    let [old, unused] = [(); 2].map(|()| Host::start(&lab, Way::Process, "b", "v"));
+    let [mut connection, _] = [&old, &unused].map(connect_at_once);
     let (_new, mut new) = writer(&lab, Way::Process, "a", 1);
     heal(&lab);
     assert_eq!(write(&mut connection, 2), REFUSED);
@@ -64,6 +68,6 @@ fn no_old_size_is_named_when_the_catalog_has_gone_back_or_is_out_of_reach() {
     control(&lab, &["start manager-0"]);
     eventually("the manager answers", || lab.admin("status").output().unwrap().status.success());
     assert!(lab.try_connect("b", "v").is_err());
-    control(&lab, &["start a-node-0"]);
+    control(&lab, &["start a-node-0", "heal"]);
     assert_eq!(lab.await_connection("b", "v").size, 16 * MIB);
 }

@@ -67,6 +67,10 @@ impl Host {
     pub(crate) fn try_connect(&self) -> Result<Connection<Socket>, String> {
         let mut verdict = None;
         eventually("the gateway takes or refuses the connection", || {
+            if Connection::is_unserved(&self.address, self.export.split(['/', '~']).next().unwrap())
+            {
+                return false;
+            }
             verdict = match self.dial().map(|socket| Connection::negotiate(socket, &self.export)) {
                 None | Some(Err((Failure::Disconnected, _))) => None,
                 Some(Err((_, text))) if text.contains("takes no connection now") => None,

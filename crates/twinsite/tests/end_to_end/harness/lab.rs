@@ -124,7 +124,10 @@ impl Lab {
     #[track_caller]
     pub(crate) fn await_connection(&self, site: &str, volume: &str) -> Connection {
         let mut connection = None;
-        eventually("a handshake succeeds", || {
+        eventually("the site serves, and a handshake succeeds", || {
+            if Connection::is_unserved(&self.gateway(site), volume) {
+                return false;
+            }
             connection = self.try_connect(site, volume).ok();
             connection.is_some()
         });

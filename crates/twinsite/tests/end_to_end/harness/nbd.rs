@@ -17,7 +17,10 @@ pub(crate) const EIO: u32 = 5;
 pub(crate) const EINVAL: u32 = 22;
 pub(crate) const ENOSPC: u32 = 28;
 
+/// Fixed newstyle, and no zeros.
+const FLAGS: [u8; 4] = 3u32.to_be_bytes();
 const OPT_GO: u32 = 7;
+const OPT_STRUCTURED_REPLY: u32 = 8;
 const REP_ACK: u32 = 1;
 const REP_INFO: u32 = 3;
 
@@ -59,6 +62,26 @@ impl Connection {
         Connection::negotiate(socket, export).map_err(|(failure, _)| failure)
     }
 
+    /// Whether the gateway says that no copy serves the volume there. Only a structured reply has a text.
+    pub(crate) fn is_unserved(address: &str, volume: &str) -> bool {
+        let mut text = String::new();
+        let mut ask = || {
+            let mut connection = Connection::greeted(address)?;
+            let option = [OPT_STRUCTURED_REPLY, 0].map(u32::to_be_bytes);
+            connection
+                .socket
+                .write_all(&[&FLAGS, &b"IHAVEOPT"[..], option.as_flattened()].concat())?;
+            connection.take(20)?;
+            let mut connection = connection.go(&[], volume, &mut text)?;
+            connection.send(READ, 0, 512, &[])?;
+            let header = connection.take(20)?;
+            text = String::from_utf8_lossy(&connection.take(number(&header[16..]))?).into();
+            Ok::<_, Failure>(())
+        };
+        let _ = ask();
+        text.contains("no current copy serves")
+    }
+
     /// For another thread to take the replies.
     pub(crate) fn duplicate(&self) -> Connection {
         Connection { socket: self.socket.try_clone().unwrap(), ..*self }
@@ -77,14 +100,16 @@ impl<S: Read + Write + AsFd> Connection<S> {
     /// A refusal comes with the server's text.
     pub(crate) fn negotiate(socket: S, export: &str) -> Result<Self, (Failure, String)> {
         let mut text = String::new();
-        Connection::go(socket, export, &mut text).map_err(|failure| (failure, text))
+        Connection::greeted_on(socket)
+            .and_then(|it| it.go(&FLAGS, export, &mut text))
+            .map_err(|failure| (failure, text))
     }
 
-    fn go(socket: S, export: &str, refusal: &mut String) -> Result<Self, Failure> {
-        let mut connection = Connection::greeted_on(socket)?;
+    fn go(self, flags: &[u8], export: &str, refusal: &mut String) -> Result<Self, Failure> {
+        let mut connection = self;
         let len = export.len() as u32;
-        let (flags, option) = (3u32.to_be_bytes(), [OPT_GO, len + 6, len].map(u32::to_be_bytes));
-        let go = [&flags, &b"IHAVEOPT"[..], option.as_flattened(), export.as_bytes(), &[0, 0]];
+        let option = [OPT_GO, len + 6, len].map(u32::to_be_bytes);
+        let go = [flags, &b"IHAVEOPT"[..], option.as_flattened(), export.as_bytes(), &[0, 0]];
         connection.socket.write_all(&go.concat())?;
         loop {
             let header = connection.take(20)?;
