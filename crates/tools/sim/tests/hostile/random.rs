@@ -94,7 +94,7 @@ fn any_fence_change(rng: &mut StdRng) -> FenceChange {
         (GrantId { number: index(), ..<_>::default() }, index(), index());
     let stamp = WriterStamp(*[0, 0, u32::MAX].choose(rng).unwrap());
     let token = *[<_>::default(), applicant.token(grant, path, stamp)].choose(rng).unwrap();
-    let (connection, flag) = (ConnectionNonce(rng.random_range(0..3)), rng.random());
+    let (connection, flag) = (ConnectionNonce(rng.random_range(0..3)), rng.random::<bool>());
     match rng.random_range(0..10) {
         0 => FenceChange::Issue { applicant, born: flag.then_some(grant) },
         1 => {
