@@ -66,11 +66,12 @@ __attribute__((constructor)) static void map_knobs(int argc, char **argv) {
     }
 }
 
-/* Whether a file has the knob `error_file` in its name. */
+/* Whether a file has the knob `error_file` in its name, or in its path if the knob has a slash. */
 static int is_chosen(int file) {
     char link[64], path[4096] = {0};
     snprintf(link, sizeof link, "/proc/self/fd/%d", file);
-    return readlink(link, path, sizeof path - 1) >= 0 && strstr(basename(path), (char *)knobs->error_file);
+    char *wanted = (char *)knobs->error_file;
+    return readlink(link, path, sizeof path - 1) >= 0 && strstr(strchr(wanted, '/') ? path : basename(path), wanted);
 }
 
 /* Holds a call up, and returns whether it is to fail. */

@@ -80,10 +80,11 @@ async def read_errors_in_recovery(s, file):
     writes = [await s.write_patiently(host, start, 4 * KIB) for start in SCRIPTED[:: 4 * KIB][:20]]
     await s.lab.crash("a-node-0")
     header = sectors.encode(host.volume.number, writes[10]["start"], 1, writes[10]["id"])[:24]
-    at = max(path.read_bytes().find(header) for path in s.lab.files("a-node-0", "journal*")) if file == "journal" else 0
+    at, journal = max((path.read_bytes().find(header), path) for path in s.lab.files("a-node-0", "journal*"))
     if at < 0:
         raise StagingError("the write is not in the survivor's journal")
-    async with s.lab.failing("a-node-0", "read", file, times=2, at=at):
+    in_its_lane = s.lab.only("a-node-0", journal.with_name(file))
+    async with s.lab.failing("a-node-0", "read", in_its_lane, times=2, at=at if file == "journal" else 0):
         await s.lab.try_start("a-node-0")
         await sleep(2)
     await s.lab.kill("a-node-0")

@@ -12,6 +12,7 @@ from recorder.stage import other
 
 from . import TWO_COPIES, TWO_NODES, TWO_SHARDS, guest_scenario, scenario
 from .catalog import back_up, empty_catalog
+from .disks import harm_any_file
 from .hosts import TWO_GATEWAYS, begin_writing, blocks, cut_off, read_back, send, take_over, write
 from .rot import must_keep, rot_write, write_old_blocks
 from .soaks import SECONDS, random_fault
@@ -174,7 +175,7 @@ async def mishap_joiner_loses_file(s):
         await sleep(s.rng.uniform(0, 1))
         await s.rng.choice([s.lab.kill, s.lab.power_loss])("b-node-0")
         how = s.rng.choice(["old", "old", "missing", "truncated"])
-        s.lab.harm_file("b-node-0", s.rng.choice(s.lab.files("b-node-0")), how, saved)
+        harm_any_file(s, "b-node-0", how, saved)
         shutil.rmtree(saved)
         if not await s.recover():
             return

@@ -414,7 +414,7 @@ async def mix_with_damage(s, options, files=("data*", "index*")):
         async def damage():
             await sleep(s.rng.uniform(0, 6))
             with contextlib.suppress(StagingError):  # It may have no such file.
-                path = s.rng.choice(s.lab.files(name, s.rng.choice(files)))
+                path = s.rng.choice(s.lab.files_in_use(name, s.rng.choice(files)))
                 if how == "rot":
                     size = path.stat().st_size
                     s.lab.rot(name, path, [s.rng.randrange(size) for _ in range(s.rng.choice([3, 30, 300]))])
@@ -439,6 +439,8 @@ async def mix_with_damage(s, options, files=("data*", "index*")):
         await s.command("group", "verify", "g")
         await s.command("group", "diverged", "g", "--discard", "--accept-data-loss", expect=None)
         await s.command("wait", "settled", "--timeout", "60s")
+    if not any(s.lab.harms):
+        raise StagingError("no file was damaged")
 
 
 async def mix_with_damaged_records(s, options):

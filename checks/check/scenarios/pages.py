@@ -16,7 +16,7 @@ PAGE = 4096
 
 def harm_pages(s, name, saved):
     """A few runs of pages in one or two files become zeros, what they were earlier, or what belongs elsewhere."""
-    files = s.lab.files(name)
+    files = s.lab.files_in_use(name)
     for path in s.rng.sample(files, min(len(files), s.rng.randint(1, 2))):
         how, pages = s.rng.choice(["zeroed", "old", "misplaced", "foreign"]), -(-path.stat().st_size // PAGE)
         peer = s.rng.choice([it for it in s.lab.names(role=s.lab.processes()[name]["role"]) if it != name] or [name])
