@@ -183,12 +183,10 @@ async def lane_without_volumes_lost(s: Stage) -> None:
 
 async def lines_logged(s: Stage, name: str, count: int) -> None:
     """Returns as soon as a process has logged that many more lines, other than of connections, or after 5 s."""
-    with open(s.lab.dir / "logs" / f"{name}.log") as log:
-        log.read()
-        deadline = s.recorder.now() + 5
-        while count > 0 and s.recorder.now() < deadline:
-            await sleep(0.001)
-            count -= sum("twinsite_net" not in line for line in log.readlines())
+    log, deadline = s.lab.dir / "logs" / f"{name}.log", s.recorder.now() + 5
+    before = log.stat().st_size
+    while s.recorder.now() < deadline and sum(b"twinsite_net" not in line for line in log.read_bytes()[before:].splitlines()) < count:
+        await sleep(0.001)
 
 
 async def lanes_part_way(s: Stage, options: str) -> None:
