@@ -6,12 +6,14 @@ mod confirm;
 mod doctor;
 mod events;
 mod group;
+mod hosts;
 mod import;
 mod load_balancing;
 pub mod node;
 mod output;
 mod progress;
 mod resync;
+mod selection;
 mod size;
 mod status;
 mod target;
@@ -38,6 +40,8 @@ pub enum Command {
     Group(group::Args),
     /// Manage volumes.
     Volume(volume::Args),
+    /// Manage named sets of hosts, to which whole groups are attached.
+    Hosts(hosts::Args),
     /// Watch and steer the copying that brings a site back in sync.
     Resync(resync::Args),
     /// Move copies, online, until the nodes are evenly filled and a site's copies are apart.
@@ -64,6 +68,7 @@ pub fn run(target: &Target, command: Command) -> anyhow::Result<()> {
         Command::Doctor { format } => doctor::run(&client, format),
         Command::Group(args) => group::run(&client, args),
         Command::Volume(args) => volume::run(&client, args),
+        Command::Hosts(args) => hosts::run(&client, args),
         Command::Resync(args) => resync::run(&client, args),
         Command::Catalog(command) => catalog::run(&client, command),
         Command::Wait(condition) => wait::run(&client, condition),

@@ -4,7 +4,13 @@ use bytesize::ByteSize;
 pub(crate) use twinsite_api::words::size as show;
 
 /// Parses a number of bytes, with or without a unit such as `MiB`. The manager checks its range.
+/// A lone letter is a binary unit, as for qemu-img.
 pub(crate) fn parse(text: &str) -> Result<u64, String> {
+    let is_binary = text.to_uppercase().ends_with(['K', 'M', 'G', 'T', 'P', 'E']);
+    parse_plain(&format!("{text}{}", if is_binary { "iB" } else { "" }))
+}
+
+fn parse_plain(text: &str) -> Result<u64, String> {
     let size = text.parse::<ByteSize>().map_err(|_| "write a size such as 512MiB or 67GiB")?;
     Ok(size.as_u64())
 }
@@ -13,7 +19,7 @@ pub(crate) fn parse(text: &str) -> Result<u64, String> {
 pub(crate) fn parse_rate(text: &str) -> Result<u64, String> {
     let amount = text.strip_suffix("/s").unwrap_or(text);
     let rate = match amount.strip_suffix("bit") {
-        Some(bits) => parse(bits).ok().map(|bits| bits / 8),
+        Some(bits) => parse_plain(bits).ok().map(|bits| bits / 8),
         // Refuse `2Gb` and `2G`, which could mean either bits or bytes.
         None => parse(amount).ok().filter(|_| amount.ends_with(|c| matches!(c, 'B' | '0'..='9'))),
     };
@@ -44,6 +50,8 @@ mod tests {
     fn sizes_are_exact() {
         assert_eq!(parse("4096"), Ok(4096));
         assert_eq!(parse("67GiB"), Ok(67 << 30));
+        assert_eq!([parse("10G"), parse("10g"), parse("10240M")], [const { Ok(10 << 30) }; 3]);
+        assert_eq!(parse("10GB"), Ok(10_000_000_000));
         assert_eq!(parse("1.5MiB"), Ok(3 << 19));
         assert_eq!(parse("1024TiB"), Ok(1 << 50));
         for bad in ["", "-1GiB", "GiB", "12 parsecs"] {

@@ -8,13 +8,14 @@ use indicatif::ProgressBar;
 use serde_json::json;
 use twinsite_api::Name;
 use twinsite_api::admin::{
-    Client, CreateVolume, Holder, Import, Imported, ReleaseVolume, SetVolume, VolumeView,
+    Bulk, Client, CreateVolume, Holder, Import, Imported, ReleaseVolume, SetVolume, VolumeView,
 };
 use twinsite_protocol::types::fence::Access;
 
 use crate::confirm::Confirmation;
 use crate::output::{Format, count, some_of, table};
 use crate::progress::{self, BAR};
+use crate::selection::Selection;
 use crate::{group, import, size, top};
 
 #[derive(Debug, clap::Args)]
@@ -60,9 +61,13 @@ enum Command {
         #[arg(long, value_parser = size::parse)]
         size: u64,
     },
-    /// Change who may write a volume.
+    /// Change who may write some volumes.
     Set {
-        name: Name,
+        #[command(flatten)]
+        selection: Selection,
+        /// Choose only among the volumes of this group.
+        #[arg(long)]
+        group: Option<Name>,
         #[arg(long, value_enum)]
         access: AccessArg,
     },
@@ -160,9 +165,18 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
         Command::Grow { name, size } => format.print(&client.grow_volume(&name, size)?, |volume| {
             format!("Volume {name} now has {}.", size::show(volume.size_bytes))
         }),
-        Command::Set { name, access } => {
-            let volume = client.set_volume(&name, &SetVolume { access: access.into() })?;
-            format.print(&volume, |volume| format!("Volume {name} is now {}.", volume.access))
+        Command::Set { selection, group, access } => {
+            let request = SetVolume { access: access.into() };
+            if let Some(name) = selection.only().filter(|_| group.is_none()) {
+                let volume = client.set_volume(name, &request)?;
+                return format.print(&volume, |it| format!("Volume {name} is now {}.", it.access));
+            }
+            let known = client.volumes(group.as_ref())?.into_iter().map(|volume| volume.name);
+            let names = selection.among("volume", known.collect())?;
+            let deed = format!("set to {} access", request.access);
+            selection.run(names, ("volume", &deed), format, |names| {
+                client.set_volumes(&Bulk { names, request })
+            })
         }
         Command::Release { target: (name, seat), confirmation } => {
             let what = match &seat {

@@ -6,6 +6,7 @@ use twinsite_protocol::types::ids::Site;
 use twinsite_protocol::witness::PromotionRefused;
 
 use crate::catalog::CatalogError;
+use crate::ops::host_sets::HOSTS_MAX;
 use crate::ops::resync::CAP_MIN;
 
 #[derive(Debug, thiserror::Error)]
@@ -14,6 +15,21 @@ pub(crate) enum Error {
     NoToken,
     #[error("volume {volume} is not attached to {host}; `twinsite volume list` shows its hosts")]
     NotAttached { volume: Name, host: Name },
+    #[error("there is no host set called {0}; `twinsite hosts add {0} HOST` makes it")]
+    NoSuchHostSet(Name),
+    #[error("{host} is not in host set {set}; `twinsite hosts list` shows who is")]
+    NotInHostSet { set: Name, host: Name },
+    #[error(
+        "no gateway called {0} has been heard; if that is the name in a client's certificate, or of \
+         a gateway that has yet to start, add --unheard"
+    )]
+    UnheardHost(Name),
+    #[error("a host set has at most {HOSTS_MAX} hosts")]
+    TooManyHosts,
+    #[error(
+        "groups are attached to host set {0}; run `twinsite group detach --all --hosts {0}` first"
+    )]
+    HostSetInUse(Name),
     #[error("{caller} may not {act}")]
     Forbidden { caller: twinsite_identity::Identity, act: &'static str },
     #[error("this credential may only look; repeat the command with an admin's")]
@@ -269,7 +285,7 @@ pub(crate) enum Error {
          writes of that host may still land: group {group} has not committed it ({reason}). It \
          takes effect once the group serves; repeat this command to wait for that"
     )]
-    DetachUncommitted { group: Name, volume: Name, host: Name, reason: String },
+    DetachUncommitted { group: Name, volume: Name, host: String, reason: String },
     #[error(
         "the attachment of volume {volume} is recorded, but is not yet in force: this manager has not \
          heard group {group} serve since it started. It takes effect once it does"
@@ -374,4 +390,16 @@ pub(crate) enum Error {
     CommitHangs,
     #[error(transparent)]
     Catalog(#[from] CatalogError),
+}
+
+impl Error {
+    /// Says what it means that a detachment from `host` has not been committed.
+    pub(crate) fn of_detachment(self, host: String) -> Error {
+        match self {
+            Error::Uncommitted { group, volume, reason } => {
+                Error::DetachUncommitted { group, volume, host, reason }
+            }
+            other => other,
+        }
+    }
 }

@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod bad_sectors;
+mod bulk;
 mod catalog;
 mod claims;
 mod clients;

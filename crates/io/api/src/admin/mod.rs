@@ -1,7 +1,9 @@
 //! The admin API, which operators use as JSON under `/v1`, and its client.
 
 mod access;
+mod bulk;
 mod client;
+mod host_sets;
 mod metrics;
 mod nodes;
 mod promotion;
@@ -11,7 +13,9 @@ mod traffic;
 mod view;
 
 pub use access::{Access, AccessError};
+pub use bulk::*;
 pub use client::{Client, Error, OVERVIEW_PATH};
+pub use host_sets::*;
 pub use metrics::*;
 pub use nodes::*;
 pub use promotion::*;

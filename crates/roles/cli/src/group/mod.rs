@@ -3,21 +3,26 @@
 mod diverged;
 mod options;
 mod promote;
+mod promote_many;
 mod show;
 mod verify;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde_json::json;
 use twinsite_api::Name;
-use twinsite_api::admin::{Client, CreateGroup, GroupState, GroupView, SetGroup};
+use twinsite_api::admin::{
+    Bulk, Client, CreateGroup, GroupState, GroupView, ResumeMode, ResumeSite, SetGroup,
+};
 use twinsite_protocol::types::ids::Site;
 
 pub(crate) use self::options::Options;
 use crate::confirm::Confirmation;
 use crate::output::{Format, sites, table};
-use crate::{resync, size};
+use crate::selection::Selection;
+use crate::{hosts, resync, size};
 
 pub(crate) const NO_GROUPS: &str = "No groups. Make one with `twinsite group create G --prefer a`.";
 
@@ -48,10 +53,11 @@ enum Command {
     },
     /// Show a group, why it is in its state, and what to do about it.
     Show { name: Name },
-    /// Change a group.
+    /// Change some groups.
     #[command(group = clap::ArgGroup::new("change").required(true).multiple(true))]
     Set {
-        name: Name,
+        #[command(flatten)]
+        selection: Selection,
         /// The site that carries on when the two cannot reach each other.
         #[arg(long, value_name = "a|b", group = "change")]
         prefer: Option<Site>,
@@ -61,6 +67,16 @@ enum Command {
         /// How long one pass of the background scrub takes, such as 7d. A new group has 14d.
         #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration, group = "change")]
         scrub_period: Option<Duration>,
+    },
+    /// Let a set of hosts use some groups' volumes, and those that are created in them later. With
+    /// --all, new groups are attached too.
+    Attach(hosts::Attachment),
+    /// Stop a set of hosts from using some groups' volumes, even on open connections.
+    Detach {
+        #[command(flatten)]
+        attachment: hosts::Attachment,
+        #[command(flatten)]
+        confirmation: Confirmation,
     },
     /// Delete a group that has no volumes, or of which no node holds any data.
     Delete {
@@ -73,9 +89,10 @@ enum Command {
     /// Show, export or discard the data that a former survivor saved when it returned after a
     /// promotion.
     Diverged(diverged::Args),
-    /// Let the hosts of a site that lost use a `--resume manual` group again.
+    /// Let the hosts of a site that lost use `--resume manual` groups again.
     Resume {
-        name: Name,
+        #[command(flatten)]
+        selection: Selection,
         #[arg(long, value_name = "a|b")]
         site: Site,
     },
@@ -99,17 +116,19 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
         }
         Command::List { state } => list(client, &state, format),
         Command::Show { name } => show::run(client, &name, format),
-        Command::Set { name, prefer, priority, scrub_period } => {
+        Command::Set { selection, prefer, priority, scrub_period } => {
             let scrub_period_seconds = scrub_period.map(|period| period.as_secs());
             let request = SetGroup { prefer, priority, scrub_period_seconds, resync_paused: None };
-            set(client, &name, request, format)
+            set(client, &selection, request, format)
+        }
+        Command::Attach(attachment) => attachment.make(client, format),
+        Command::Detach { attachment, confirmation } => {
+            attachment.end(client, confirmation, format)
         }
         Command::Diverged(args) => diverged::run(client, args, format),
         Command::Delete { name, confirmation } => delete(client, &name, confirmation, format),
         Command::Promote(args) => promote::run(client, args, format),
-        Command::Resume { name, site } => format.print(&client.resume(&name, site)?, |group| {
-            format!("Site {site} is no longer held for group {name}, which is {}.", group.state)
-        }),
+        Command::Resume { selection, site } => resume(client, &selection, site, format),
         Command::Verify { name } => verify::run(client, &name, format),
     }
 }
@@ -123,14 +142,45 @@ fn list(client: &Client, states: &[GroupState], format: Format) -> anyhow::Resul
     })
 }
 
-fn set(client: &Client, name: &Name, request: SetGroup, format: Format) -> anyhow::Result<()> {
+fn set(
+    client: &Client,
+    selection: &Selection,
+    request: SetGroup,
+    format: Format,
+) -> anyhow::Result<()> {
     let prefer = request.prefer.map(|site| format!("prefers site {site}"));
     let priority = request.priority.map(|priority| format!("has priority {priority}"));
     let scrub =
         request.scrub_period_seconds.map(|it| format!("is scrubbed every {}", show::span(it)));
     let changes = Vec::from_iter(prefer.into_iter().chain(priority).chain(scrub)).join(" and ");
-    format.print(&client.set_group(name, request)?, |ordered| {
-        format!("Group {name} {changes}.{}", resync::unheard(ordered))
+    if let Some(name) = selection.only() {
+        return format.print(&client.set_group(name, request)?, |ordered| {
+            format!("Group {name} {changes}.{}", resync::unheard(ordered))
+        });
+    }
+    let deed = format!("set so that each {changes}");
+    selection.run(selection.groups(client)?, ("group", &deed), format, |names| {
+        client.set_groups(&Bulk { names, request })
+    })
+}
+
+fn resume(
+    client: &Client,
+    selection: &Selection,
+    site: Site,
+    format: Format,
+) -> anyhow::Result<()> {
+    if let Some(name) = selection.only() {
+        return format.print(&client.resume(name, site)?, |group| {
+            format!("Site {site} is no longer held for group {name}, which is {}.", group.state)
+        });
+    }
+    let groups = client.status()?.groups.into_iter();
+    let modes = BTreeMap::from_iter(groups.map(|group| (group.name, group.options.resume)));
+    let mut names = selection.among("group", modes.keys().cloned().collect())?;
+    names.retain(|name| modes[name] == ResumeMode::Manual || selection.names(name));
+    selection.run(names, ("group", &format!("resumed at site {site}")), format, |names| {
+        client.resume_groups(&Bulk { names, request: ResumeSite { site } })
     })
 }
 

@@ -1,16 +1,19 @@
 //! `twinsite group promote`.
 
-use anyhow::bail;
+use anyhow::anyhow;
 use twinsite_api::Name;
 use twinsite_api::admin::{AtRisk, Client, Loss, Promote, PromotionPlan};
 use twinsite_protocol::types::ids::Site;
 
+use super::promote_many;
 use crate::output::{Format, count, sites};
+use crate::selection::Selection;
 use crate::size;
 
 #[derive(Debug, clap::Args)]
 pub(super) struct Args {
-    name: Name,
+    #[command(flatten)]
+    selection: Selection,
     #[arg(long, value_name = "a|b")]
     site: Site,
     /// Give up the writes that only the survivor has, and confirm that the survivor is switched
@@ -35,20 +38,19 @@ pub(super) struct Args {
 }
 
 pub(super) fn run(client: &Client, args: Args, format: Format) -> anyhow::Result<()> {
-    let Args { name, site, accept_data_loss, accept_older_image, give_up_lost_volumes } = args;
-    let mut loss = client.loss(&name)?;
+    let Args { selection, site, accept_data_loss, accept_older_image, give_up_lost_volumes } = args;
+    let request = Promote { site, accept_data_loss, accept_older_image, give_up_lost_volumes };
+    let Some(name) = selection.only() else {
+        return promote_many::run(client, &selection, request, format);
+    };
+    let mut loss = client.loss(name)?;
     loss.promotions.retain(|plan| plan.site == site);
     if !accept_data_loss {
-        format.print(&loss, |loss| describe_loss(&name, loss, site))?;
-        bail!(
-            "nothing was changed; make sure that the nodes that do not report are off, then repeat \
-             this with --accept-data-loss{}",
-            loss.plan(site).map(further_flags).unwrap_or_default()
-        );
+        format.print(&loss, |loss| describe_loss(name, loss, site))?;
+        return Err(not_accepted(&Vec::from_iter(loss.plan(site))));
     }
-    format.remark(&describe_loss(&name, &loss, site))?;
-    let request = Promote { site, accept_data_loss, accept_older_image, give_up_lost_volumes };
-    format.print(&client.promote(&name, request)?, |group| {
+    format.remark(&describe_loss(name, &loss, site))?;
+    format.print(&client.promote(name, request)?, |group| {
         if group.held_sites.contains(&site) {
             format!(
                 "Group {name} is promoted at site {site}. Its hosts there stay held until \
@@ -62,13 +64,18 @@ pub(super) fn run(client: &Client, args: Args, format: Format) -> anyhow::Result
     })
 }
 
-fn further_flags(plan: &PromotionPlan) -> String {
-    let older = plan.older_images().next().map(|_| " --accept-older-image");
-    let lost = plan.shards_without_image().next().map(|_| " --give-up-lost-volumes");
-    older.into_iter().chain(lost).collect()
+pub(super) fn not_accepted(plans: &[&PromotionPlan]) -> anyhow::Error {
+    let older =
+        plans.iter().find_map(|it| it.older_images().next()).map(|_| " --accept-older-image");
+    let lost = plans.iter().find_map(|it| it.shards_without_image().next());
+    let flags = String::from_iter(older.into_iter().chain(lost.map(|_| " --give-up-lost-volumes")));
+    anyhow!(
+        "nothing was changed; make sure that the nodes that do not report are off, then repeat this \
+         with --accept-data-loss{flags}"
+    )
 }
 
-fn describe_loss(name: &Name, loss: &Loss, site: Site) -> String {
+pub(super) fn describe_loss(name: &Name, loss: &Loss, site: Site) -> String {
     let Some(plan) = loss.plan(site) else { return exposure(name, loss) };
     let summary = if plan.loses_nothing() {
         format!(

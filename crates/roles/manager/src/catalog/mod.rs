@@ -5,6 +5,7 @@ mod check;
 mod embedded;
 mod etcd;
 mod group;
+mod host_set;
 mod last_known;
 mod node;
 mod records;
@@ -19,6 +20,7 @@ pub(crate) use bundles::Bundles;
 pub(crate) use embedded::Embedded;
 pub(crate) use etcd::{Etcd, HeadTracker, LEADER_KEY};
 pub(crate) use group::{Group, SCRUB_SECONDS, Tombstone, Volume};
+pub(crate) use host_set::HostSet;
 pub(crate) use last_known::{Finding, Fork, LastKnown};
 pub(crate) use node::Node;
 use serde::{Deserialize, Serialize};
@@ -59,6 +61,7 @@ pub(crate) enum Record {
     /// The site of each gateway that has been heard, and that some volume is attached to.
     Gateways(BTreeMap<Name, Site>),
     LoadBalancing(LoadBalancing),
+    HostSet(HostSet),
 }
 
 /// Why a group is disregarded.
@@ -72,7 +75,7 @@ pub(crate) enum Disregard {
 }
 
 /// The identity of a [`Record`]. Putting a record replaces the one with the same key.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(crate) enum Key {
     /// The key of a group's record, and of whichever record replaces that once it is deleted.
     Group(GroupId),
@@ -82,6 +85,7 @@ pub(crate) enum Key {
     Node(NodeId),
     Gateways,
     LoadBalancing,
+    HostSet(Name),
 }
 
 /// One change to the catalog.
@@ -103,6 +107,7 @@ impl Record {
             Record::Node(node) => Key::Node(node.id),
             Record::Gateways(_) => Key::Gateways,
             Record::LoadBalancing(_) => Key::LoadBalancing,
+            Record::HostSet(set) => Key::HostSet(set.name.clone()),
         }
     }
 }
@@ -117,6 +122,7 @@ impl std::fmt::Display for Key {
             Key::Node(node) => write!(f, "node/{:08x}", node.0),
             Key::Gateways => f.write_str("gateways"),
             Key::LoadBalancing => f.write_str("load-balancing"),
+            Key::HostSet(name) => write!(f, "hosts/{name}"),
         }
     }
 }

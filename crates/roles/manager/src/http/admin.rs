@@ -17,8 +17,8 @@ use crate::error::Error;
 use crate::manager::{Manager, joined};
 use crate::ops::backup::{self, Backup};
 use crate::ops::{
-    adoption, diverged, groups, hosts, import, inspect, nodes, recovery, resync, traffic, verify,
-    volumes,
+    adoption, bulk, diverged, groups, host_sets, hosts, import, inspect, nodes, recovery, resync,
+    traffic, verify, volumes,
 };
 
 // Handlers receive the extractors' rejections, so that those get the same JSON body as other
@@ -58,6 +58,14 @@ pub(super) fn routes_that_need_reports() -> ApiRouter<Manager> {
         post_with "/groups/{group}/diverged/exported" note_exported: "Pass back a listing once all of it has been read and stored",
         delete_with "/groups/{group}/diverged/unsaved" give_up_unsaved: "Give up the sectors that nodes cannot read to save them",
         post_with "/diverged/read" read_diverged: "Read diverged data, as `group diverged --export` does",
+        get_with "/losses" losses: "What a promotion would give up, for each group that does not serve",
+        post_with "/bulk/promote" promote_groups: "Promote many groups, and leave alone those that serve",
+        post_with "/bulk/resume" resume_groups: "Let a held site's hosts back into many groups",
+        post_with "/bulk/set-groups" set_groups: "Change many groups",
+        post_with "/bulk/set-volumes" set_volumes: "Change who may write many volumes",
+        get_with "/host-sets" list_host_sets: "List the sets of hosts",
+        post_with "/host-sets/{set}" change_host_set: "Change a set's hosts, or the groups that are attached to it",
+        delete_with "/host-sets/{set}" delete_host_set: "Delete a set that has no hosts or no groups",
         get_with "/nodes" list_nodes: "List the nodes",
         post_with "/nodes" add_node: "Let a new node take copies",
         delete_with "/nodes/{node}" remove_node: "Remove a node that is empty or lost, and refuse its credential",
@@ -177,6 +185,42 @@ async fn set_group(
     body: Body<SetGroup>,
 ) -> Answer<OrderReceipt> {
     run_detached(resync::set_group(manager, name?.0, body?.0)).await
+}
+
+async fn losses(State(manager): State<Manager>) -> Json<Vec<GroupLoss>> {
+    Json(bulk::losses(&manager.state()))
+}
+
+async fn promote_groups(Acting(manager): Acting, body: Body<Bulk<Promote>>) -> Answer<Promotions> {
+    run_detached(bulk::promote(manager, body?.0)).await
+}
+
+async fn resume_groups(Acting(manager): Acting, body: Body<Bulk<ResumeSite>>) -> Answer<Outcomes> {
+    run_detached(bulk::resume(manager, body?.0)).await
+}
+
+async fn set_groups(Acting(manager): Acting, body: Body<Bulk<SetGroup>>) -> Answer<Outcomes> {
+    run_detached(bulk::set_groups(manager, body?.0)).await
+}
+
+async fn set_volumes(Acting(manager): Acting, body: Body<Bulk<SetVolume>>) -> Answer<Outcomes> {
+    run_detached(bulk::set_volumes(manager, body?.0)).await
+}
+
+async fn list_host_sets(State(manager): State<Manager>) -> Json<Vec<HostSetView>> {
+    Json(host_sets::list(&manager.state()))
+}
+
+async fn change_host_set(
+    Acting(manager): Acting,
+    name: NamePath,
+    body: Body<ChangeHostSet>,
+) -> Answer<AttachmentCounts> {
+    run_detached(host_sets::change(manager, name?.0, body?.0)).await
+}
+
+async fn delete_host_set(Acting(manager): Acting, name: NamePath) -> Answer<()> {
+    run_detached(host_sets::delete(manager, name?.0)).await
 }
 
 async fn list_nodes(State(manager): State<Manager>) -> Json<Nodes> {

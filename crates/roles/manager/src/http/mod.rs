@@ -85,6 +85,7 @@ fn status_of(error: &Error) -> StatusCode {
         | RepeatedRow(_)
         | MixedPreference { .. }
         | CapTooLow
+        | TooManyHosts
         | BadScrubPeriod
         | LossNotAccepted => StatusCode::BAD_REQUEST,
         NoSuchGroup(_)
@@ -92,6 +93,9 @@ fn status_of(error: &Error) -> StatusCode {
         | NoSuchNode(_)
         | NoSuchGateway(_)
         | NoSuchSeat { .. }
+        | NoSuchHostSet(_)
+        | NotInHostSet { .. }
+        | UnheardHost(_)
         | NotAttached { .. } => StatusCode::NOT_FOUND,
         GroupExists(_)
         | VolumeExists { .. }
@@ -101,6 +105,7 @@ fn status_of(error: &Error) -> StatusCode {
         | BeingDeleted(_)
         | GroupNotEmpty { .. }
         | GatewayInUse(_)
+        | HostSetInUse(_)
         | UnlistedVolumes(_)
         | NotAdopted { .. }
         | UnvouchedSurvivor(_)

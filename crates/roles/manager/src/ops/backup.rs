@@ -249,6 +249,7 @@ fn check(records: &[Record]) -> Result<(), String> {
             Record::Node(node) => drop(node.name.parse::<Name>().map_err(|why| why.to_string())?),
             Record::ResyncControl(_)
             | Record::LoadBalancing(_)
+            | Record::HostSet(_)
             | Record::Tombstone(_)
             | Record::Disregarded(..)
             | Record::Event(..)
@@ -337,9 +338,11 @@ fn plan(
                 }
                 edits.push(tombstone.into());
             }
+            record @ (Record::LoadBalancing(_) | Record::HostSet(_)) => {
+                edits.push(Edit::Put(record))
+            }
             // Never restore a pause: it may have been ended since, and would leave groups on one
             // site.
-            record @ Record::LoadBalancing(_) => edits.push(Edit::Put(record)),
             Record::ResyncControl(control) => {
                 let control = ResyncControl { paused: false, ..control };
                 edits.push(Edit::Put(Record::ResyncControl(control)));

@@ -5,51 +5,57 @@
 //! manager has ever heard it serve. The other commands
 //! change the volume's fence policy, and return once its shard has committed the change.
 
+use std::collections::{BTreeSet, HashSet};
+
 use twinsite_api::Name;
 use twinsite_api::admin::{ReleaseVolume, VolumeView};
-use twinsite_protocol::types::fence::{Access, NameHash, Revocations};
+use twinsite_api::words::some_of;
+use twinsite_protocol::types::fence::Access;
 use twinsite_protocol::types::ids::GroupId;
 
-use super::volumes::{await_commit, await_gateways};
+use super::volumes::{await_commit, await_gateways, volumes_of};
 use super::{await_service, inspect, reason, record};
 use crate::catalog::{Group, Volume};
 use crate::error::Error;
 use crate::manager::Manager;
-use crate::rules::{fences, gateways};
+use crate::rules::{attachments, fences, gateways};
 use crate::state::{REPORT_TTL, State};
 
 pub(crate) async fn attach(manager: Manager, name: Name, host: Name) -> Result<VolumeView, Error> {
     let event = format!("volume {name} attached to {host}");
     let attach = move |state: &State, volume: &mut Volume| {
-        follow_gateways(state, volume, &host);
-        volume.attach(host);
+        attachments::attach(state, volume, &host);
         Ok(())
     };
     let _fast_reports = manager.request_fast_reports();
-    let group = change(&manager, &name, attach, event).await?;
-    let is_listed = |state: &State| {
-        let (group, volume) = state.wanted.volume(&name).ok()?;
-        state.orders.is_listed(group.id, volume.spec.shard).then_some(())
-    };
-    if manager.wait_until(manager.command_timeout() / 2, is_listed).await.is_none() {
-        return Err(Error::AttachmentWithheld { group: group.name, volume: name });
-    }
-    let is_logged =
-        |state: &State| (!state.wanted.volume(&name).ok()?.1.fence_pending).then_some(());
-    manager.wait_until(REPORT_TTL, is_logged).await;
-    await_gateways(&manager).await;
+    let group = change(&manager, only(&name), attach, event).await?;
+    await_attachments(&manager, &[group], |volume| *volume == name).await?;
     inspect::volume(&manager.state(), &name)
 }
 
-/// A gateway dates an attachment by the host's last detachment, and the log refuses a date that it
-/// lacks. So a detachment that only a gateway remembers is sent to the log, and the next follows it.
-fn follow_gateways(state: &State, volume: &mut Volume, host: &Name) {
-    let name = NameHash::of(host.as_str());
-    let heard = state.directories.last_detachment(volume.spec.id, name);
-    if heard > volume.fence.revoked.last_detachment(name) {
-        volume.fence.revoked.merge(&Revocations::of_detachment(name, heard));
-        volume.fence_pending = true;
-    }
+/// Waits until the gateways know the attachments of the volumes that `is_ours` selects.
+pub(super) async fn await_attachments(
+    manager: &Manager,
+    groups: &[GroupId],
+    is_ours: impl Fn(&Name) -> bool,
+) -> Result<(), Error> {
+    let withheld = |state: &State| {
+        let mut ours = volumes_of(state, groups).filter(|(_, volume)| is_ours(&volume.name));
+        let (group, volume) =
+            ours.find(|(group, volume)| !state.orders.is_listed(group.id, volume.spec.shard))?;
+        Some(Error::AttachmentWithheld { group: group.name.clone(), volume: volume.name.clone() })
+    };
+    let are_listed = |state: &State| withheld(state).is_none().then_some(());
+    manager.wait_until(manager.command_timeout() / 2, are_listed).await;
+    let are_logged = |state: &State| {
+        volumes_of(state, groups)
+            .all(|(_, it)| !it.fence_pending || !is_ours(&it.name))
+            .then_some(())
+    };
+    let error = withheld(&manager.state());
+    manager.wait_until(REPORT_TTL, are_logged).await;
+    await_gateways(manager).await;
+    error.map_or(Ok(()), Err)
 }
 
 /// Detaches a host. The change is recorded even if the group is unavailable, since gateways can
@@ -58,28 +64,32 @@ fn follow_gateways(state: &State, volume: &mut Volume, host: &Name) {
 pub(crate) async fn detach(manager: Manager, name: Name, host: Name) -> Result<VolumeView, Error> {
     let (detached, event) = (host.clone(), format!("volume {name} detached from {host}"));
     let detach = move |state: &State, volume: &mut Volume| {
-        follow_gateways(state, volume, &detached);
-        if !volume.detach(&detached) {
-            return Err(Error::NotAttached { volume: volume.name.clone(), host: detached });
+        if !attachments::detach(state, &gateways::sites(state), volume, &detached) {
+            return Err(Error::NotAttached { volume: volume.name.clone(), host: detached.clone() });
         }
-        volume.fence.has_detached_host |= !gateways::sites(state).contains_key(detached.as_str());
         Ok(())
     };
-    commit(&manager, &name, detach, event).await.map_err(|error| match error {
-        Error::Uncommitted { group, volume, reason } => {
-            Error::DetachUncommitted { group, volume, host, reason }
-        }
-        other => other,
-    })
+    let committed = commit(&manager, only(&name), detach, event).await;
+    committed.map_err(|error| error.of_detachment(host.to_string()))?;
+    inspect::volume(&manager.state(), &name)
 }
 
 pub(crate) async fn set(manager: Manager, name: Name, access: Access) -> Result<VolumeView, Error> {
-    let group = await_fences(&manager, &name).await?;
+    set_all(&manager, only(&name), access).await?;
+    inspect::volume(&manager.state(), &name)
+}
+
+/// Sets the access of some volumes of one group.
+pub(super) async fn set_all(manager: &Manager, names: Names, access: Access) -> Result<(), Error> {
+    let group = await_fences(manager, &names).await?;
     let set = move |state: &State, volume: &mut Volume| {
         volume.set_access(access, state.promotions(group));
         Ok(())
     };
-    commit(&manager, &name, set, format!("volume {name} set to {access} access")).await
+    let noun = if names.len() == 1 { "volume" } else { "volumes" };
+    let event =
+        format!("{noun} {} set to {access} access", some_of(names.iter().map(Name::as_str)));
+    commit(manager, names, set, event).await
 }
 
 /// Ends the grants that hold the volume, or one seat, now. The order names them, so it harms no
@@ -89,7 +99,7 @@ pub(crate) async fn release(
     name: Name,
     ReleaseVolume { seat }: ReleaseVolume,
 ) -> Result<VolumeView, Error> {
-    await_fences(&manager, &name).await?;
+    await_fences(&manager, &only(&name)).await?;
     let event = match &seat {
         Some(seat) => format!("seat {seat} of volume {name} released"),
         None => format!("volume {name} released"),
@@ -112,17 +122,32 @@ pub(crate) async fn release(
         volume.fence_pending = true;
         Ok(())
     };
-    commit(&manager, &name, release, event).await
+    commit(&manager, only(&name), release, event).await?;
+    inspect::volume(&manager.state(), &name)
 }
 
-/// Waits for the volume's shard to report what its log says now, and returns its group.
-async fn await_fences(manager: &Manager, name: &Name) -> Result<GroupId, Error> {
+/// Some volumes of one group, and at least one.
+pub(super) type Names = BTreeSet<Name>;
+
+fn only(name: &Name) -> Names {
+    Names::from([name.clone()])
+}
+
+fn group_of<'a>(state: &'a State, names: &Names) -> Result<&'a Group, Error> {
+    Ok(state.wanted.volume(names.first().expect("there is at least one"))?.0)
+}
+
+/// Waits for the volumes' shards to report what their logs say now, and returns their group.
+async fn await_fences(manager: &Manager, names: &Names) -> Result<GroupId, Error> {
     let (_fast_reports, began) = (manager.request_fast_reports(), manager.now());
-    let group = manager.state().wanted.volume(name)?.0.name.clone();
+    let group = group_of(&manager.state(), names)?.name.clone();
     await_service(manager, &group).await?;
     let reported = |state: &State| {
-        let (group, volume) = state.wanted.volume(name).ok()?;
-        fences::is_reported_since(state, group, volume.spec.shard, began).then_some(group.id)
+        let group = group_of(state, names).ok()?;
+        let volumes = group.volumes.iter().filter(|volume| names.contains(&volume.name));
+        let mut shards =
+            HashSet::<_>::from_iter(volumes.map(|volume| volume.spec.shard)).into_iter();
+        shards.all(|it| fences::is_reported_since(state, group, it, began)).then_some(group.id)
     };
     let reported = manager.wait_until(manager.command_timeout() / 2, reported).await;
     reported.ok_or_else(|| Error::Unavailable { reason: reason(manager, &group), group })
@@ -138,35 +163,34 @@ pub(crate) async fn forget_gateway(manager: Manager, name: Name) -> Result<(), E
 
 async fn commit(
     manager: &Manager,
-    name: &Name,
-    edit: impl FnOnce(&State, &mut Volume) -> Result<(), Error> + Send + 'static,
+    names: Names,
+    edit: impl Fn(&State, &mut Volume) -> Result<(), Error> + Send + 'static,
     event: String,
-) -> Result<VolumeView, Error> {
+) -> Result<(), Error> {
     let _fast_reports = manager.request_fast_reports();
-    let group = change(manager, name, edit, event).await?;
-    await_commit(manager, &[group.id], |volume| volume == name).await?;
-    inspect::volume(&manager.state(), name)
+    let group = change(manager, names.clone(), edit, event).await?;
+    await_commit(manager, &[group], |volume| names.contains(volume)).await
 }
 
-/// Applies `edit` to the volume, after merging in the fence policy that its shard has committed,
-/// which a stale catalog may lack.
 async fn change(
     manager: &Manager,
-    name: &Name,
-    edit: impl FnOnce(&State, &mut Volume) -> Result<(), Error> + Send + 'static,
+    names: Names,
+    edit: impl Fn(&State, &mut Volume) -> Result<(), Error> + Send + 'static,
     event: String,
-) -> Result<Group, Error> {
-    let edited = name.clone();
+) -> Result<GroupId, Error> {
     let plan = move |state: &State| {
-        let before = state.wanted.volume(&edited)?.0;
-        let mut group = fences::follow(state, before).unwrap_or_else(|| before.clone());
-        let volume = group.volumes.iter_mut().find(|volume| volume.name == edited);
-        edit(state, volume.expect("it was found in this group"))?;
-        let group = fences::revised(state, before, group);
-        let edits = gateways::edit(state).into_iter().chain([group.clone().into()]);
-        Ok((edits.collect(), group))
+        let group = fences::edited(state, group_of(state, &names)?, |volumes| {
+            let mut missing = names.clone();
+            for volume in volumes.iter_mut().filter(|volume| names.contains(&volume.name)) {
+                missing.remove(&volume.name);
+                edit(state, volume)?;
+            }
+            missing.pop_first().map_or(Ok(()), |name| Err(Error::NoSuchVolume(name)))
+        })?;
+        let edited = (group.id, group.name.clone());
+        Ok((gateways::edit(state).into_iter().chain([group.into()]).collect(), edited))
     };
-    let group = manager.edit(plan).await?;
-    record(manager, Some(&group.name), event);
-    Ok(group)
+    let (id, name) = manager.edit(plan).await?;
+    record(manager, Some(&name), event);
+    Ok(id)
 }

@@ -13,6 +13,7 @@ use super::{await_service, growth, record, volumes};
 use crate::catalog::{Edit, Group};
 use crate::error::Error;
 use crate::manager::Manager;
+use crate::rules::attachments::Inheritance;
 use crate::rules::placement::shape::{VolumeTotals, next_shard};
 use crate::rules::{names, revisions};
 use crate::state::State;
@@ -80,6 +81,7 @@ fn validate_rows(state: &State, rows: &[ImportRow]) -> Result<ImportGroups, Erro
 fn plan(state: &State, rows: &[ImportRow]) -> Result<(Vec<Edit>, Vec<GroupId>), Error> {
     names::require_unused(state, rows.iter().map(|row| &row.volume))?;
     let mut groups: HashMap<GroupId, Group> = HashMap::new();
+    let inheritance = Inheritance::of(state);
     for row in rows {
         // Another command may have taken the name while the groups were being created.
         volumes::check_new(state, &row.volume, row.size_bytes)?;
@@ -90,6 +92,7 @@ fn plan(state: &State, rows: &[ImportRow]) -> Result<(Vec<Edit>, Vec<GroupId>), 
         };
         let added = revised.add_volume(row.volume.clone(), next_shard(revised), row.size_bytes);
         added.set_access(row.access, state.promotions(group.id));
+        inheritance.pass_to(group.id, added);
     }
     Ok(groups.into_iter().map(|(id, group)| (Edit::from(group), id)).unzip())
 }

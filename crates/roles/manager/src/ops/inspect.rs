@@ -142,11 +142,14 @@ pub(crate) fn group(state: &State, name: &Name) -> Result<GroupView, Error> {
 }
 
 pub(crate) fn loss(state: &State, name: &Name) -> Result<Loss, Error> {
-    let group = state.wanted.group(name)?;
-    Ok(Loss {
+    Ok(loss_of(state, state.wanted.group(name)?))
+}
+
+pub(super) fn loss_of(state: &State, group: &Group) -> Loss {
+    Loss {
         exposure: state.last_known_states.get(&group.id).and_then(health::exposure),
         promotions: GroupHealth::of(state, group).promotions(),
-    })
+    }
 }
 
 pub(crate) fn volume(state: &State, name: &Name) -> Result<VolumeView, Error> {

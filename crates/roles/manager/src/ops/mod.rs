@@ -2,10 +2,12 @@
 
 pub(crate) mod adoption;
 pub(crate) mod backup;
+pub(crate) mod bulk;
 pub(crate) mod diverged;
 pub(crate) mod group_creation;
 pub(crate) mod groups;
 mod growth;
+pub(crate) mod host_sets;
 pub(crate) mod hosts;
 pub(crate) mod import;
 pub(crate) mod inspect;

@@ -32,13 +32,22 @@ pub(crate) async fn promote(
     name: Name,
     request: Promote,
 ) -> Result<GroupView, Error> {
+    Ok(promote_with_loss(&manager, &name, request).await?.0)
+}
+
+/// Also returns what was given up.
+pub(super) async fn promote_with_loss(
+    manager: &Manager,
+    name: &Name,
+    request: Promote,
+) -> Result<(GroupView, Loss), Error> {
     let site = request.site;
-    let id = manager.state().wanted.founded_group(&name)?.id;
+    let id = manager.state().wanted.founded_group(name)?.id;
     if !request.accept_data_loss {
         return Err(Error::LossNotAccepted);
     }
     let _fast_reports = manager.request_fast_reports();
-    let loss = request_promotion(&manager, &name, id, request).await?;
+    let loss = request_promotion(manager, name, id, request).await?;
     let plan = loss.plan(site);
     let lost = match loss.exposure.as_ref().filter(|_| plan.is_none_or(PromotionPlan::goes_back)) {
         Some(AtRisk { since, writes, .. }) => format!("at least {writes} write(s) since {since}"),
@@ -47,10 +56,10 @@ pub(crate) async fn promote(
     };
     let details =
         plan.map_or(String::new(), |plan| format!(": {}", plan.consequences().join("; ")));
-    record(&manager, Some(&name), format!("promoted at site {site}, giving up {lost}{details}"));
+    record(manager, Some(name), format!("promoted at site {site}, giving up {lost}{details}"));
     if plan.is_some_and(|plan| plan.older_images().next().is_some()) {
         let message = format!("the promotion took an older image{details}");
-        manager.update(|state| state.record_as(EventKind::Warning, Some(&name), message));
+        manager.update(|state| state.record_as(EventKind::Warning, Some(name), message));
     }
 
     let granted = manager.now();
@@ -59,10 +68,10 @@ pub(crate) async fn promote(
         health.serves_at(site).then(|| health.view())
     };
     let view = manager.wait_until(manager.command_timeout(), serves).await.ok_or_else(|| {
-        Error::PromotionUnfinished { reason: reason(&manager, &name), group: name, site }
+        Error::PromotionUnfinished { reason: reason(manager, name), group: name.clone(), site }
     })?;
-    await_gateways(&manager).await;
-    Ok(view)
+    await_gateways(manager).await;
+    Ok((view, loss))
 }
 
 /// Asks the witnesses for the promotion until one grants it or the refusal is final. Returns the

@@ -9,6 +9,7 @@ use super::{await_service, growth, inspect, reason, record};
 use crate::catalog::{Group, Volume};
 use crate::error::Error;
 use crate::manager::Manager;
+use crate::rules::attachments::Inheritance;
 use crate::rules::placement::shape::{VolumeTotals, next_shard};
 use crate::rules::{guests, names, revisions};
 use crate::state::{REPORT_TTL, State};
@@ -20,9 +21,10 @@ pub(crate) async fn create(manager: Manager, request: CreateVolume) -> Result<Vo
         check_new(state, &volume, size_bytes)?;
         names::require_unused(state, [&volume].into_iter())?;
         let mut group = revisions::next(state, state.wanted.founded_group(&owner)?)?;
-        let promotions = state.promotions(group.id);
+        let id = group.id;
         let added = group.add_volume(volume.clone(), next_shard(&group), size_bytes);
-        added.set_access(access, promotions);
+        added.set_access(access, state.promotions(id));
+        Inheritance::of(state).pass_to(id, added);
         Ok(group)
     };
     check_new(&manager.state(), &name, size_bytes)?;
@@ -151,7 +153,7 @@ pub(super) async fn await_gateways(manager: &Manager) {
     manager.wait_until(manager.command_timeout(), told).await;
 }
 
-fn volumes_of<'a>(
+pub(super) fn volumes_of<'a>(
     state: &'a State,
     groups: &'a [GroupId],
 ) -> impl Iterator<Item = (&'a Group, &'a Volume)> {

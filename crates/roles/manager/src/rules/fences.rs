@@ -72,10 +72,22 @@ pub(crate) fn follow(state: &State, group: &Group) -> Option<Group> {
     changed.map(|changed| revised(state, group, changed))
 }
 
+/// Returns the group after `edit` has changed its volumes. That sees the fence policies that the
+/// shards have committed, which a stale catalog may lack.
+pub(crate) fn edited<E>(
+    state: &State,
+    before: &Group,
+    edit: impl FnOnce(&mut [Volume]) -> Result<(), E>,
+) -> Result<Group, E> {
+    let mut group = follow(state, before).unwrap_or_else(|| before.clone());
+    edit(&mut group.volumes)?;
+    Ok(revised(state, before, group))
+}
+
 /// Gives `changed` a new revision if its fences differ from those of `before`. A record that is not
 /// known to be current keeps its revision. Nodes with that same revision still take the fences, and
 /// nodes with a newer layout are not overridden.
-pub(crate) fn revised(state: &State, before: &Group, changed: Group) -> Group {
+fn revised(state: &State, before: &Group, changed: Group) -> Group {
     let has_changed = changed.layout().fences != before.layout().fences;
     if has_changed && revisions::is_current(state, before) {
         revisions::raised(&changed)

@@ -7,7 +7,7 @@ use twinsite_protocol::types::fence::{NameHash, Tenant};
 use twinsite_protocol::types::ids::{Peer, Site};
 
 use super::fences::{self, Statuses};
-use super::gateways;
+use super::{attachments, gateways};
 use crate::catalog::Volume;
 use crate::error::Error;
 use crate::state::State;
@@ -20,7 +20,8 @@ fn holders<'a>(
     seats.filter_map(|seat| seat.holder.as_ref())
 }
 
-/// Fails if the volume is attached or open. The log speaks for a gateway that is silent.
+/// Fails if the volume is open, or attached other than with its whole group. The log speaks for a
+/// gateway that is silent.
 pub(crate) fn require_unused(state: &State, name: &Name) -> Result<(), Error> {
     let (group, volume) = state.wanted.volume(name)?;
     let heard = || state.reports.gateway_statuses(state.now);
@@ -31,10 +32,12 @@ pub(crate) fn require_unused(state: &State, name: &Name) -> Result<(), Error> {
         .filter(|gateway| heard().all(|(other, _)| other != *gateway));
     let gateways = open.map(|(gateway, _)| gateway).chain(unheard);
     let gateways = Vec::from_iter(gateways.map(|it| state.name_of(Peer::Gateway(it))));
+    let inherited = attachments::hosts_of_sets(state.host_sets.values(), group.id);
+    let hosts = Vec::from_iter(volume.hosts.keys().filter(|host| !inherited.contains(host)));
     let how = if !gateways.is_empty() {
         format!("a client has it open at {}", some_of(gateways.iter().map(String::as_str)))
-    } else if !volume.hosts.is_empty() {
-        format!("it is attached to {}", some_of(volume.hosts.keys().map(Name::as_str)))
+    } else if !hosts.is_empty() {
+        format!("it is attached to {}", some_of(hosts.into_iter().map(Name::as_str)))
     } else {
         return Ok(());
     };

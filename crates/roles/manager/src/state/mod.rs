@@ -43,7 +43,7 @@ use twinsite_protocol::types::status::{Exposure, ReplicaState};
 use twinsite_protocol::util::tables::Map;
 use twinsite_settings::NodeEntry;
 
-use crate::catalog::{Disregard, Edit, Group, Key, LastKnown, Record};
+use crate::catalog::{Disregard, Edit, Group, HostSet, Key, LastKnown, Record};
 use crate::clock;
 use crate::rules::health::GroupHealth;
 use crate::rules::placement::load::HotSpots;
@@ -66,6 +66,7 @@ pub(crate) struct State {
     pub disregarded: BTreeMap<GroupId, Disregard>,
     /// The gateways in the catalog's [`Record::Gateways`].
     pub saved_gateways: BTreeMap<Name, Site>,
+    pub host_sets: BTreeMap<Name, HostSet>,
     pub reports: Reports,
     pub orders: orders::Orders,
     pub history: history::History,
@@ -101,6 +102,7 @@ impl State {
             wanted: Default::default(),
             disregarded: BTreeMap::new(),
             saved_gateways: BTreeMap::new(),
+            host_sets: BTreeMap::new(),
             reports: Default::default(),
             orders: Default::default(),
             history: Default::default(),
@@ -178,6 +180,8 @@ impl State {
             Edit::Put(Record::ResyncControl(control)) => self.set_resync_control(control),
             Edit::Put(Record::LoadBalancing(settings)) => self.load_balancing = settings,
             Edit::Remove(Key::LoadBalancing) => self.load_balancing = LoadBalancing::default(),
+            Edit::Put(Record::HostSet(set)) => drop(self.host_sets.insert(set.name.clone(), set)),
+            Edit::Remove(Key::HostSet(name)) => drop(self.host_sets.remove(&name)),
             Edit::Put(Record::Node(node)) => {
                 node.removal().into_iter().for_each(|it| self.removals.insert(node.id, it));
                 if node.duty == AdminState::Removed {

@@ -70,6 +70,43 @@ impl Client {
         self.post(&format!("groups/{group}/set"), &request, Some(CHANGE_TIMEOUT))
     }
 
+    /// Previews the promotion of each group that does not serve.
+    pub fn losses(&self) -> Result<Vec<GroupLoss>, Error> {
+        self.get("losses")
+    }
+
+    pub fn promote_groups(&self, request: &Bulk<Promote>) -> Result<Promotions, Error> {
+        self.post("bulk/promote", request, None)
+    }
+
+    pub fn resume_groups(&self, request: &Bulk<ResumeSite>) -> Result<Outcomes, Error> {
+        self.post("bulk/resume", request, None)
+    }
+
+    pub fn set_groups(&self, request: &Bulk<SetGroup>) -> Result<Outcomes, Error> {
+        self.post("bulk/set-groups", request, None)
+    }
+
+    pub fn set_volumes(&self, request: &Bulk<SetVolume>) -> Result<Outcomes, Error> {
+        self.post("bulk/set-volumes", request, None)
+    }
+
+    pub fn host_sets(&self) -> Result<Vec<HostSetView>, Error> {
+        self.get("host-sets")
+    }
+
+    pub fn change_host_set(
+        &self,
+        set: &Name,
+        request: &ChangeHostSet,
+    ) -> Result<AttachmentCounts, Error> {
+        self.post(&format!("host-sets/{set}"), request, None)
+    }
+
+    pub fn delete_host_set(&self, set: &Name) -> Result<(), Error> {
+        self.delete(&format!("host-sets/{set}"))
+    }
+
     pub fn nodes(&self) -> Result<Nodes, Error> {
         self.get("nodes")
     }
