@@ -35,6 +35,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [grants](grants.md): the log knows a writer by a name that outlives its connections.
 - [knowing-local-processes](knowing-local-processes.md): how a gateway knows a process, and how a hypervisor claims.
 - [grants-for-operators](grants-for-operators.md): showing holders, and refusing to delete a volume that is in use.
+- [sets-of-hosts](sets-of-hosts.md): attaching whole groups, and acts in bulk.
 
 ## Storage
 - [store-layout](store-layout.md): copied on write, not written in place.

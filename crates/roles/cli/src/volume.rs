@@ -255,7 +255,7 @@ fn list(volumes: &[VolumeView]) -> String {
             volume.group.to_string(),
             size::show(volume.size_bytes),
             if volume.pending { "change pending" } else { "ready" }.to_owned(),
-            volume.hosts.iter().map(Name::as_str).collect::<Vec<_>>().join(", "),
+            some_of(volume.hosts.iter().map(Name::as_str)),
             access(volume),
         ]
     });
