@@ -43,6 +43,7 @@ pub(super) fn work(
     times: &Times,
     progress: &Progress,
 ) -> io::Result<StatsByClass> {
+    twinsite_busy_poll::wake_promptly();
     let Context { volumes, stop, .. } = sockets.context;
     let mut schedule = Schedule::new(job.requests, times.start, times.end);
     let mut recorder = Recorder::new(job.site, volumes, times);
@@ -105,6 +106,7 @@ impl<'a> Sockets<'a> {
             let failed = Completion { op, due, ended: Instant::now(), outcome: Outcome::Error };
             return self.shared.completions.push(failed);
         };
+        self.poller.note_sent();
         let result = connection.submit(op, due, &mut self.shared);
         if let Err(error) = result.and(connection.watch_room(&self.poller, op.place.volume)) {
             self.fail(op.place.volume, &error);
