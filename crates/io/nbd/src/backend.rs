@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::time::Instant;
 
+use crate::wire::option;
 use crate::{Client, ConnectionError, Process, Ticket};
 
 /// No request is [overdue](Backend::is_overdue) before it has waited this long.
@@ -49,7 +50,7 @@ pub trait Exports {
         &self,
         _name: &str,
         _: Caller<'_>,
-        _is_handover: bool,
+        _: Terms,
     ) -> impl Future<Output = Result<String, Refusal>> {
         async { Err(Refusal::Other("this server has no grants".into())) }
     }
@@ -173,6 +174,25 @@ impl<V> Export<V> {
     }
 }
 
+/// What a claim asks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Terms {
+    pub is_handover: bool,
+    pub locks: bool,
+}
+
+impl Terms {
+    /// The option of the handshake that says so.
+    pub fn option(self) -> u32 {
+        match (self.is_handover, self.locks) {
+            (false, false) => option::CLAIM,
+            (true, false) => option::CLAIM_HANDOVER,
+            (false, true) => option::LOCK,
+            (true, true) => option::LOCK_HANDOVER,
+        }
+    }
+}
+
 /// What is known of a request before its payload is read.
 #[derive(Clone, Copy, Debug)]
 pub struct RequestInfo {
@@ -181,6 +201,9 @@ pub struct RequestInfo {
     pub writes: bool,
     /// Whether it only looks at the first sector.
     pub is_glance: bool,
+    /// Whether it is a first write whose client has not just been seen. The backend must then make a
+    /// [`Proof::Fresh`] check before it admits it.
+    pub is_unseen: bool,
     /// When the request began to wait for the server. See [`Ticket::waited`].
     pub since: Instant,
 }
@@ -239,6 +262,8 @@ pub struct Run {
 pub enum Failure {
     /// `EIO`
     Io(&'static str),
+    /// `EIO`, also for every flush until a write succeeds.
+    Fenced(&'static str),
     /// `EINVAL`
     Invalid(&'static str),
     /// `ENOSPC`

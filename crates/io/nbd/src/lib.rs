@@ -22,7 +22,7 @@ pub mod wire;
 
 pub use backend::{
     Answer, Backend, Caller, Chunk, Command, Export, Exports, Failure, OVERDUE_MIN, Origin, Proof,
-    Refusal, RequestInfo, Run,
+    Refusal, RequestInfo, Run, Terms,
 };
 pub use error::ConnectionError;
 pub use process::Process;

@@ -34,6 +34,9 @@ pub mod option {
     pub const CLAIM: u32 = u32::from_be_bytes(*b"TWCL");
     /// The same, for a grant that leaves the holder alone until its own first write.
     pub const CLAIM_HANDOVER: u32 = u32::from_be_bytes(*b"TWHO");
+    /// The same two, for a guest whose disk only another claim may take.
+    pub const LOCK: u32 = u32::from_be_bytes(*b"TWLC");
+    pub const LOCK_HANDOVER: u32 = u32::from_be_bytes(*b"TWLH");
 }
 
 pub mod option_reply {

@@ -50,7 +50,7 @@ pub enum Identity {
     /// A host that shows its grant. The connection is a new path, whose first write ends the earlier ones.
     Token { seat: Option<String>, grant: Grant },
     /// Asks for a grant that another connection will show, and sends no request.
-    Claim { seat: Option<String>, is_handover: bool },
+    Claim { seat: Option<String>, is_handover: bool, locks: bool },
 }
 
 impl Identity {
@@ -93,6 +93,8 @@ pub struct Demand {
     pub writes: bool,
     /// Whether it reads sector 0 and no more, as a migration's destination does when it starts.
     pub is_glance: bool,
+    /// Whether it is a connection's first write, and the driver has left the check of its host to the gateway.
+    pub is_unseen: bool,
     /// When it began to wait for the gateway.
     pub since: Instant,
 }
@@ -115,7 +117,7 @@ impl HostRequest {
             HostRequest::Write(piece) => (piece.payload(), true, false),
             HostRequest::Map(extent) => (0, false, extent.end() <= SECTOR),
         };
-        Demand { bytes, writes, is_glance, since }
+        Demand { bytes, writes, is_glance, is_unseen: false, since }
     }
 }
 

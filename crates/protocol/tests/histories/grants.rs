@@ -36,7 +36,7 @@ fn claim(cluster: &mut Cluster, site: Site, is_handover: bool) -> FencingToken {
         Ok(Outcome::Described(Description { era, now, .. })) => GrantId { era, number: now },
         other => panic!("{other:?}"),
     };
-    let grant = open(FenceChange::Claim { applicant: host(site), is_handover });
+    let grant = open(FenceChange::Claim { applicant: host(site), is_handover, locks: false });
     let path: Index = open(FenceChange::Show { applicant: host(site), grant }).number;
     host(site).token(grant, path, <_>::default())
 }

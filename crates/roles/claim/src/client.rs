@@ -11,6 +11,7 @@ use bytes::{Buf, BufMut};
 use rustls::{ClientConnection, StreamOwned};
 use twinsite_api::ExportName;
 use twinsite_identity::{Credential, Identity, Role, server_name};
+use twinsite_nbd::Terms;
 use twinsite_nbd::wire::{handshake_flag, magic, option, option_reply};
 
 /// A gateway that runs answers sooner, even if the volume's group does not serve.
@@ -34,11 +35,10 @@ trait Stream: Read + Write {}
 impl<T: Read + Write> Stream for T {}
 
 impl Gateway<'_> {
-    pub(crate) fn claim(&self, export: &ExportName, is_handover: bool) -> anyhow::Result<Claimed> {
+    pub(crate) fn claim(&self, export: &ExportName, terms: Terms) -> anyhow::Result<Claimed> {
         let claim = || {
             let mut handshake = self.connect()?;
-            let code = if is_handover { option::CLAIM_HANDOVER } else { option::CLAIM };
-            let (kind, data) = handshake.ask(code, export.to_string().as_bytes())?;
+            let (kind, data) = handshake.ask(terms.option(), export.to_string().as_bytes())?;
             let text = |from| String::from_utf8_lossy(data.get(from..).unwrap_or_default());
             match kind {
                 option_reply::SERVER => Ok(Claimed::Granted(text(4).parse()?)),

@@ -11,6 +11,7 @@ use std::path::PathBuf;
 
 use anyhow::{bail, ensure};
 use twinsite_api::ExportName;
+use twinsite_nbd::Terms;
 use twinsite_settings::DEFAULT_SOCKET;
 
 use self::client::{Claimed, Gateway};
@@ -23,6 +24,11 @@ pub struct Args {
     /// For the destination of a live migration: the holder goes on until the new grant's first write.
     #[arg(long)]
     handover: bool,
+    /// While the guest is connected, let only another claim take its disk, and no process by itself.
+    // It keeps a stray writer off an idle guest's disk. It is off because every later start and migration
+    // then needs a claim, so turn it on where a hook makes those. See `journal/grants-remainders.md`.
+    #[arg(long)]
+    lock: bool,
     /// The gateway to ask: HOST:PORT, or the path of a Unix socket. The default is /run/twinsite/nbd.
     #[arg(long, value_name = "ADDRESS")]
     gateway: Option<String>,
@@ -42,7 +48,9 @@ pub fn run(args: &Args, names_a_deployment: bool) -> anyhow::Result<()> {
     );
     let address = args.gateway.as_deref().unwrap_or(DEFAULT_SOCKET);
     let gateway = Gateway { address, certificates: args.certificates.as_deref() };
-    let export = match gateway.claim(&args.export, args.handover)? {
+    let export = match gateway
+        .claim(&args.export, Terms { is_handover: args.handover, locks: args.lock })?
+    {
         Claimed::Granted(export) => export.to_string(),
         Claimed::Shared(reason) => bail!("cannot claim {}: {reason}", args.export),
     };

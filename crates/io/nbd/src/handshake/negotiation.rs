@@ -98,8 +98,8 @@ impl<'a, B: Exports> Negotiation<'a, B> {
             }
             Some(ClientOption::ListContexts(asked)) => self.list_contexts(&asked, &mut out).await,
             Some(ClientOption::SetContexts(asked)) => self.set_contexts(&asked, &mut out).await,
-            Some(ClientOption::Claim { export, is_handover }) => {
-                let claimed = self.backend.claim(export, self.caller(), is_handover).await;
+            Some(ClientOption::Claim { export, terms }) => {
+                let claimed = self.backend.claim(export, self.caller(), terms).await;
                 if let Some(granted) = out.accept(export, claimed) {
                     out.names([granted]);
                 }

@@ -18,7 +18,7 @@ pub(super) enum ClientOption<'a> {
     StructuredReply,
     ListContexts(Contexts<'a>),
     SetContexts(Contexts<'a>),
-    Claim { export: &'a str, is_handover: bool },
+    Claim { export: &'a str, terms: crate::Terms },
     Unsupported,
 }
 
@@ -48,10 +48,15 @@ impl ClientOption<'_> {
             option::STRUCTURED_REPLY => ClientOption::StructuredReply,
             option::LIST_META_CONTEXT => ClientOption::ListContexts(contexts(rest)?),
             option::SET_META_CONTEXT => ClientOption::SetContexts(contexts(rest)?),
-            option::CLAIM | option::CLAIM_HANDOVER => ClientOption::Claim {
-                export: text(rest, rest.len())?,
-                is_handover: code == option::CLAIM_HANDOVER,
-            },
+            option::CLAIM | option::CLAIM_HANDOVER | option::LOCK | option::LOCK_HANDOVER => {
+                ClientOption::Claim {
+                    export: text(rest, rest.len())?,
+                    terms: crate::Terms {
+                        is_handover: matches!(code, option::CLAIM_HANDOVER | option::LOCK_HANDOVER),
+                        locks: matches!(code, option::LOCK | option::LOCK_HANDOVER),
+                    },
+                }
+            }
             _ => return Some(ClientOption::Unsupported),
         };
         rest.is_empty().then_some(option)

@@ -19,8 +19,9 @@ use tokio::time::Instant;
 use super::turn::Turn;
 use crate::socket::{PeerState, peer_state, unacknowledged};
 
-/// How often a connection looks at the earlier ones that it waits for.
-const POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// How often a connection looks at the earlier ones that it waits for: after this time for each, up to a limit.
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+const POLL_INTERVALS_MAX: usize = 20;
 
 /// More bytes than TLS can hold between a socket and the reader of its requests.
 const TLS_BUFFERS: u64 = 128 << 10;
@@ -171,7 +172,7 @@ impl PriorConnection {
         if connections.is_empty() {
             return Poll::Ready(());
         }
-        turn.again_at(turn.now + POLL_INTERVAL);
+        turn.again_at(turn.now + POLL_INTERVAL * connections.len().min(POLL_INTERVALS_MAX) as u32);
         Poll::Pending
     }
 

@@ -71,7 +71,7 @@ pub(super) fn rest_of_reply(
 
 fn error(out: &mut Vec<u8>, context: &ReplyContext, failure: Failure) {
     let (code, message) = match failure {
-        Failure::Io(message) => (errno::EIO, message),
+        Failure::Io(message) | Failure::Fenced(message) => (errno::EIO, message),
         Failure::Invalid(message) => (errno::EINVAL, message),
         Failure::NoSpace(message) => (errno::ENOSPC, message),
         Failure::TooLong(message) => (errno::EOVERFLOW, message),

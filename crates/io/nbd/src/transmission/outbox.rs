@@ -38,6 +38,8 @@ pub(super) struct Outbox {
     blocked: Option<Box<(Batch, Transfer)>>,
     posted: Batch,
     has_last_write_failed: bool,
+    /// The last [`Failure::Fenced`], unless a write has succeeded since.
+    fence: Option<Failure>,
     /// How many bytes of the next reply have been queued ahead of it.
     sent_ahead: usize,
     /// When the last write that took longer than [`SLOW_CLIENT_AFTER`] ended.
@@ -87,6 +89,7 @@ impl Outbox {
             blocked: None,
             posted: Batch::default(),
             has_last_write_failed: false,
+            fence: None,
             sent_ahead: 0,
             slow_until: None,
         }
@@ -139,6 +142,10 @@ impl Outbox {
         if [command::WRITE, command::WRITE_ZEROES, command::TRIM].contains(&context.header.command)
         {
             self.has_last_write_failed = result.is_err();
+            self.fence = self.fence.filter(|_| result.is_err());
+        }
+        if let Err(failure @ Failure::Fenced(_)) = result {
+            self.fence = Some(failure);
         }
         let Batch { frames, load, buffered } = &mut self.posted;
         *buffered += result.as_ref().map_or(0, |answer| encode::data_len(context, answer));
@@ -202,6 +209,10 @@ impl Outbox {
 
     pub(super) fn in_flight(&self) -> usize {
         self.in_flight.requests
+    }
+
+    pub(super) fn fence(&self) -> Option<Failure> {
+        self.fence
     }
 
     pub(super) fn has_last_write_failed(&self) -> bool {

@@ -42,6 +42,8 @@ pub(super) struct Pending {
     pub(super) gate: Gate,
     /// Whether the backend has been told of it, and has queued or admitted it.
     pub(super) is_announced: bool,
+    /// See [`RequestInfo::is_unseen`].
+    is_unseen: bool,
     /// When it first found the slow-client buffer full.
     full_since: Option<Instant>,
 }
@@ -124,12 +126,17 @@ impl<V> Connection<V> {
             return Poll::Ready(Ok(Step::Finish));
         }
         let request = Request::check(&header, arrived, self.session.negotiated);
-        let (payload, is_announced, full_since) = Default::default();
+        let (payload, is_announced, is_unseen, full_since) = Default::default();
         Poll::Ready(Ok(match self.shedding {
             Some(_) => Step::Skip(request, header.payload()),
-            None => {
-                Step::Take(Pending { request, payload, gate: Gate::Room, is_announced, full_since })
-            }
+            None => Step::Take(Pending {
+                request,
+                payload,
+                gate: Gate::Room,
+                is_announced,
+                is_unseen,
+                full_since,
+            }),
         }))
     }
 
@@ -174,8 +181,24 @@ impl<V> Connection<V> {
             Gate::Room if matches!(action, Ok(Action::Flush) | Err(_)) => Gate::Open,
             Gate::Room => Gate::Admission,
             Gate::PriorConnections => {
-                ready!(PriorConnection::poll_all(turn, &mut self.prior_connections));
-                self.way_to_admission(turn, writes)
+                let has_waited = !self.prior_connections.is_empty();
+                let is_turn =
+                    PriorConnection::poll_all(turn, &mut self.prior_connections).is_ready();
+                let gate = self.way_to_admission(turn, writes);
+                if !has_waited || matches!(gate, Gate::Admission) {
+                    return if is_turn { Poll::Ready(Ok(gate)) } else { Poll::Pending };
+                }
+                // A client delays the first acknowledgement after its handshake by 40 ms. Connections
+                // that wait for each other get that over with together, and not each in its turn.
+                let is_asked = self.outbox.sent_ahead() > 0;
+                if !is_turn {
+                    if !is_asked && !self.outbox.has_unanswered() {
+                        self.outbox.send_something(&mut self.stream)?;
+                    }
+                    return Poll::Pending;
+                }
+                pending.is_unseen = is_asked && !self.stream.socket.has_unacknowledged();
+                if pending.is_unseen { Gate::Admission } else { gate }
             }
             Gate::Sighting(since) => {
                 let is_there = ready!(self.see_writer(turn, since))?;
@@ -237,8 +260,9 @@ impl<V> Connection<V> {
         }
     }
 
-    fn info(&self, Pending { request, .. }: &Pending) -> RequestInfo {
-        RequestInfo { since: self.outbox.waiting_since(request.context.since), ..request.info() }
+    fn info(&self, &Pending { ref request, is_unseen, .. }: &Pending) -> RequestInfo {
+        let since = self.outbox.waiting_since(request.context.since);
+        RequestInfo { since, is_unseen, ..request.info() }
     }
 
     /// It is ready if the request is overdue.
@@ -284,7 +308,10 @@ impl<V> Connection<V> {
                 backend.submit(&self.volume, command, Ticket { key: self.key, context })
             }
             // A flush covers only acknowledged writes, and those are durable already.
-            None => self.outbox.post(&context, Ok(Answer::Written)),
+            // QEMU flushes before it migrates or saves a guest, which a fenced one must not survive.
+            None => {
+                self.outbox.post(&context, self.outbox.fence().map_or(Ok(Answer::Written), Err))
+            }
         }
         self.next_request()
     }

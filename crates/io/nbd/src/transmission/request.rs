@@ -70,7 +70,13 @@ impl Request {
         let writes = self.action.is_ok_and(Action::writes);
         let RequestHeader { offset, len, .. } = self.context.header;
         let is_glance = !writes && offset == 0 && len <= BLOCK_MIN;
-        RequestInfo { bytes: self.context.data_bytes, writes, is_glance, since: self.context.since }
+        RequestInfo {
+            bytes: self.context.data_bytes,
+            writes,
+            is_glance,
+            is_unseen: false,
+            since: self.context.since,
+        }
     }
 }
 

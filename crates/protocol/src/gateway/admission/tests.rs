@@ -14,8 +14,13 @@ const NOW: Instant = Instant(60_000_000);
 
 /// Volume 23 is in group 2.
 fn request(volume: u64, (bytes, writes): Kind, seconds: u64) -> (VolumeAddress, Demand) {
-    let demand =
-        Demand { bytes, writes, is_glance: false, since: NOW.before(Duration::from_secs(seconds)) };
+    let demand = Demand {
+        bytes,
+        writes,
+        is_glance: false,
+        is_unseen: false,
+        since: NOW.before(Duration::from_secs(seconds)),
+    };
     let (group, volume) = (GroupId((volume / 10).into()), VolumeId(volume));
     let address = VolumeAddress { group, shard: ShardIndex(0), volume };
     (address, demand)

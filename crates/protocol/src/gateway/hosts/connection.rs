@@ -190,6 +190,9 @@ impl Connection {
         assert!(self.next.replace(next).is_none(), "two requests are announced at once");
         assert!(!(demand.writes && demand.is_glance), "a write is announced as a glance");
         self.has_written |= demand.writes;
+        if demand.is_unseen {
+            self.stamps.forget(shared);
+        }
         self.checks.note_used(now, checks);
         self.advance_next(now, shared);
     }

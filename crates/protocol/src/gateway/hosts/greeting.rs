@@ -10,7 +10,6 @@ use crate::gateway::interface::{Accepted, ConnectionId, Handshake, Identity, Vou
 use crate::gateway::router::Command;
 use crate::types::fence::{
     Applicant, Authority, FenceChange, FencingToken, Grant, GrantId, NameHash, ProcessRecord,
-    WriterStamp,
 };
 use crate::types::outcome::{Description, Failure};
 use crate::types::position::Index;
@@ -97,8 +96,8 @@ impl Greeting {
         let command = match self.identity {
             Identity::Anonymous => Command::Describe,
             Identity::NewProcess { .. } => FenceChange::Issue { applicant, born: None }.into(),
-            Identity::Claim { is_handover, .. } => {
-                FenceChange::Claim { applicant, is_handover }.into()
+            Identity::Claim { is_handover, locks, .. } => {
+                FenceChange::Claim { applicant, is_handover, locks }.into()
             }
             Identity::Token { grant, .. } => {
                 FenceChange::Show { applicant, grant: grant.id }.into()
@@ -135,15 +134,11 @@ impl Greeting {
         connection: &mut Connection,
         description: Description,
     ) -> Accepted {
-        let (grant, Description { size, mut stamp, era, now }) =
+        let (grant, Description { size, stamp, era, now }) =
             (self.grant_after(description), description);
         let Greeting { link, applicant, identity, joined, fallback, .. } = self;
         *shared.newest_stamp(link) = stamp;
         let voucher = if let Fallback::Used(it) = fallback { Some(it) } else { None };
-        if voucher.is_some() {
-            // The host may have left since its handshake, so it has to pass a probe for this stamp.
-            stamp = WriterStamp(shared.rng.next_u32());
-        }
         let accepted =
             Accepted { size, grant: Some(grant).filter(|_| identity != Identity::Anonymous) };
         let (token, grantee) = if identity == Identity::Anonymous {
@@ -173,7 +168,12 @@ impl Greeting {
             };
             (token, Some(grantee))
         };
-        connection.bind(Stamps::new(shared, token), grantee);
+        let mut stamps = Stamps::new(shared, token);
+        if voucher.is_some() {
+            // The host may have left since its handshake.
+            stamps.forget(shared);
+        }
+        connection.bind(stamps, grantee);
         // A host that is told too small a size silently leaves data out. A later growth is no matter.
         if voucher.is_some_and(|it| !it.is_sure && it.size < size) {
             connection.refuse(Failure::Outgrown);

@@ -74,7 +74,7 @@ pub(super) struct Stamps {
 }
 
 impl Stamps {
-    /// The `token` has the stamp that the shard has named during the handshake, or else a random one.
+    /// The `token` has the stamp that the shard has named during the handshake.
     pub(super) fn new(shared: &mut Shared, token: FencingToken) -> Stamps {
         Stamps {
             token,
@@ -86,6 +86,11 @@ impl Stamps {
             absent_at: None,
             refused: Vec::new(),
         }
+    }
+
+    /// Makes the next write wait for a probe.
+    pub(super) fn forget(&mut self, shared: &mut Shared) {
+        self.token.stamp = WriterStamp(shared.rng.next_u32());
     }
 
     pub(super) fn token(&self) -> FencingToken {

@@ -705,8 +705,10 @@ fn a_change_that_the_log_refuses_is_answered_at_once() {
     for seat in 0..=SEATS_MAX {
         let applicant =
             Applicant { attachment: Default::default(), host: None, seat: Some(seat.to_string()) };
-        fixture
-            .request(FenceChange::Claim { applicant, is_handover: false }.into(), Duration::ZERO);
+        fixture.request(
+            FenceChange::Claim { applicant, is_handover: false, locks: false }.into(),
+            Duration::ZERO,
+        );
         assert!(fixture.run(IN_SYNC, 500).is_some(), "claim {seat} has no answer");
     }
     assert!(matches!(fixture.answer, Some(Err(Failure::TooManySeats))));

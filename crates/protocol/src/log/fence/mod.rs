@@ -256,9 +256,9 @@ impl Fences {
             FenceChange::Issue { ref applicant, born } => {
                 self.check_applicant(now, applicant, born.unwrap_or(issued))
             }
-            FenceChange::Claim { ref applicant, is_handover } => {
+            FenceChange::Claim { ref applicant, is_handover, locks } => {
                 self.check_applicant(now, applicant, issued)?;
-                self.claim(applicant, issued, is_handover)
+                self.claim(applicant, issued, is_handover, locks)
             }
             FenceChange::Reopen { ref applicant, grant }
             | FenceChange::Show { ref applicant, grant } => {
@@ -313,7 +313,13 @@ impl Fences {
         if who.seat.is_some() && !self.is_shared() { Err(Fenced::NoSeats.into()) } else { Ok(()) }
     }
 
-    fn claim(&mut self, who: &Applicant, grant: GrantId, is_handover: bool) -> Result<(), Failure> {
+    fn claim(
+        &mut self,
+        who: &Applicant,
+        grant: GrantId,
+        is_handover: bool,
+        locks: bool,
+    ) -> Result<(), Failure> {
         let name = who.seat.as_deref();
         if name.is_none() && self.is_shared() {
             return Err(Failure::Shared);
@@ -321,7 +327,7 @@ impl Fences {
         if self.policy.has_detached_host && who.host.as_deref().is_some_and(is_address) {
             return Err(Fenced::NeedsCertificate.into());
         }
-        let (seat, occupant) = (SeatId::of(name), Occupant::new(grant, grant.number, None));
+        let (seat, occupant) = (SeatId::of(name), Occupant::new(grant, grant.number, None, locks));
         match is_handover {
             true => self.seats.list(seat, name).map(|seat| seat.promise_to(occupant)),
             false => self.seat(grant.number, seat, name, occupant),
@@ -356,7 +362,8 @@ impl Fences {
         }
         seat.check_free(grant, *first_use, *has_waited)?;
         let (grant, host) = (GrantId { era: token.era, number: grant }, host.clone());
-        let holder = Occupant::new(grant, path, Some(Client { gateway, host }));
+        let holder =
+            Occupant::new(grant, path, Some(Client { gateway, host }), seat.awaits_locking_guest());
         self.seat(now, id, name.as_deref(), holder)
     }
 

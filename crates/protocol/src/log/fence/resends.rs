@@ -15,10 +15,14 @@ use crate::types::position::Index;
 use crate::types::validate::{Validate, Validity, at_most, in_range};
 
 /// How many grants' writes are kept.
-const GRANTS_MAX: usize = 16;
+const GRANTS_MAX: usize = 256;
 
-/// How many writes of each are kept. QEMU has 16 in flight, and the largest request has 128 parts.
-const WRITES_MAX: usize = 128;
+/// How many requests of each are kept. QEMU has 16 in flight.
+const REQUESTS_MAX: usize = 128;
+
+/// How many parts are kept in all, since each write looks at them all. The largest request has 128.
+/// The grant that has most gives way, so each can keep 16.
+const PARTS_MAX: usize = 16 * GRANTS_MAX;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Kept {
@@ -26,6 +30,8 @@ struct Kept {
     extent: Extent,
     digest: u32,
     is_overwritten: bool,
+    /// Whether it is the first part of its request.
+    is_first: bool,
 }
 
 /// The last writes of each grant on a shared volume. The newest grant and write come last.
@@ -69,15 +75,27 @@ impl LastWrites {
         // A host that writes the same sectors again has had its reply, or has given the write up.
         if let Some(at) = kept.iter().rposition(|it| it.extent == extent) {
             kept.remove(at);
-        } else if kept.len() >= WRITES_MAX {
-            kept.pop_front();
+        }
+        if write.first && kept.iter().filter(|it| it.is_first).count() >= REQUESTS_MAX {
+            while kept.pop_front().is_some_and(|it| !it.is_first) {}
         }
         let at = kept.partition_point(|it| it.path <= path);
-        kept.insert(at, Kept { path, extent, digest: digest(write), is_overwritten });
+        kept.insert(
+            at,
+            Kept { path, extent, digest: digest(write), is_overwritten, is_first: write.first },
+        );
         if self.0.len() >= GRANTS_MAX {
             self.0.remove(0);
         }
         self.0.push((grant, kept));
+        if self.parts() > PARTS_MAX {
+            let longest = self.0.iter_mut().map(|it| &mut it.1).max_by_key(|kept| kept.len());
+            longest.expect("there are parts").pop_front();
+        }
+    }
+
+    fn parts(&self) -> usize {
+        self.0.iter().map(|(_, kept)| kept.len()).sum()
     }
 
     /// Forgets the writes of a path whose host has had every reply.
@@ -91,9 +109,7 @@ impl LastWrites {
 
 impl Validate for LastWrites {
     fn validate(&self) -> Validity {
-        at_most(self.0.len(), GRANTS_MAX)?;
-        self.0.iter().try_for_each(|(_, kept)| {
-            at_most(kept.len(), WRITES_MAX).and(in_range(kept.iter().map(|it| it.extent)))
-        })
+        at_most(self.0.len(), GRANTS_MAX).and(at_most(self.parts(), PARTS_MAX))?;
+        self.0.iter().try_for_each(|(_, kept)| in_range(kept.iter().map(|it| it.extent)))
     }
 }

@@ -18,15 +18,22 @@ pub(super) struct Occupant {
     tenant: Tenant,
     /// The grant's earlier paths have ended.
     path: Index,
+    /// Whether no process may take the seat while it is connected.
+    locks: bool,
 }
 
 impl Occupant {
-    pub(super) fn new(grant: GrantId, path: Index, client: Option<Client>) -> Occupant {
-        Occupant { tenant: Tenant { grant, is_connected: client.is_some(), client }, path }
+    pub(super) fn new(
+        grant: GrantId,
+        path: Index,
+        client: Option<Client>,
+        locks: bool,
+    ) -> Occupant {
+        Occupant { tenant: Tenant { grant, is_connected: client.is_some(), client }, path, locks }
     }
 
     fn on(&self, path: Index) -> Occupant {
-        Occupant::new(self.tenant.grant, path, self.tenant.client.clone())
+        Occupant::new(self.tenant.grant, path, self.tenant.client.clone(), self.locks)
     }
 
     fn number(&self) -> Index {
@@ -51,7 +58,7 @@ impl Occupant {
             return Err(Fenced::Bound);
         }
         if !may_be_a_tool || self.tenant.client.is_none() {
-            *self = Occupant::new(self.tenant.grant, path, Some(client));
+            *self = Occupant::new(self.tenant.grant, path, Some(client), self.locks);
         }
         Ok(())
     }
@@ -84,6 +91,11 @@ pub(super) struct Seat {
 impl Seat {
     pub(super) fn has_holder(&self) -> bool {
         self.holder.is_some()
+    }
+
+    /// Whether it has been claimed with a lock, and nobody has shown that grant.
+    pub(super) fn awaits_locking_guest(&self) -> bool {
+        self.holder.as_ref().is_some_and(|it| it.locks && it.tenant.client.is_none())
     }
 
     pub(super) fn has_changed_hands_since(&self, entry: Index) -> bool {
@@ -124,7 +136,11 @@ impl Seat {
         let is_held = self.holder.as_ref().is_some_and(|it| it.tenant.is_connected)
             || self.last_write.is_some_and(|it| it.grant.is_none());
         let must_wait = is_held && !has_waited && !mutants::active(Mutant::TakeWithoutWaiting);
-        if must_wait { Err(Failure::Held) } else { Ok(()) }
+        match &self.holder {
+            _ if must_wait => Err(Failure::Held),
+            Some(it) if it.locks && it.tenant.is_connected => Err(Fenced::Locked.into()),
+            _ => Ok(()),
+        }
     }
 
     pub(super) fn give_to(&mut self, holder: Occupant) {

@@ -1,6 +1,7 @@
 //! A log with one volume, and the rules that the model does not reach.
 
 mod detachments;
+mod remainders;
 mod stamps;
 
 use serde::Serialize;
@@ -108,7 +109,7 @@ impl Shard {
     }
 
     pub(super) fn claim(&mut self, who: &Applicant, is_handover: bool) -> Result<GrantId, Failure> {
-        self.change(FenceChange::Claim { applicant: who.clone(), is_handover })
+        self.change(FenceChange::Claim { applicant: who.clone(), is_handover, locks: false })
     }
 
     pub(super) fn open(
@@ -173,7 +174,7 @@ fn seat(name: impl ToString) -> Applicant {
 #[test]
 fn a_claim_that_is_logged_twice_issues_one_grant() {
     let mut shard = Shard::new(Access::Auto);
-    let change = FenceChange::Claim { applicant: local(), is_handover: false };
+    let change = FenceChange::Claim { applicant: local(), is_handover: false, locks: false };
     let claim =
         Entry::Change(FenceUpdate { origin: shard.origin(), volume: VOLUME, change }.into());
     let grant = shard.commit(claim.clone()).map(named).unwrap();

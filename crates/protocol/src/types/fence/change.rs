@@ -44,7 +44,9 @@ pub enum FenceChange {
     /// [`ProcessRecord::born`](super::ProcessRecord::born).
     Issue { applicant: Applicant, born: Option<GrantId> },
     /// Issues a grant for a host to show. It takes the seat at once or, for a handover, when it asks to.
-    Claim { applicant: Applicant, is_handover: bool },
+    /// If it `locks`, only another claim takes the seat while its guest is connected. That guest shows the
+    /// grant, or else is the first process to take the seat.
+    Claim { applicant: Applicant, is_handover: bool, locks: bool },
     /// Gives a process a new path, and ends its earlier ones. One that has been replaced may still read.
     Reopen { applicant: Applicant, grant: GrantId },
     /// Gives a claimed grant a new path, which ends the earlier ones only when it asks for the seat.

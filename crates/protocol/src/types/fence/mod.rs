@@ -84,6 +84,7 @@ pub enum Fenced {
     NeedsGrant,
     NeedsCertificate,
     NoSeats,
+    Locked,
 }
 
 impl Fenced {
@@ -116,6 +117,10 @@ impl Fenced {
                  gateway's Unix socket, until `twinsite volume release`"
             }
             Fenced::NoSeats => "only a shared volume has seats",
+            Fenced::Locked => {
+                "a guest that is connected has locked the volume; stop it, or run `twinsite claim` and restart \
+                 this client"
+            }
         }
     }
 }

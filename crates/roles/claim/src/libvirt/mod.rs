@@ -5,6 +5,8 @@
 //!
 //! At a migration's destination, `migrate` writes handover grants into the XML. libvirt runs `prepare`
 //! there too, which must not fence the source. So that leaves a disk with a grant alone.
+//!
+//! Every rightful successor of the guest thus comes with a claim, so each claim locks the disk.
 
 mod domain;
 
@@ -13,6 +15,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use twinsite_api::ExportName;
+use twinsite_nbd::Terms;
 use twinsite_settings::DEFAULT_SOCKET;
 
 use self::domain::Disk;
@@ -80,6 +83,7 @@ impl Args {
 
     fn claim(&self, disk: &Disk, is_handover: bool) -> anyhow::Result<Claimed> {
         let certificates = disk.uses_tls.then_some(&*self.certificates);
-        Gateway { address: &disk.address, certificates }.claim(&disk.export, is_handover)
+        Gateway { address: &disk.address, certificates }
+            .claim(&disk.export, Terms { is_handover, locks: true })
     }
 }

@@ -49,6 +49,7 @@ fn chunk(piece: Piece) -> Result<nbd::Chunk, nbd::Failure> {
 fn failure(failure: Failure) -> nbd::Failure {
     match failure {
         Failure::NoSpace => nbd::Failure::NoSpace(reason(failure)),
+        Failure::Fenced(_) => nbd::Failure::Fenced(reason(failure)),
         _ => nbd::Failure::Io(reason(failure)),
     }
 }

@@ -241,7 +241,7 @@ fn new_process(evidence: &Evidence) -> Identity {
 }
 
 fn claim(evidence: &Evidence, is_handover: bool) -> Identity {
-    Identity::Claim { seat: evidence.connections.seat.clone(), is_handover }
+    Identity::Claim { seat: evidence.connections.seat.clone(), is_handover, locks: false }
 }
 
 fn connections_of(evidence: &Evidence, guest: usize) -> Vec<ConnectionId> {

@@ -299,7 +299,7 @@ pub(crate) fn on_refusal(evidence: &Evidence, request: &Request, fenced: Fenced)
                     && connections.all.iter().any(|it| it.guest == connection.guest && it.id > id)
         }
         Fenced::NeedsGrant => guest.is_anonymous() && connections.seat.is_none(),
-        Fenced::Bound | Fenced::NeedsCertificate | Fenced::NoSeats => false,
+        Fenced::Bound | Fenced::NeedsCertificate | Fenced::NoSeats | Fenced::Locked => false,
     };
     require!(possible, "P10 a host was fenced for no reason", "{request}: {fenced:?}");
     Ok(())

@@ -103,7 +103,7 @@ fn any_fence_change(rng: &mut StdRng) -> FenceChange {
         }
         2 => FenceChange::HoldStamp { token, connection, hold: StampHold::Short },
         3 => FenceChange::ReleaseStamp { connection },
-        4 => FenceChange::Claim { applicant, is_handover: flag },
+        4 => FenceChange::Claim { applicant, is_handover: flag, locks: rng.random_bool(0.5) },
         5 => FenceChange::Reopen { applicant, grant },
         6 => FenceChange::Show { applicant, grant },
         7 => FenceChange::Leave { token, was_answered: flag },

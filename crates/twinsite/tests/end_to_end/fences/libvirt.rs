@@ -94,6 +94,19 @@ fn a_migration_leaves_the_source_alone_until_the_destination_writes() {
 }
 
 #[test]
+fn no_stray_writer_takes_the_disks_of_an_idle_guest_that_the_hook_has_started_or_migrated() {
+    let (lab, _) = lab_with_guest();
+    for operation in ["prepare", "migrate"] {
+        let xml = hook(&lab, "b", operation, &guest_xml(&lab.socket("b"), &DISKS)).succeeds();
+        let names = exports(&xml).try_into().unwrap_or(DISKS.map(String::from));
+        let mut guest = start(&lab, "b", names);
+        assert_eq!(writable(&mut guest), [true; 4]);
+        assert_eq!(writable(&mut start(&lab, "a", DISKS.map(String::from))), FENCED);
+        assert_eq!(writable(&mut guest), [true; 4]);
+    }
+}
+
+#[test]
 fn a_guest_whose_disks_cannot_be_claimed_is_not_started() {
     let lab = Lab::with_volume("8MiB");
     let link = lab.path("link");

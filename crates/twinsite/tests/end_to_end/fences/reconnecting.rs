@@ -153,3 +153,20 @@ fn a_fenced_client_is_reported_and_keeps_no_new_one_out_of_its_gateway(way: Way)
     assert_eq!(write(&mut new, 9), REFUSED);
     expect_no_return(&old, &mut back, 4);
 }
+
+/// Each waits for the one before it, which may be its own host's former connection.
+#[test]
+fn hundreds_of_clients_that_each_write_as_soon_as_they_have_connected_get_no_error() {
+    let lab = Lab::with_volume("8MiB");
+    let gateway = lab.gateway("a");
+    nbd::Connection::open(&gateway, "v").unwrap().write(0, &noise(0, BLOCK)).unwrap();
+    let client = |number: u64| {
+        let mut connection = nbd::Connection::open(&gateway, "v").unwrap();
+        (connection.write(number * BLOCK, &noise(number, BLOCK)), connection)
+    };
+    let results = std::thread::scope(|scope| {
+        let clients = Vec::from_iter((0..300).map(|number| scope.spawn(move || client(number))));
+        Vec::from_iter(clients.into_iter().map(|it| it.join().unwrap()))
+    });
+    assert_eq!(results.iter().filter(|it| it.0.is_err()).count(), 0);
+}

@@ -89,6 +89,20 @@ fn a_guest_that_was_frozen_and_replaced_is_paused_when_it_wakes() {
 }
 
 #[test]
+fn a_guest_that_has_been_fenced_cannot_be_migrated_or_saved() {
+    let lab = Lab::with_volume("64MiB");
+    let mut old = Guest::boot(&lab, "a", &["v"]);
+    commit(&mut old, "old");
+    lab.claim("b", "v").succeeds();
+    expect_paused_by(&mut old, &format!("printf late | dd {JOURNAL}"));
+    old.monitor.call("migrate-set-parameters", json!({"max-bandwidth": 1u64 << 40}));
+    old.monitor.call("migrate", json!({"uri": "exec:cat >/dev/null"}));
+    let has_ended = |it: &serde_json::Value| *it == "failed" || *it == "completed";
+    eventually("the migration has ended", || has_ended(&old.monitor.migration()));
+    assert_eq!(old.monitor.migration(), "failed");
+}
+
+#[test]
 fn a_guest_whose_volume_was_deleted_does_not_reach_the_next_of_that_name() {
     let lab = Lab::with_volume("64MiB");
     let mut old = Guest::boot(&lab, "a", &["v"]);

@@ -61,6 +61,18 @@ fn only_the_first_write_waits_for_a_connection_whose_close_never_arrived() {
 }
 
 #[test]
+fn a_first_write_whose_host_the_driver_has_not_seen_is_admitted_only_after_a_probe() {
+    let mut fixture = Fixture::new(Access::Shared);
+    let id = fixture.connect(Identity::Anonymous);
+    let demand = Demand { is_unseen: true, ..write_of(SECTOR).demand(fixture.now) };
+    fixture.socket(id).announced = Some((Tag(1), write_of(SECTOR)));
+    fixture.tell(id, HostEvent::Announced { demand, checks: 1 });
+    assert!(fixture.sent.is_empty() && !fixture.hosts.is_admitted(id));
+    fixture.answer_check(id, true, 2);
+    assert_eq!(fixture.deliver(Tag(1)), Some(Ok(())));
+}
+
+#[test]
 fn an_abandoned_request_counts_as_unserved_only_if_its_host_had_waited() {
     for (patience, unserved) in [(0, 0), (3, 1)] {
         let (mut fixture, id, tag) = writing(SECTOR);

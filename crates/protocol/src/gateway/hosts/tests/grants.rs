@@ -23,7 +23,7 @@ impl Fixture {
     }
 
     pub(super) fn claim(&mut self) -> Identity {
-        let id = self.connect(Identity::Claim { seat: None, is_handover: false });
+        let id = self.connect(Identity::Claim { seat: None, is_handover: false, locks: false });
         self.tell(id, HostEvent::Gone { answered: true });
         let grant = self.socket(id).greeting.unwrap().unwrap().grant.unwrap();
         Identity::Token { seat: None, grant }

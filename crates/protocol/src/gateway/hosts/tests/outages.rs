@@ -72,7 +72,7 @@ fn an_anonymous_host_waits_only_briefly_and_is_checked_before_its_first_write() 
 fn a_claim_needs_the_shard() {
     let mut fixture = Fixture::new(Access::Auto);
     fixture.begin_outage();
-    let id = fixture.connect(Identity::Claim { seat: None, is_handover: false });
+    let id = fixture.connect(Identity::Claim { seat: None, is_handover: false, locks: false });
     fixture.fail_questions();
     assert_eq!(fixture.socket(id).greeting, Some(Err(Failure::Unavailable)));
 }

@@ -39,8 +39,11 @@ impl Hosts {
     }
 }
 
-fn demand(now: Instant, RequestInfo { bytes, writes, is_glance, since }: RequestInfo) -> Demand {
-    Demand { bytes, writes, is_glance, since: now.before(since.elapsed()) }
+fn demand(
+    now: Instant,
+    RequestInfo { bytes, writes, is_glance, is_unseen, since }: RequestInfo,
+) -> Demand {
+    Demand { bytes, writes, is_glance, is_unseen, since: now.before(since.elapsed()) }
 }
 
 impl NbdBackend {

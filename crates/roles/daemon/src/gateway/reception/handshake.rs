@@ -6,7 +6,7 @@ use std::rc::Rc;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_local;
 use twinsite_api::{BadExportName, ExportName, Name};
-use twinsite_nbd::{Caller, Export, Origin, Refusal};
+use twinsite_nbd::{Caller, Export, Origin, Refusal, Terms};
 use twinsite_protocol::gateway::{Accepted, Identity};
 use twinsite_protocol::types::fence::Fenced;
 use twinsite_protocol::types::outcome::Failure;
@@ -103,15 +103,15 @@ impl Reception {
         &self,
         name: &str,
         caller: Caller<'_>,
-        is_handover: bool,
+        Terms { is_handover, locks }: Terms,
     ) -> Result<String, Refusal> {
         let (name, target) = self.resolve(name, caller).await?;
         let seat = name.seat.as_ref().map(Name::to_string);
         let (_, Accepted { grant, .. }) =
-            self.connect_as(&target, Identity::Claim { seat, is_handover }).await?;
+            self.connect_as(&target, Identity::Claim { seat, is_handover, locks }).await?;
         assert!(grant.is_some(), "a claim that is accepted has a grant");
         let granted = ExportName { grant, ..name };
-        tracing::info!(host = caller.host, is_handover, "{granted} has been claimed");
+        tracing::info!(host = caller.host, is_handover, locks, "{granted} has been claimed");
         Ok(granted.to_string())
     }
 

@@ -5,7 +5,7 @@ mod handshake;
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use twinsite_nbd::{Caller, Client, Export, Exports, Refusal};
+use twinsite_nbd::{Caller, Client, Export, Exports, Refusal, Terms};
 use twinsite_protocol::gateway::{Accepted, Identity, Owners};
 use twinsite_protocol::types::outcome::Failure;
 
@@ -76,13 +76,8 @@ impl Exports for Reception {
         self.open_export(name, caller).await
     }
 
-    async fn claim(
-        &self,
-        name: &str,
-        caller: Caller<'_>,
-        is_handover: bool,
-    ) -> Result<String, Refusal> {
-        self.claim_export(name, caller, is_handover).await
+    async fn claim(&self, name: &str, caller: Caller<'_>, terms: Terms) -> Result<String, Refusal> {
+        self.claim_export(name, caller, terms).await
     }
 
     fn hand_over(&self, berth: Berth, client: Client) {

@@ -1,0 +1,113 @@
+//! How far locks and the search for repeats reach, and the histories that the log cannot tell from sound ones.
+
+use super::*;
+
+/// A process that holds the volume, or writes a shared one.
+fn writer(shard: &mut Shard) -> (GrantId, FencingToken) {
+    let (grant, token) = shard.start(&local());
+    assert!(matches!(shard.take(token), Ok(()) | Err(Failure::Shared)));
+    shard.write(token, 0, 1).unwrap();
+    (grant, token)
+}
+
+fn lock(shard: &mut Shard, is_handover: bool) -> GrantId {
+    shard.change(FenceChange::Claim { applicant: local(), is_handover, locks: true }).unwrap()
+}
+
+fn take_by_claim(shard: &mut Shard, token: FencingToken) -> Result<(), Failure> {
+    shard.change(FenceChange::Take { token, taker: Taker::Claimed }).map(drop)
+}
+
+fn take_as_stray(shard: &mut Shard) -> Result<(), Failure> {
+    let (_, stray) = shard.start(&local());
+    shard.take(stray)
+}
+
+#[test]
+fn a_lock_keeps_processes_out_while_its_guest_is_connected_and_ends_with_that_guest() {
+    let mut shard = Shard::new(Access::Auto);
+    lock(&mut shard, false);
+    let (grant, _) = writer(&mut shard);
+    assert_eq!(take_as_stray(&mut shard), Err(Fenced::Locked.into()));
+    let guest = shard.open(&local(), grant, true).unwrap();
+    assert_eq!(take_as_stray(&mut shard), Err(Fenced::Locked.into()));
+    shard.write(guest, 0, 2).unwrap();
+
+    let heir = lock(&mut shard, true);
+    let token = shard.open(&local(), heir, false).unwrap();
+    take_by_claim(&mut shard, token).unwrap();
+    assert_eq!(take_as_stray(&mut shard), Err(Fenced::Locked.into()));
+
+    shard.change(FenceChange::Leave { token, was_answered: true }).unwrap();
+    assert_eq!([(); 2].map(|()| take_as_stray(&mut shard)), [Ok(()); 2]);
+}
+
+#[test]
+#[should_panic(expected = "the stray writer has taken over")]
+fn known_issue_a_stray_writer_takes_the_disk_of_an_idle_guest_that_has_no_lock() {
+    let mut shard = Shard::new(Access::Auto);
+    writer(&mut shard);
+    assert!(take_as_stray(&mut shard).is_err(), "the stray writer has taken over");
+}
+
+/// The source has been resumed, after the operator has ended the handover if `is_ended`.
+fn wake_destination(is_ended: bool) -> Result<(), Failure> {
+    let mut shard = Shard::new(Access::Auto);
+    let ((_, source), heir) = (writer(&mut shard), lock(&mut shard, true));
+    let destination = shard.open(&local(), heir, false).unwrap();
+    if is_ended {
+        shard.claim(&local(), true).unwrap();
+    }
+    shard.write(source, 0, 2).unwrap();
+    take_by_claim(&mut shard, destination)
+}
+
+#[test]
+fn another_handover_ends_an_aborted_migration_and_leaves_its_source_alone() {
+    assert_eq!(wake_destination(true), Err(Fenced::Replaced.into()));
+}
+
+#[test]
+#[should_panic(expected = "the destination has taken over")]
+fn known_issue_the_destination_of_an_aborted_migration_takes_over() {
+    assert!(wake_destination(false).is_err(), "the destination has taken over");
+}
+
+#[test]
+#[should_panic(expected = "the old write has landed")]
+fn known_issue_a_replaced_guest_without_a_seat_writes_a_shared_volume() {
+    let mut shard = Shard::new(Access::Shared);
+    let [(_, old), _] = [(); 2].map(|()| writer(&mut shard));
+    assert!(shard.write(old, 0, 2).is_err(), "the old write has landed");
+}
+
+/// A write is followed by so many `requests` of its host with so many `parts`, and by as many requests
+/// of so many `others`, which overwrite it. Its host then sends it again.
+fn repeat_after(requests: u64, parts: u64, others: u64) -> Result<(), Failure> {
+    let mut shard = Shard::new(Access::Shared);
+    let (grant, token) = writer(&mut shard);
+    for part in 0..requests * parts {
+        let write = Write { first: part % parts == 0, ..shard.request(token, 1 + part, 1) };
+        shard.commit(Entry::Write(write)).unwrap();
+    }
+    for _ in 0..others {
+        let (_, other) = writer(&mut shard);
+        (1..=2 * requests).for_each(|sector| shard.write(other, sector, 2).unwrap());
+    }
+    shard.log.fences()[&VOLUME].validate().unwrap();
+    let token = shard.open(&local(), grant, true).unwrap();
+    shard.write(token, 0, 1)
+}
+
+#[test]
+fn a_repeat_is_noticed_behind_the_largest_requests_of_qemu_and_among_many_grants() {
+    for (requests, parts, others) in [(15, 128, 15), (15, 1, 255), (127, 1, 1)] {
+        assert_eq!(repeat_after(requests, parts, others), Err(Failure::InDoubt));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the repeat has landed")]
+fn known_issue_a_repeat_behind_128_requests_is_not_noticed() {
+    assert!(repeat_after(128, 1, 1).is_err(), "the repeat has landed");
+}
