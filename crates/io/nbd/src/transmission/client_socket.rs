@@ -92,7 +92,7 @@ impl ClientSocket {
     }
 
     /// How many bytes wait in the socket. If the kernel does not say, it counts as full.
-    fn unread(&self) -> u64 {
+    pub(super) fn unread(&self) -> u64 {
         self.fd().map_or(Ok(0), ioctl_fionread).unwrap_or(u32::MAX.into())
     }
 

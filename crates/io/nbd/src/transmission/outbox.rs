@@ -42,6 +42,8 @@ pub(super) struct Outbox {
     fence: Option<Failure>,
     /// How many bytes of the next reply have been queued ahead of it.
     sent_ahead: usize,
+    /// How many bytes of the next request have yet to be read, and until when they are waited for.
+    lacking: Option<(usize, Instant)>,
     /// When the last write that took longer than [`SLOW_CLIENT_AFTER`] ended.
     slow_until: Option<Instant>,
 }
@@ -91,14 +93,25 @@ impl Outbox {
             has_last_write_failed: false,
             fence: None,
             sent_ahead: 0,
+            lacking: None,
             slow_until: None,
         }
     }
 
+    pub(super) fn note_lacking(&mut self, bytes: usize, until: Instant) {
+        self.lacking = (bytes > 0).then_some((bytes, until));
+    }
+
     /// Sees to it that the client is sent at least one more byte. Returns false if that has to wait
-    /// for a reply, because all that is known of the next one has been sent.
+    /// for a reply, because all that is known of the next one has been sent. It also waits for a whole
+    /// request, since a client may stop sending to read the reply that has begun.
     pub(super) fn send_something(&mut self, stream: &mut Stream) -> io::Result<bool> {
         if self.posted.load.requests == 0 {
+            let is_awaited =
+                |(bytes, until)| Instant::now() < until && stream.socket.unread() < bytes as u64;
+            if self.unanswered == 0 && self.lacking.is_some_and(is_awaited) {
+                return Ok(false);
+            }
             let Some(byte) = encode::common_start(self.structured).nth(self.sent_ahead) else {
                 return Ok(false);
             };

@@ -24,6 +24,9 @@ use crate::{Answer, Backend, Command, ConnectionError, OVERDUE_MIN, RequestInfo}
 /// How often the backend is asked whether a request is overdue, once it may be.
 const DEADLINE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
+/// How long a check waits for the rest of a write's payload, which is read ahead meanwhile.
+const WHOLE_REQUEST_WAIT: Duration = Duration::from_secs(1);
+
 /// What a connection does next.
 pub(super) enum Step {
     Header,
@@ -152,6 +155,9 @@ impl<V> Connection<V> {
         pending: &mut Pending,
     ) -> Poll<Result<Step, ConnectionError>> {
         ready!(self.may_go_on(turn, Some(pending.unread())))?;
+        let lacking = pending.unread().saturating_sub(self.inbox.held());
+        let lacking = if self.inbox.read_ahead_ran_out() { 0 } else { lacking };
+        self.outbox.note_lacking(lacking, pending.request.context.since + WHOLE_REQUEST_WAIT);
         loop {
             pending.gate = match pending.gate {
                 Gate::Open => return Poll::Ready(Ok(self.submit(backend, pending))),

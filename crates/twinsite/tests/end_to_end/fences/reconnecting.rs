@@ -170,3 +170,17 @@ fn hundreds_of_clients_that_each_write_as_soon_as_they_have_connected_get_no_err
     });
     assert_eq!(results.iter().filter(|it| it.0.is_err()).count(), 0);
 }
+
+#[test]
+fn a_check_sends_an_idle_client_nothing_before_its_write_is_whole() {
+    use std::io::Write;
+    let lab = Lab::with_volume("8MiB");
+    let mut connection = lab.connect("a", "v");
+    connection.write(0, &noise(0, BLOCK)).unwrap();
+    std::thread::sleep(std::time::Duration::from_millis(300));
+    connection.send(WRITE, 0, 2 * BLOCK, &noise(1, BLOCK)).unwrap();
+    std::thread::sleep(std::time::Duration::from_millis(50));
+    assert_eq!(rustix::io::ioctl_fionread(&connection.socket), Ok(0));
+    connection.socket.write_all(&noise(2, BLOCK)).unwrap();
+    assert_eq!(connection.reply().unwrap().1, 0);
+}
