@@ -263,11 +263,17 @@ impl Inbox {
         }
     }
 
-    /// Reads ahead for a request that waits, if it `is_wanted`. A connection may take more only while
-    /// it holds less than remains in the budget, which leaves some for other connections.
-    pub(super) fn read_ahead(&mut self, turn: &mut Turn<'_>, stream: &mut Stream, is_wanted: bool) {
+    /// Reads ahead for a request that waits, if it `is_wanted`, and after a delay unless it `is_urgent`. A
+    /// connection may take more only while it holds less than remains in the budget, which leaves some for others.
+    pub(super) fn read_ahead(
+        &mut self,
+        turn: &mut Turn<'_>,
+        stream: &mut Stream,
+        is_wanted: bool,
+        is_urgent: bool,
+    ) {
         let since = self.backlog.since.expect("a request waits");
-        if !is_wanted || !turn.has_reached(since + READ_AHEAD_DELAY) {
+        if !is_wanted || !is_urgent && !turn.has_reached(since + READ_AHEAD_DELAY) {
             return self.backlog.end_stretch(turn.now);
         }
         self.backlog.stretch_since.get_or_insert(turn.now);

@@ -44,6 +44,8 @@ pub(super) struct Outbox {
     sent_ahead: usize,
     /// How many bytes of the next request have yet to be read, and until when they are waited for.
     lacking: Option<(usize, Instant)>,
+    /// Whether a check has had to wait for those.
+    pub(super) awaits_payload: bool,
     /// When the last write that took longer than [`SLOW_CLIENT_AFTER`] ended.
     slow_until: Option<Instant>,
 }
@@ -94,12 +96,14 @@ impl Outbox {
             fence: None,
             sent_ahead: 0,
             lacking: None,
+            awaits_payload: false,
             slow_until: None,
         }
     }
 
     pub(super) fn note_lacking(&mut self, bytes: usize, until: Instant) {
         self.lacking = (bytes > 0).then_some((bytes, until));
+        self.awaits_payload &= bytes > 0;
     }
 
     /// Sees to it that the client is sent at least one more byte. Returns false if that has to wait
@@ -109,7 +113,8 @@ impl Outbox {
         if self.posted.load.requests == 0 {
             let is_awaited =
                 |(bytes, until)| Instant::now() < until && stream.socket.unread() < bytes as u64;
-            if self.unanswered == 0 && self.lacking.is_some_and(is_awaited) {
+            self.awaits_payload = self.unanswered == 0 && self.lacking.is_some_and(is_awaited);
+            if self.awaits_payload {
                 return Ok(false);
             }
             let Some(byte) = encode::common_start(self.structured).nth(self.sent_ahead) else {

@@ -280,7 +280,12 @@ impl<V> Connection<V> {
     ) -> Poll<Step> {
         // A client that does not read its replies causes its own delay, so its requests need no
         // timestamps.
-        self.inbox.read_ahead(turn, &mut self.stream, !self.outbox.is_send_blocked());
+        self.inbox.read_ahead(
+            turn,
+            &mut self.stream,
+            !self.outbox.is_send_blocked(),
+            self.outbox.awaits_payload,
+        );
         let info = self.info(pending);
         if turn.has_reached(info.since + OVERDUE_MIN) {
             if self.outbox.has_room_for_error() && backend.is_overdue(&self.volume, info) {
