@@ -33,6 +33,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 ## Who may write
 - [fencing-writers](fencing-writers.md): how the log refuses the writes of a host that was detached or replaced. Grants have replaced this design.
 - [grants](grants.md): the log knows a writer by a name that outlives its connections.
+- [grants-remainders](grants-remainders.md): locks, a fenced guest's flush, and the losses that stay.
 - [connecting-during-an-outage](connecting-during-an-outage.md): the manager names the size, and a grant that is issued late keeps its age.
 - [knowing-local-processes](knowing-local-processes.md): how a gateway knows a process, and how a hypervisor claims.
 - [grants-for-operators](grants-for-operators.md): showing holders, and refusing to delete a volume that is in use.

@@ -102,8 +102,10 @@ The tests had been loosened for the switch, and two are now stricter than that.
 - A guest is stopped by any promotion of a stale copy, even if the survivor had not written its volume.
 
 ## What remains
+[The losses that need fewer than three faults](grants-remainders.md) has the attempts at most of these.
+
 - An anonymous client that reconnects is a new client. Stamps are all that protect others from it.
-- A process that is started on the socket of a guest that writes nothing for a second takes its disk.
+- A process that is started on the socket of a guest that has no lock, and writes nothing for a second, takes its disk.
 - The destination of an aborted migration takes over if it wakes and writes, unless it is killed or the volume is claimed. Without a handover, the source must also be idle.
 - A process from before the upgrade that has not yet reconnected reaches a new volume of its deleted volume's name. That looks like a disk that is plugged in.
-- A repeat is not noticed after 128 further writes of its grant, or once 16 other grants have written the volume.
+- A repeat is not noticed after 128 further requests of its grant, or once 256 other grants have written the volume.

@@ -93,13 +93,22 @@ fn a_guest_that_has_been_fenced_cannot_be_migrated_or_saved() {
     let lab = Lab::with_volume("64MiB");
     let mut old = Guest::boot(&lab, "a", &["v"]);
     commit(&mut old, "old");
+    old.monitor.call("migrate-set-parameters", json!({"max-bandwidth": 1u64 << 40}));
+    let save = |guest: &mut Guest| {
+        guest.monitor.call("migrate", json!({"uri": "exec:cat >/dev/null"}));
+        let mut status = json!(null);
+        eventually("the migration has ended", || {
+            status = guest.monitor.call("query-migrate", json!({}))["status"].take();
+            status == "failed" || status == "completed"
+        });
+        status
+    };
+    assert_eq!(save(&mut old), "completed");
+    eventually("QEMU is done with it", || old.monitor.state() == "postmigrate");
+    old.monitor.call("cont", json!({}));
     lab.claim("b", "v").succeeds();
     expect_paused_by(&mut old, &format!("printf late | dd {JOURNAL}"));
-    old.monitor.call("migrate-set-parameters", json!({"max-bandwidth": 1u64 << 40}));
-    old.monitor.call("migrate", json!({"uri": "exec:cat >/dev/null"}));
-    let has_ended = |it: &serde_json::Value| *it == "failed" || *it == "completed";
-    eventually("the migration has ended", || has_ended(&old.monitor.migration()));
-    assert_eq!(old.monitor.migration(), "failed");
+    assert_eq!(save(&mut old), "failed");
 }
 
 #[test]
