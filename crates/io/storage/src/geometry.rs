@@ -76,11 +76,15 @@ impl Geometry {
     /// The journal space, in bytes, that a write is charged in addition to its length. It accounts
     /// for checkpoint and replay work that the length does not show. A write with no payload still
     /// rewrites an index page, and each partly covered block must be read and rewritten.
+    ///
+    /// Each 512 blocks that it adds to a dirty map also replace a bitmap of up to 64 blocks, which the
+    /// next checkpoint saves. Without a charge, a few thousand trims could make that save the whole map.
     pub(crate) fn replay_cost(&self, write: &Piece) -> u64 {
         let (extent, unit) = (write.extent(), BLOCK.min(self.journal_bytes / 128));
         let whole = (extent.end() / BLOCK).saturating_sub(extent.offset.div_ceil(BLOCK));
         let partial = extent.blocks().end - extent.blocks().start - whole;
-        unit * (3 * partial + u64::from(write.payload() == 0))
+        let unpaid = if write.payload() == 0 { 1 + whole.min(512) / 8 } else { 0 };
+        unit * (3 * partial + unpaid)
     }
 
     /// The most index entries that wait in memory: an eighth of a page for each block of the ring.

@@ -6,7 +6,7 @@ use twinsite_protocol::log::{Entry, Write};
 use twinsite_protocol::node::{DurableState, Record, Step};
 use twinsite_protocol::types::extent::{BLOCK, Content, Piece};
 use twinsite_protocol::types::ids::{
-    GatewayId, GroupId, Incarnation, NodeId, ShardIndex, Site, VolumeId,
+    GatewayId, GroupId, Incarnation, Lsn, NodeId, ShardIndex, Site, VolumeId,
 };
 use twinsite_protocol::types::layout::{Layout, Placement, Resume, WhenStale};
 use twinsite_protocol::types::position::{Fingerprint, Origin, RequestId};
@@ -30,6 +30,8 @@ struct Survivor {
     /// The group that its steps go to.
     group: GroupId,
     writes: u64,
+    /// The last record that the journal has been given, if it is given them.
+    journalled: Option<Lsn>,
 }
 
 fn geometry() -> Geometry {
@@ -48,7 +50,7 @@ fn whole(state: &DurableState) -> Vec<u8> {
 impl Survivor {
     fn new() -> Survivor {
         let mut disk = SimDisk::new();
-        let mut survivor = Survivor { node: open(&mut disk), disk, group: GROUP, writes: 0 };
+        let mut survivor = Survivor { node: open(&mut disk), disk, group: GROUP, writes: 0, journalled: None };
         survivor.join(GROUP);
         survivor
     }
@@ -80,6 +82,10 @@ impl Survivor {
     }
 
     fn apply(&mut self, record: Record) {
+        if let Some(last) = &mut self.journalled {
+            last.0 += 1;
+            self.node.journal.append(*last, &record);
+        }
         self.node.durable_state.apply(&record, &mut Vec::new());
     }
 
@@ -225,6 +231,20 @@ fn maps_of_100_million_blocks_take_little_memory_and_checkpoints_write_less_than
     // The simulated disk is in memory too.
     let peak = memory.bytes_max - survivor.disk.bytes_used(FileKind::Checkpoint);
     assert!(peak < ONE_MAP * 3 / 2, "the node took {peak} bytes");
+}
+
+#[test]
+fn long_trims_bring_a_checkpoint_before_it_would_have_to_save_the_whole_map() {
+    let mut survivor = Survivor::new();
+    survivor.write_at_random(300_000);
+    survivor.checkpoint();
+    survivor.journalled = Some(survivor.node.last);
+    let mut spans = (0..VOLUME_BLOCKS).step_by(1 << 21);
+    while !survivor.node.journal.take_checkpoint_due() {
+        let span = spans.next().expect("every bitmap of the map has been replaced");
+        survivor.write(VOLUME, span, Content::Zero(600 * BLOCK));
+    }
+    assert!(survivor.checkpoint() < geometry().journal_bytes / 4);
 }
 
 /// Makes a change of any kind that reaches the dirty maps of the survivor's group.
