@@ -1,13 +1,17 @@
 //! The interface to a node's folder, with a real and a simulated implementation.
 
+mod batch;
 mod file;
 mod health;
+mod queue;
 mod retry;
 mod shared_wait;
 mod sim;
 
 use std::fmt;
 use std::time::Duration;
+
+use bytes::Bytes;
 
 pub(crate) use file::DIRECT_ALIGN;
 pub use file::FileDisk;
@@ -21,6 +25,16 @@ pub use sim::{FileFault, ReadFault, SimDisk};
 pub trait ReadDisk {
     fn read_at(&mut self, file: FileId, offset: u64, buffer: &mut [u8]) -> Result<(), DiskError>;
 
+    /// Reads all these places, with up to `depth` reads in flight. It may give `None` for any of them,
+    /// and does if a read fails. [`read_at`](ReadDisk::read_at) then tells why.
+    fn read_all(&mut self, wanted: &[Wanted], _depth: usize) -> Vec<Option<Bytes>> {
+        let read = |&Wanted { file, offset, len }| {
+            let mut buffer = vec![0; len];
+            self.read_at(file, offset, &mut buffer).ok().map(|()| buffer.into())
+        };
+        wanted.iter().map(read).collect()
+    }
+
     /// A hint that the block at `offset` will soon be read.
     fn prefetch(&mut self, _file: FileId, _offset: u64) {}
 
@@ -33,12 +47,21 @@ pub trait ReadDisk {
     }
 }
 
+/// A run of whole blocks in a file.
+#[derive(Clone, Copy, Debug)]
+pub struct Wanted {
+    pub file: FileId,
+    pub offset: u64,
+    pub len: usize,
+}
+
 /// Read and write access to a folder's files.
 ///
 /// A change to a file is durable after [`sync`](Disk::sync). A file's name, whether it came from a
 /// first write or from a rename, is durable after [`sync_folder`](Disk::sync_folder).
 pub trait Disk: ReadDisk {
-    /// Writes `data`, and creates the file if it is missing.
+    /// Writes `data`, and creates the file if it is missing. Until the next sync, only this user of
+    /// the disk may see it, and a later call may return its error.
     fn write_at(&mut self, file: FileId, offset: u64, data: &[u8]) -> Result<(), DiskError>;
 
     /// Frees the disk space of a range that will not be read until it has been written again.
@@ -112,6 +135,11 @@ pub enum FileKind {
 }
 
 impl FileId {
+    /// Whether it holds blocks of the store.
+    pub(crate) fn is_heap(self) -> bool {
+        matches!(self.kind(), FileKind::Data | FileKind::Index)
+    }
+
     /// The file that holds second copies of this one's pages, if there may be one.
     pub(crate) fn copy(self) -> Option<FileId> {
         match self {
