@@ -124,6 +124,11 @@ impl Shape {
         self.page_bytes() / 2
     }
 
+    /// The most pages that are kept in memory for hosts' reads. In production they take 16 MiB.
+    pub(crate) fn cached_pages(&self) -> usize {
+        8 * self.leaf_entries
+    }
+
     /// The most leaves of a map that is saved in the checkpoint file itself.
     pub(crate) fn small_map_leaves(&self) -> usize {
         2 * self.leaf_entries

@@ -129,8 +129,8 @@ impl NewRoot {
         data.allocator.spare(&kept.blocks());
         data.finish(disk)?;
         index.finish(disk)?;
-        let (data, index) = (old.data.clone(), old.index.clone());
-        let root = Arc::new(Root { stacks, layers, to_free, data, index, leaks, kept });
+        let (data, index, cache) = (old.data.clone(), old.index.clone(), old.cache.clone());
+        let root = Arc::new(Root { stacks, layers, to_free, data, index, cache, leaks, kept });
         Ok(NewRoot { root, folded_away, losses, omits_unreadable })
     }
 }

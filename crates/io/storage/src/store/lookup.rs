@@ -1,6 +1,7 @@
 //! Reads a volume by searching its layers from the top down.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use twinsite_protocol::types::extent::{BLOCK, Content, Extent, Piece, SECTOR};
@@ -74,7 +75,7 @@ enum LayerSource<'a> {
 /// The last page that was read.
 struct OpenLeaf {
     leaf: Leaf,
-    entries: Result<Vec<Entry>, Damage>,
+    entries: Result<Arc<[Entry]>, Damage>,
     is_copy_checked: bool,
 }
 
@@ -469,18 +470,35 @@ impl OpenLeaf {
         patience: Patience,
         leaf: &Leaf,
     ) -> Result<&'a OpenLeaf, DiskError> {
-        let failed_reads = disk.failed_reads();
         let page = match open.take().filter(|open| open.leaf == *leaf) {
             Some(page) => page,
-            None => OpenLeaf {
-                leaf: *leaf,
-                is_copy_checked: false,
-                entries: leaf
-                    .read(disk, &root.index, patience)?
-                    .ok_or_else(|| Damage::since(disk, failed_reads)),
-            },
+            None => {
+                let entries = OpenLeaf::read(disk, root, patience, leaf)?;
+                OpenLeaf { leaf: *leaf, is_copy_checked: false, entries }
+            }
         };
         Ok(open.insert(page))
+    }
+
+    /// Only a reader that cannot wait uses the cache. The others are there to find damage, or would
+    /// sweep it clean.
+    fn read(
+        disk: &mut impl ReadDisk,
+        root: &Root,
+        patience: Patience,
+        leaf: &Leaf,
+    ) -> Result<Result<Arc<[Entry]>, Damage>, DiskError> {
+        let cache = matches!(patience, Patience::Brief).then_some(&root.cache);
+        if let Some(entries) = cache.and_then(|cache| cache.get(leaf)) {
+            return Ok(Ok(entries));
+        }
+        let failed_reads = disk.failed_reads();
+        let Some(entries) = leaf.read(disk, &root.index, patience)?.map(Arc::<[Entry]>::from)
+        else {
+            return Ok(Err(Damage::since(disk, failed_reads)));
+        };
+        cache.inspect(|cache| cache.insert(leaf, entries.clone()));
+        Ok(Ok(entries))
     }
 }
 

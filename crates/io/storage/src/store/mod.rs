@@ -33,6 +33,7 @@ mod lookup;
 mod mask;
 mod max_tree;
 mod overlay;
+mod page_cache;
 mod pages;
 mod patches;
 mod query;

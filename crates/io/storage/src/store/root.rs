@@ -10,6 +10,7 @@ use super::kept::Kept;
 use super::layer::{self, Layer};
 use super::leaf::Leaf;
 use super::leak_search::Leaks;
+use super::page_cache::PageCache;
 use super::stacks::{LayerId, Stacks};
 use super::zone::Zone;
 use crate::geometry::Shape;
@@ -30,6 +31,7 @@ pub(crate) struct Root {
     pub(super) to_free: Vec<Leaf>,
     pub(super) data: Heap,
     pub(super) index: Heap,
+    pub(super) cache: PageCache,
     pub(super) leaks: Leaks,
     pub(super) kept: Kept,
 }

@@ -15,6 +15,7 @@ use super::leaf::{Entry, Leaf};
 use super::leak_search::Leaks;
 use super::mask::Mask;
 use super::overlay::Overlays;
+use super::page_cache::PageCache;
 use super::root::Root;
 use super::stacks::{LayerId, Stacks};
 use super::steps::{Map, Step};
@@ -109,7 +110,16 @@ impl SavedRoot {
         let space = Space { data: Allocator::new(data), index: Allocator::new(index) };
         let layers = layers.into_iter().map(|(id, layer)| (id, Arc::new(layer.finish()))).collect();
         let [data, index] = [HeapKind::Data, HeapKind::Index].map(|kind| Heap::new(kind, shape));
-        let root = Root { stacks, layers, to_free, data, index, leaks, kept };
+        let root = Root {
+            stacks,
+            layers,
+            to_free,
+            data,
+            index,
+            cache: PageCache::new(shape),
+            leaks,
+            kept,
+        };
         root.is_valid(&space).then_some((root, space))
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use twinsite_protocol::types::extent::{BLOCK, Content, Extent, Piece};
 use twinsite_protocol::types::ids::{GroupId, NodeId, VolumeId};
-use twinsite_protocol::types::store::{Answer, Change, ImageId, Query};
+use twinsite_protocol::types::store::{Answer, Asker, Change, ImageId, Query};
 
 use crate::disk::{Disk, DiskError, FileId, FileKind, ReadDisk, SimDisk};
 use crate::{Checkpoint, Geometry, Recovered, Shape, checksum, recover};
@@ -134,16 +134,31 @@ fn a_write_to_a_store_that_is_far_larger_than_its_buffers_costs_less_than_a_page
 const BLOCKS: u64 = 160;
 
 /// Reads a volume, with zeros as 0 and what is lost as `None`.
-fn read(node: &Recovered, disk: &mut SimDisk, volume: u64) -> Vec<Option<u8>> {
+fn read(node: &Recovered, disk: &mut SimDisk, volume: u64, asker: Asker) -> Vec<Option<u8>> {
     let (volume, extents) = (image(volume), vec![Extent::of_blocks(0..BLOCKS)]);
-    let answer = node.store.read(Query::Read { volume, extents, budget: u64::MAX }).answer(disk);
-    let Ok(Answer::Read(pieces)) = answer else { panic!("a read failed") };
+    let query = node.store.read(Query::Read { volume, extents, budget: u64::MAX });
+    let Ok(Answer::Read(pieces)) = query.asked_by(asker).answer(disk) else {
+        panic!("a read failed")
+    };
     let sectors = |piece: &Piece| match &piece.content {
         Content::Data(data) => data.iter().step_by(2048).map(|byte| Some(*byte)).collect(),
         Content::Zero(len) => vec![Some(0); *len as usize / 2048],
         Content::Lost(len) => vec![None; *len as usize / 2048],
     };
     pieces.iter().flat_map(sectors).collect()
+}
+
+#[test]
+fn a_host_reads_a_page_only_once_and_the_node_always_reads_the_disk() {
+    let (disk, geometry) = (&mut SimDisk::new(), Geometry::PRODUCTION.with_journal_bytes(1 << 20));
+    let mut node = recover(disk, geometry, NodeId(0), 0).unwrap();
+    let piece = Piece { offset: 0, content: Content::Data(vec![1; BLOCK as usize].into()) };
+    node.store.apply(Change::Write { volume: image(0), piece: piece.into() });
+    save(&mut node, disk);
+    assert_eq!(read(&node, disk, 0, Asker::Host)[0], Some(1));
+    [FileId::Index(0), FileId::IndexCopy(0)].into_iter().for_each(|it| disk.remove(it).unwrap());
+    assert_eq!(read(&node, disk, 0, Asker::Host)[0], Some(1));
+    assert_eq!(read(&node, disk, 0, Asker::Node)[0], None);
 }
 
 /// Half blocks are written, trimmed and staged, while pages fail in both copies and the node restarts.
@@ -208,7 +223,8 @@ fn no_tier_gives_stale_data_or_leaks_a_block_whichever_pages_fail() {
                     .for_each(|(file, offset)| disk.set_unreadable(file, offset, false));
             }
             for (volume, expected) in (0..).zip(&images) {
-                let found = read(&node, disk, volume);
+                let found =
+                    read(&node, disk, volume, [Asker::Host, Asker::Node][round as usize % 2]);
                 let is_right = |(found, expected): (&Option<u8>, &u8)| {
                     found.map_or(!failing.is_empty(), |found| found == *expected)
                 };
