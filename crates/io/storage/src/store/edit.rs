@@ -1,7 +1,7 @@
 //! Writes the next root. It flushes the frozen generation, and then does a bounded amount of each kind
 //! of background work: it folds layers, moves buffered entries to pages, and frees dropped leaves.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use twinsite_protocol::types::extent::{BLOCK, Content, Extent};
@@ -49,6 +49,7 @@ pub(super) struct CheckpointContext<'a, D> {
     pub(super) worn: &'a BTreeSet<Address>,
     /// How many entries have been added to buffers.
     pub(super) added: usize,
+    origins: BTreeMap<LayerId, LayerId>,
     leaks: Leaks,
     kept: Kept,
     /// The index pages that `kept` refers to.
@@ -78,18 +79,14 @@ impl NewRoot {
             overlay_room: Room::default(),
             worn: &frozen.worn,
             added: 0,
+            origins: BTreeMap::new(),
             leaks,
             kept_pages: kept.pages(),
             kept,
         };
         let (mut layers, mut losses) = (old.layers.clone(), BTreeSet::new());
 
-        let named: BTreeSet<LayerId> = stacks.layers().collect();
-        for (_, dropped) in layers.extract_if(.., |id, _| !named.contains(id)) {
-            context.to_free.extend(dropped.all_leaves());
-            let buffered = dropped.zones.iter().flat_map(|zone| zone.buffered());
-            buffered.for_each(|entry| context.data.free(entry.address, Cause::Dropped));
-        }
+        context.take_apart_dropped(stacks, &mut layers);
         // The budget grows with the writes to upper layers, so that folding always outpaces them.
         let mut fold_budget = context.shape().fold_entries;
         for (volume, stack) in stacks.images() {
@@ -121,8 +118,17 @@ impl NewRoot {
         layers.retain(|_, layer| !layer.is_empty());
         context.free_dropped_leaves()?;
 
-        let CheckpointContext { disk, data, index, to_free, mut leaks, overlay_room, kept, .. } =
-            context;
+        let CheckpointContext {
+            disk,
+            data,
+            index,
+            to_free,
+            mut leaks,
+            overlay_room,
+            kept,
+            mut origins,
+            ..
+        } = context;
         let omits_unreadable = overlay_room.was_short;
         let leaves = layers.values().flat_map(|layer| layer.all_leaves()).chain(&to_free);
         leaks.advance(disk, leaves, &old.index, data.allocator)?;
@@ -130,7 +136,9 @@ impl NewRoot {
         data.finish(disk)?;
         index.finish(disk)?;
         let (data, index, cache) = (old.data.clone(), old.index.clone(), old.cache.clone());
-        let root = Arc::new(Root { stacks, layers, to_free, data, index, cache, leaks, kept });
+        origins.retain(|to, from| *from < *to && layers.contains_key(to));
+        let root =
+            Arc::new(Root { stacks, layers, origins, to_free, data, index, cache, leaks, kept });
         Ok(NewRoot { root, folded_away, losses, omits_unreadable })
     }
 }
@@ -294,6 +302,8 @@ impl<D: Disk> CheckpointContext<'_, D> {
                 let newer = layers[&upper].clone();
                 layer_mut(layers, lower).marks.overlays.put_beneath(&newer.marks.overlays);
                 layers.insert(upper, layers[&lower].clone());
+                let origin = self.origins.remove(&lower).unwrap_or(lower);
+                self.origins.insert(upper, origin);
             }
             layers.remove(&lower);
             bottom += 1;
@@ -325,6 +335,25 @@ impl<D: Disk> CheckpointContext<'_, D> {
             losses.extend(self.take_loss(volume));
         }
         Ok(())
+    }
+
+    /// Moves leaves from the layers that no stack names to `to_free`. If any are left, more than this
+    /// checkpoint frees have been moved, so that the root has cleanup work.
+    fn take_apart_dropped(&mut self, stacks: &Stacks, layers: &mut Layers) {
+        let named: BTreeSet<LayerId> = stacks.layers().collect();
+        let enough = self.shape().free_leaves.saturating_add(self.kept_pages.len());
+        layers.retain(|id, layer| {
+            if named.contains(id) || self.to_free.len() > enough {
+                return true;
+            }
+            let Layer { zones, marks } = Arc::make_mut(layer);
+            while let Some(zone) = zones.pop_if(|_| self.to_free.len() <= enough) {
+                self.to_free.extend(zone.all_leaves());
+                zone.buffered().for_each(|entry| self.data.free(entry.address, Cause::Dropped));
+            }
+            self.to_free.extend(marks.overlays.leaves().filter(|_| zones.is_empty()));
+            !zones.is_empty()
+        });
     }
 
     fn free_dropped_leaves(&mut self) -> Result<(), DiskError> {

@@ -24,8 +24,11 @@ pub(super) type Layers = BTreeMap<LayerId, Arc<Layer>>;
 /// is ever modified.
 pub(crate) struct Root {
     pub(super) stacks: Arc<Stacks>,
-    /// An empty layer has no entry.
+    /// An empty layer has no entry. One that no stack names is being moved to `to_free`.
     pub(super) layers: Layers,
+    /// For each layer that has taken over another's contents in a fold, the id under which the
+    /// previous root has those. That id is the lower of the two, and is no longer in use.
+    pub(super) origins: BTreeMap<LayerId, LayerId>,
     /// Leaves that have been dropped from their layers. Each page must still be read to free its
     /// data blocks.
     pub(super) to_free: Vec<Leaf>,
@@ -59,9 +62,14 @@ impl Root {
         self.has_valid_parts(&valid.layers) && (is_large || self.has_its_pages_in(space))
     }
 
+    /// What the layer `id` was made from, given the previous root's layers.
+    pub(super) fn before<'a>(&self, id: &LayerId, old: &'a Layers) -> Option<&'a Arc<Layer>> {
+        old.get(self.origins.get(id).unwrap_or(id))
+    }
+
     fn has_valid_parts(&self, valid: &Layers) -> bool {
         let shape = self.shape();
-        let is_valid = |(id, layer): (_, &Arc<Layer>)| match valid.get(id) {
+        let is_valid = |(id, layer): (_, &Arc<Layer>)| match self.before(id, valid) {
             Some(valid) => Arc::ptr_eq(layer, valid) || layer.is_valid_after(valid, shape),
             None => layer.is_valid_after(&Layer::default(), shape),
         };

@@ -113,6 +113,7 @@ impl SavedRoot {
         let root = Root {
             stacks,
             layers,
+            origins: BTreeMap::new(),
             to_free,
             data,
             index,
@@ -148,6 +149,10 @@ impl SavedRoot {
                     layer = Some(changed);
                 }
                 Step::DropLayer(id) => (layer, _) = (None, layers.remove(&id)),
+                Step::MoveLayer(from, to) => {
+                    let moved = layers.remove(&from).unwrap_or_default();
+                    (layer, _) = (None, layers.insert(to, moved));
+                }
                 Step::Leaf(leaf) => layer.as_mut()?.zone(leaf.first(), shape).base.push(leaf),
                 Step::Spilled(leaf) => layer.as_mut()?.zone(leaf.first(), shape).spill.push(leaf),
                 Step::Buffered(entry) => {

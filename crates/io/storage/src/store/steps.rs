@@ -48,6 +48,9 @@ pub(super) enum Step {
     /// Marks blocks of a segment in the selected heap as used.
     Take(usize, Mask),
     Free(Address),
+    /// Gives the first layer's contents to the second, in place of its own. The first has the lower id,
+    /// so a sweep has either finished it or not begun the second.
+    MoveLayer(LayerId, LayerId),
 }
 
 /// A root with the allocators that belong to it.
@@ -76,10 +79,11 @@ impl Map<'_> {
     pub(crate) fn changes_since(&self, old: &Root) -> Vec<u8> {
         let (mut encoded, new, none) = (Vec::new(), self.root, Arc::default());
         let mut steps = Encoder(&mut encoded);
+        new.origins.iter().for_each(|(to, from)| steps.push(Step::MoveLayer(*from, *to)));
         let dropped = old.layers.keys().filter(|id| !new.layers.contains_key(id));
         dropped.for_each(|id| steps.push(Step::DropLayer(*id)));
         for (id, layer) in &new.layers {
-            let before = old.layers.get(id).unwrap_or(&none);
+            let before = new.before(id, &old.layers).unwrap_or(&none);
             if !Arc::ptr_eq(before, layer) {
                 steps.select(*id, layer);
                 layer.pair_zones(before, |old, new| steps.zone(old, new));

@@ -131,6 +131,35 @@ fn a_write_to_a_store_that_is_far_larger_than_its_buffers_costs_less_than_a_page
     assert!(mean < BLOCK / 2 && worst < 2 * BLOCK);
 }
 
+#[test]
+fn folding_into_a_large_volume_and_dropping_it_write_little_of_the_map() {
+    let shape =
+        Shape { leaf_entries: 4, zone_blocks: 256, free_leaves: 64, ..Geometry::PRODUCTION.store };
+    let geometry = Geometry { store: shape, ..Geometry::PRODUCTION.with_journal_bytes(1 << 20) };
+    let disk = &mut WithoutData::default();
+    let mut node = recover(disk, geometry, NodeId(0), 0).unwrap();
+    let (volume, data) = (image(0), Bytes::from(vec![1; 256 * BLOCK as usize]));
+    let piece = |zone: u64| Piece {
+        offset: zone * data.len() as u64,
+        content: Content::Data(data.clone()),
+    };
+    (0..200).for_each(|at| node.store.apply(Change::Write { volume, piece: piece(at).into() }));
+    node.store.apply(Change::Stage { volume, pieces: vec![piece(7)] });
+    save(&mut node, disk);
+    let whole = node.store.chain.unwrap().len;
+    for change in [Change::AdmitStaged { group: GROUP }, Change::DropVolume { volume }] {
+        let before = node.store.chain.unwrap().len;
+        node.store.apply(change);
+        save(&mut node, disk);
+        assert!(node.store.chain.unwrap().len - before < whole / 10);
+        assert!(node.store.root.to_free.len() <= 128);
+    }
+    while node.store.has_cleanup_work() {
+        save(&mut node, disk);
+    }
+    assert_eq!(disk.0.bytes_used(FileKind::Index), 0);
+}
+
 const BLOCKS: u64 = 160;
 
 /// Reads a volume, with zeros as 0 and what is lost as `None`.
@@ -171,7 +200,7 @@ fn no_tier_gives_stale_data_or_leaks_a_block_whichever_pages_fail() {
         ..Geometry::TINY.store
     };
     let geometry = Geometry { store, ..Geometry::TINY };
-    let (mut spills, mut overlays) = (0, 0);
+    let (mut spills, mut overlays, mut sweeps) = (0, 0, 0);
     for seed in 0..60 {
         let (disk, mut random) = (&mut SimDisk::new(), random(seed));
         let mut node = recover(disk, geometry, NodeId(0), 0).unwrap();
@@ -232,6 +261,8 @@ fn no_tier_gives_stale_data_or_leaks_a_block_whichever_pages_fail() {
                 assert!(found.iter().zip(expected).all(is_right), "seed {seed}, round {round}");
             }
             let root = &node.store.root;
+            let has_slot = |slot| disk.size(FileId::Map { slot, copy: 0 }).unwrap().is_some();
+            sweeps += usize::from([false, true].into_iter().all(has_slot));
             spills += root.zones().filter(|zone| !zone.spill.is_empty()).count();
             overlays += root.layers.values().map(|it| it.marks.overlays.len()).sum::<usize>();
         }
@@ -242,5 +273,5 @@ fn no_tier_gives_stale_data_or_leaks_a_block_whichever_pages_fail() {
         }
         assert_eq!([FileKind::Data, FileKind::Index].map(|kind| disk.bytes_used(kind)), [0, 0]);
     }
-    assert!(spills > 1000 && overlays > 1000, "{spills} spills, {overlays} overlays");
+    assert!(spills > 1000 && overlays > 1000 && sweeps > 50, "{spills}, {overlays}, {sweeps}");
 }
