@@ -47,6 +47,8 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [repairs-are-checked](repairs-are-checked.md): a scrub that waits for its repairs, and keeps its place in the log.
 - [checksums-from-the-gateway](checksums-from-the-gateway.md): one checksum from the gateway to the index.
 - [index-pages-twice](index-pages-twice.md): a second copy of every page, and what it costs.
+- [batched-index](batched-index.md): entries wait in memory and in spills, and how snapshots fit the format.
+- [direct-store](direct-store.md): the store without the page cache, and what that costs reads.
 - [formats](formats.md): pinning the formats, and opening what 0.3 stored.
 - [an-aged-store](an-aged-store.md): **An attempt that did not ship.** The store's design, chosen again on an aged store.
 

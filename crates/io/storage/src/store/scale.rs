@@ -17,9 +17,9 @@ use super::layer::Layer;
 use super::leaf::Leaf;
 use super::mask::Mask;
 use super::steps::Map;
-use super::tests::WithoutData;
+use super::tests::{WithoutData, encoded};
 use super::zone::Zone;
-use super::{Root, SavedRoot, Space, Store, Sweep};
+use super::{Root, SavedRoot, Space, Store};
 use crate::chain::Chain;
 use crate::checksum;
 use crate::disk::FileDisk;
@@ -112,10 +112,4 @@ fn write_to(disk: &mut FileDisk, leaves: u64) -> (Store, Chain) {
         chain = next;
     }
     (store, chain)
-}
-
-fn encoded(map: Map) -> Vec<u8> {
-    let mut steps = Vec::new();
-    assert!(map.sweep(Sweep::default(), &mut steps, usize::MAX).is_none());
-    steps
 }

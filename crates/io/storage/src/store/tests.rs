@@ -8,6 +8,8 @@ use twinsite_protocol::types::extent::{BLOCK, Content, Extent, Piece};
 use twinsite_protocol::types::ids::{GroupId, NodeId, VolumeId};
 use twinsite_protocol::types::store::{Answer, Asker, Change, ImageId, Query};
 
+use super::steps::Map;
+use super::{SavedRoot, Sweep};
 use crate::disk::{Disk, DiskError, FileId, FileKind, ReadDisk, SimDisk};
 use crate::{Checkpoint, Geometry, Recovered, Shape, checksum, recover};
 
@@ -73,6 +75,13 @@ impl Disk for WithoutData {
     fn any_name(&mut self) -> Result<Option<String>, DiskError> {
         self.0.any_name()
     }
+}
+
+/// The whole of a map.
+pub(super) fn encoded(map: Map) -> Vec<u8> {
+    let mut steps = Vec::new();
+    assert!(map.sweep(Sweep::default(), &mut steps, usize::MAX).is_none());
+    steps
 }
 
 fn save(node: &mut Recovered, disk: &mut impl Disk) {
@@ -261,6 +270,12 @@ fn no_tier_gives_stale_data_or_leaks_a_block_whichever_pages_fail() {
                 assert!(found.iter().zip(expected).all(is_right), "seed {seed}, round {round}");
             }
             let root = &node.store.root;
+            if let Some(mut chain) = node.store.chain {
+                let loaded = SavedRoot::without_map(root).open(&chain.load(disk).unwrap());
+                let (loaded, space) = loaded.unwrap();
+                let saved = Map { root, space: node.store.space.as_ref().unwrap() };
+                assert!(encoded(Map { root: &loaded, space: &space }) == encoded(saved), "{seed}");
+            }
             let has_slot = |slot| disk.size(FileId::Map { slot, copy: 0 }).unwrap().is_some();
             sweeps += usize::from([false, true].into_iter().all(has_slot));
             spills += root.zones().filter(|zone| !zone.spill.is_empty()).count();
