@@ -25,6 +25,20 @@ pub enum Mutant {
     IgnoreExpiry,
     /// A write that has not expired by the nodes' clocks may land on any other. `IgnoreExpiry` includes this.
     ExpireByClockAlone,
+    /// The sequencer logs a write beneath others before their gateways have answered, and only holds its commit back.
+    LogBeforeTheAnswer,
+    /// A gateway says yes to every question about a write, which shows only that it is alive.
+    EchoIsYes,
+    /// A write leaves out the sectors of one that was refused, or was a repeat.
+    IgnoreVoidCover,
+    /// A member remembers a write only once it is logged, and not while it waits or is forwarded.
+    NoteOnlyLoggedWrites,
+    /// A write goes beneath a confirmed rival although an unconfirmed one has overwritten that.
+    AnyRivalIsACover,
+    /// A write that has its answers passes one that overlaps it and was admitted earlier.
+    PassWaitingWrites,
+    /// A write of a volume's new holder goes beneath one of the former holder.
+    LeaveOutAcrossTakeover,
     /// A write is accepted although a new connection has changed the stamp since its host was seen.
     IgnoreStamp,
     /// A write is accepted although its attachment has been revoked.

@@ -7,15 +7,18 @@
 use twinsite_formats::{Conversion, Upgrade, v0_3};
 use twinsite_protocol::log::fence::Fences;
 use twinsite_protocol::log::history::Runs;
-use twinsite_protocol::log::{Entry, format_12 as old};
+use twinsite_protocol::log::{Entry, Place, format_12 as old};
 use twinsite_protocol::types::config::ConfigId;
 use twinsite_protocol::types::fence::{Era, FencePolicy, FencingToken};
+use twinsite_protocol::types::position::Index;
 use twinsite_protocol::types::status::Exposure;
 
 /// Every change since to a type that a node or a witness stores.
 pub const CONVERSIONS: &[Conversion] = &[
     Conversion::new_field::<Era>("ConfigInner"),
     Conversion::new_field::<Option<(ConfigId, Exposure)>>("DurableReplica"),
+    Conversion::new_field::<Index>("Log"),
+    Conversion::of::<Index, Place>("Write > Index"),
     Conversion::of::<old::Entry, Entry>("Entry"),
     Conversion::of::<old::Fences, Fences>("Fences"),
     Conversion::of::<old::FencingToken, FencingToken>("FencingToken"),

@@ -4,7 +4,6 @@
 pub mod fence;
 pub mod format_12;
 pub mod history;
-pub mod reservations;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -12,7 +11,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::log::fence::{Fences, Now};
 use crate::log::history::{RequestHistories, Verdict};
-use crate::log::reservations::{Reservation, Reservations};
 use crate::mutants::{self, Mutant};
 use crate::types::config::{TailLimit, Timeline};
 use crate::types::extent::{BLOCK, Content, Extent, Piece};
@@ -55,9 +53,7 @@ pub enum Entry {
     Rescrub(NodeId),
     /// Changes how many members a view needs.
     Quorum(Quorum),
-    /// Gives a write that is still to come its place in the order.
-    Reserve(Reservation),
-    /// A change of fences that release 0.3 had logged.
+    /// A change of fences or a reservation that release 0.3 had logged.
     Format12(VolumeId, format_12::Update),
 }
 
@@ -77,8 +73,32 @@ pub struct Write {
     pub piece: Summed,
     /// Whether it is the first part of what the host sent, so that the host's write counts once.
     pub first: bool,
-    /// The index of its [`Entry::Reserve`], if it has one.
-    pub place: Option<Index>,
+    /// Where it counts as made, unless that is at its own index.
+    pub place: Option<Box<Place>>,
+}
+
+/// The most writes that one can go beneath.
+pub(crate) const COVERS_MAX: usize = 8;
+
+/// A place in the order of writes that lies before the write's own entry.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Place {
+    /// Just before its **covers**: earlier entries that were issued while it was under way. It leaves
+    /// their sectors out. Only the sequencer gives this place (`node/view/order`).
+    Beneath {
+        /// The index of the oldest.
+        cover: Index,
+        /// The sectors that it does write.
+        kept: Vec<Extent>,
+    },
+    /// At a reservation that release 0.3 had logged.
+    Reserved(Index),
+}
+
+impl Place {
+    pub(crate) fn kept(&self) -> Option<&[Extent]> {
+        if let Place::Beneath { kept, .. } = self { Some(kept) } else { None }
+    }
 }
 
 /// A gateway's request to change a volume's fences.
@@ -102,7 +122,6 @@ impl Entry {
             | Entry::Change(_)
             | Entry::Rescrub(_)
             | Entry::Quorum(_)
-            | Entry::Reserve(_)
             | Entry::Scrubbed(_) => false,
         }
     }
@@ -115,7 +134,7 @@ impl Entry {
 
 /// The result of applying an entry.
 pub(crate) enum Applied {
-    /// If the write had a reservation, it changes only these of its sectors.
+    /// If the write has a [`Place`], it changes only these of its sectors.
     Write(View, Write, Option<Vec<Extent>>),
     /// A write that was sent again, and that changes nothing.
     Repeat(View, Write),
@@ -199,7 +218,10 @@ pub struct Log {
     quorum: Quorum,
     /// One for each copy that is absent, or is omitted from the last view.
     tail_limits: Vec<TailLimit>,
-    reservations: Reservations,
+    reservations: format_12::Reservations,
+    /// The last entry that changed any fences, or was a whole write and yet changed nothing. No write
+    /// goes beneath an entry up to there, which may not have taken effect, or be a former holder's.
+    last_void: Index,
 }
 
 impl Log {
@@ -415,6 +437,13 @@ impl Log {
             self.fences.values_mut().for_each(Fences::note_new_era);
         }
         self.tail.base = Position { view, index: self.tail.base.index.next() };
+        if matches!(entry, Entry::Change(_) | Entry::Fence { .. }) {
+            // No entry of release 0.3 can follow.
+            self.reservations = Default::default();
+            if !mutants::active(Mutant::LeaveOutAcrossTakeover) {
+                self.last_void = self.tail.base.index;
+            }
+        }
         let refused = |failure| Some(Applied::Refused(failure));
         match entry {
             Entry::Write(write) if matches!(write.token.authority, Authority::Format12(_)) => {
@@ -424,7 +453,15 @@ impl Log {
                 self.apply_update_of_format_12(view, volume, update);
                 None
             }
-            Entry::Write(write) => self.apply_write(view, write).unwrap_or_else(refused),
+            Entry::Write(write) => {
+                let is_whole = write.place.is_none();
+                let applied = self.apply_write(view, write).unwrap_or_else(refused);
+                let is_void = is_whole && !matches!(applied, Some(Applied::Write(..)));
+                if is_void && !mutants::active(Mutant::IgnoreVoidCover) {
+                    self.last_void = self.tail.base.index;
+                }
+                applied
+            }
             Entry::Change(update) => self
                 .apply_change(view, &update)
                 .map_or_else(refused, |it| it.map(Applied::Described)),
@@ -451,10 +488,6 @@ impl Log {
                 self.deleted_early.remove(&volume);
                 self.volumes.remove(&volume).map(|_| Applied::Deleted(volume))
             }
-            Entry::Reserve(reservation) => {
-                self.reservations.add(self.tail.base.index, reservation);
-                None
-            }
             Entry::Compare { .. } => None,
             Entry::Rescrub(node) => {
                 self.scrub.restart_after_damage();
@@ -472,9 +505,9 @@ impl Log {
     }
 
     /// The token is checked before repeats are dropped, or the repeat of a refused write would be
-    /// reported as a success. The seat and the stamp are checked afterwards, and a write that they refuse
+    /// reported as a success. The seat, the stamp and the covers are checked afterwards, and a write that they refuse
     /// keeps its id free, so a write is applied once however often it is sent again.
-    fn apply_write(&mut self, view: View, write: Write) -> Result<Option<Applied>, Failure> {
+    fn apply_write(&mut self, view: View, mut write: Write) -> Result<Option<Applied>, Failure> {
         let Write { origin, volume, token, .. } = write;
         let (now, extent) =
             (Now { era: view.era, index: self.tail.base.index }, write.piece.extent());
@@ -488,8 +521,6 @@ impl Log {
             verdict => verdict?,
         };
         if new && !is_seated {
-            // Its place must follow the writes of the holder that it will replace.
-            self.reservations.take(&write);
             return Err(Failure::NotSeated);
         }
         if !new {
@@ -501,16 +532,16 @@ impl Log {
             }
             return Err(failure);
         }
-        let parts = self.reservations.take(&write);
-        if new && write.place.is_some() && parts.is_none() {
-            return Err(Failure::NotReserved);
-        }
+        let parts = match write.place.take().filter(|_| new).map(|it| *it) {
+            None => None,
+            Some(Place::Beneath { cover, kept }) if cover > self.last_void => Some(kept),
+            Some(_) => return Err(Failure::Uncovered),
+        };
         history.note(origin);
         if !(new && fits) {
             return Ok(fits.then_some(Applied::Repeat(view, write)));
         }
-        fences.note_write(now.index, &write, parts.as_ref().is_some_and(|it| *it != [extent]));
-        self.reservations.note_write(now.index, &write);
+        fences.note_write(now.index, &write, parts.is_some());
         Ok(Some(Applied::Write(view, write, parts)))
     }
 
@@ -542,6 +573,7 @@ impl Validate for Log {
             quorum: _,
             tail_limits,
             reservations,
+            last_void: _,
         } = self;
         reservations.validate()?;
         validate::tail_limits(tail_limits)?;

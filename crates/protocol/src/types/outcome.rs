@@ -53,9 +53,9 @@ pub enum Failure {
     /// Only `FenceChange::StartWriting` is answered so.
     #[error("another connection holds the volume's stamp")]
     StampHeld(WriterStamp, StampHold),
-    /// A host's write never fails so, because it reserves again.
-    #[error("the log has dropped the write's reservation")]
-    NotReserved,
+    /// A host's write never fails so, because it is sent again to be logged whole.
+    #[error("the write has left out sectors for another, which may not have taken effect")]
+    Uncovered,
     /// Only `FenceChange::Take` is answered so, and the gateway asks again.
     #[error("the volume's holder is still connected")]
     Held,

@@ -9,8 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::dirty::{MapPart, SealedState};
-use crate::log::reservations::Reservation;
-use crate::log::{Entry, FenceUpdate, Tail, Write};
+use crate::log::{Entry, FenceUpdate, Place, Tail, Write};
 use crate::membership::{Announcement, Report};
 use crate::types::claim::Claim;
 use crate::types::config::{Config, ConfigId, LogPoint, Seal, TailLimit, Term};
@@ -84,6 +83,9 @@ pub enum GroupMessage {
     Route(Route, Option<Absence>, Option<ShardIndex>),
     Request(RequestId, Request),
     Reply(RequestId, Reply, NodeTimes),
+    Ask(Question),
+    /// The question as it was asked, and whether the answer is yes.
+    Answer(Question, bool),
 
     // Between a node and a witness. The key proves that the node has been given a placement.
     Report(GroupKey, Box<Report>),
@@ -142,7 +144,7 @@ impl GroupMessage {
             GroupMessage::Open(opening) => opening.suffix.payload(),
             GroupMessage::InView(
                 _,
-                ViewMessage::Forward { entry, .. } | ViewMessage::Append(_, entry),
+                ViewMessage::Forward(Forward { entry, .. }) | ViewMessage::Append(_, entry),
             ) => entry.payload(),
             GroupMessage::InView(_, ViewMessage::Fetched(_, pieces))
             | GroupMessage::Reply(_, Reply::Done(Outcome::Read(pieces)), _) => sum(pieces),
@@ -209,18 +211,13 @@ pub enum Request {
     Write {
         write: Write,
         expires: Instant,
-        /// A time that the receiver has given the gateway. The write must not land on one that was
-        /// logged since. A write that has reserved its place needs none.
-        mark: Option<Instant>,
+        /// A reading of that clock. The write lands on one that has arrived since only if its gateway agrees.
+        mark: Instant,
+        setbacks: Setbacks,
     },
     /// It expires as a write does.
     Change {
         update: Box<FenceUpdate>,
-        expires: Instant,
-    },
-    /// So does this.
-    Reserve {
-        reservation: Reservation,
         expires: Instant,
     },
     /// Asks for a description whose index also follows every write that may have been acknowledged.
@@ -235,10 +232,47 @@ pub enum Reply {
     Failed(Failure),
     /// Send it again. A write may or may not be in the log.
     Retry,
-    /// The write may overlap one that was logged since its mark. Send it again, with this mark.
-    Overtaken(Instant),
-    /// A reservation has committed at this index.
-    Reserved(Index),
+    /// The write may have been about to land on a later one, and its gateway has not said in time that
+    /// it still wants it. Send it again if it does.
+    Overtaken,
+}
+
+/// What has become of a write's earlier sendings.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Setbacks {
+    /// How often it has had [`Reply::Overtaken`].
+    pub overtaken: u8,
+    /// Whether it has had [`Failure::Uncovered`], so that it must leave nothing out.
+    pub is_whole: bool,
+}
+
+newtype! {
+    /// Counts the entries that a member forwards in one view.
+    Serial(u64)
+}
+
+newtype! {
+    /// Counts the writes that wait for their order at one member, in one view.
+    Ticket(u64)
+}
+
+/// Asks a gateway whether a write may be ordered after every write that has been issued so far.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Question {
+    pub view: View,
+    pub write: RequestId,
+    pub concern: Concern,
+}
+
+/// What waits for the answer to a [`Question`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Concern {
+    /// The write itself, at the member that asks.
+    Own(Ticket),
+    /// The write itself, at the sequencer.
+    Forwarded(Serial, Ticket),
+    /// Another write, which would go beneath it.
+    Cover(Ticket),
 }
 
 /// How far a shard has got. With it a witness can detect an old disk, and say what was at risk
@@ -424,17 +458,13 @@ pub struct Opening {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ViewMessage {
-    /// To the member that the sender gets its entries from, which answers each in turn with one of
-    /// the next three.
-    Forward {
-        entry: Entry,
-        expires: Instant,
-        /// A write must not land on one with a higher index.
-        mark: Option<Index>,
-    },
-    Numbered(Index),
-    Expired,
-    Overtaken,
+    /// To the member that the sender gets its entries from, which answers each with one of the next two.
+    Forward(Forward),
+    Numbered(Serial, Index, Option<Box<Place>>),
+    Refused(Serial, Refusal),
+    /// The sequencer has a [`Question`] for the gateway of a forwarded write.
+    Ask(Serial, Ticket),
+    Answer(Ticket, bool),
     Append(Index, Entry),
     /// From each member to all the others.
     Reached(Reached),
@@ -457,6 +487,28 @@ pub enum ViewMessage {
     /// The bytes of writes that the receiver may admit while they outpace a resync that the sender
     /// feeds, or `None` for no limit.
     Allowance(Option<u64>),
+}
+
+/// A gateway's entry on its way to the sequencer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Forward {
+    pub serial: Serial,
+    pub entry: Entry,
+    /// On the receiver's clock.
+    pub expires: Instant,
+    /// The member that took it from the gateway, unless that is the sender.
+    pub entered_at: Option<NodeId>,
+    /// The end of that member's log when it admitted the entry.
+    pub mark: Index,
+    pub setbacks: Setbacks,
+}
+
+/// Why an entry gets no index.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Refusal {
+    Expired,
+    /// See [`Reply::Overtaken`].
+    Overtaken,
 }
 
 /// How far a member's log has got.

@@ -12,8 +12,7 @@
 //! Every match and every pattern here names all variants and fields. Whoever adds one must decide
 //! what values it may have, and bind it to `_` only if every value is harmless.
 
-use crate::log::reservations::Reservation;
-use crate::log::{Entry, FenceUpdate, Tail, Write};
+use crate::log::{COVERS_MAX, Entry, FenceUpdate, Place, Tail, Write};
 use crate::membership::{Announcement, Omissions, Report};
 use crate::types::extent::{BLOCK, Content, Piece};
 use crate::types::fence::Authority;
@@ -28,8 +27,8 @@ use crate::types::validate::{
     tail_limits, volume_size,
 };
 use crate::wire::message::{
-    GroupMessage, MemberState, Opening, PeerStatus, Progress, Raise, Reached, Reply, Request,
-    ResyncMessage, ViewMessage, ViewNonce, Watermark, WatermarkRequest,
+    Forward, GroupMessage, MemberState, Opening, PeerStatus, Progress, Raise, Reached, Reply,
+    Request, ResyncMessage, ViewMessage, ViewNonce, Watermark, WatermarkRequest,
 };
 
 /// The most bytes of data in one chunk.
@@ -54,7 +53,9 @@ impl GroupMessage {
         let is_node = |node: NodeId| sender == Peer::Node(node);
         let is_of = |gateway| matches!(sender, Peer::Gateway(lane) if lane.process() == gateway);
         let may_send = match self {
-            GroupMessage::Watch { .. } | GroupMessage::Acknowledged(..) => {
+            GroupMessage::Watch { .. }
+            | GroupMessage::Acknowledged(..)
+            | GroupMessage::Answer(..) => {
                 matches!(sender, Peer::Gateway(_))
             }
             GroupMessage::Request(_, request) => match request {
@@ -63,9 +64,9 @@ impl GroupMessage {
                 }
                 Request::Write { write, .. } => {
                     is_of(write.origin.gateway)
+                        && write.place.is_none()
                         && !matches!(write.token.authority, Authority::Format12(_))
                 }
-                Request::Reserve { reservation, .. } => is_of(reservation.origin.gateway),
                 Request::Change { update, .. } => is_of(update.origin.gateway),
             },
             GroupMessage::Announcement(it) => sender == Peer::Witness(it.term.witness),
@@ -78,6 +79,7 @@ impl GroupMessage {
             GroupMessage::PeerStatus { peer_status, .. } => is_node(peer_status.placement.node),
             GroupMessage::Route(..)
             | GroupMessage::Reply(..)
+            | GroupMessage::Ask(_)
             | GroupMessage::Active { .. }
             | GroupMessage::TailLimits(..)
             | GroupMessage::Withdraw
@@ -98,6 +100,8 @@ impl Validate for GroupMessage {
     fn validate(&self) -> Validity {
         match self {
             GroupMessage::Watch { site: _, cut_off_in: _ }
+            | GroupMessage::Ask(_)
+            | GroupMessage::Answer(_, _)
             | GroupMessage::Withdraw
             | GroupMessage::Receipt
             | GroupMessage::Probe => Ok(()),
@@ -108,8 +112,7 @@ impl Validate for GroupMessage {
                 | Request::Map(_, _, _)
                 | Request::Describe(_)
                 | Request::Date(_)
-                | Request::Write { write: _, expires: _, mark: _ }
-                | Request::Reserve { reservation: _, expires: _ }
+                | Request::Write { write: _, expires: _, mark: _, setbacks: _ }
                 | Request::Change { update: _, expires: _ } => Ok(()),
             },
             GroupMessage::Reply(_, reply, _) => reply.validate(),
@@ -163,11 +166,9 @@ impl Validate for Reply {
             Reply::Done(Outcome::Map(runs)) => at_most(runs.len(), ITEMS_MAX),
             Reply::Done(Outcome::Described(description)) => volume_size(description.size),
             Reply::Committed(point) => point.validate(),
-            Reply::Done(Outcome::Written)
-            | Reply::Failed(_)
-            | Reply::Retry
-            | Reply::Reserved(_)
-            | Reply::Overtaken(_) => Ok(()),
+            Reply::Done(Outcome::Written) | Reply::Failed(_) | Reply::Retry | Reply::Overtaken => {
+                Ok(())
+            }
         }
     }
 }
@@ -175,11 +176,18 @@ impl Validate for Reply {
 impl Validate for ViewMessage {
     fn validate(&self) -> Validity {
         match self {
-            ViewMessage::Forward { entry, expires: _, mark: _ } => entry.validate(),
-            ViewMessage::Numbered(index) => index.validate(),
+            ViewMessage::Forward(forward) => {
+                let Forward { serial: _, entry, expires: _, entered_at: _, mark: _, setbacks: _ } =
+                    forward;
+                let is_a_gateways =
+                    matches!(entry, Entry::Write(Write { place: None, .. }) | Entry::Change(_));
+                require(is_a_gateways, "no gateway can send this").and(entry.validate())
+            }
+            ViewMessage::Numbered(_, index, place) => index.validate().and(validate_place(place)),
             ViewMessage::Allowance(_) => Ok(()),
-            ViewMessage::Expired
-            | ViewMessage::Overtaken
+            ViewMessage::Refused(_, _)
+            | ViewMessage::Ask(_, _)
+            | ViewMessage::Answer(_, _)
             | ViewMessage::Deleted(_)
             | ViewMessage::Rescrub => Ok(()),
             ViewMessage::Append(index, entry) => index.validate().and(entry.validate()),
@@ -228,10 +236,20 @@ impl Validate for ResyncMessage {
     }
 }
 
+fn validate_place(place: &Option<Box<Place>>) -> Validity {
+    match place.as_deref() {
+        Some(Place::Beneath { cover: _, kept }) => {
+            at_most(kept.len(), COVERS_MAX + 1).and(extents(kept.iter().copied(), SPAN_MAX))
+        }
+        Some(Place::Reserved(_)) | None => Ok(()),
+    }
+}
+
 impl Validate for Entry {
     fn validate(&self) -> Validity {
         match self {
-            Entry::Write(Write { origin: _, volume: _, token: _, piece, first: _, place: _ }) => {
+            Entry::Write(Write { origin: _, volume: _, token: _, piece, first: _, place }) => {
+                validate_place(place)?;
                 let is_writable = match &piece.content {
                     Content::Data(data) => data.len() as u64 <= PART_MAX,
                     Content::Zero(_) => true,
@@ -239,9 +257,6 @@ impl Validate for Entry {
                 };
                 require(is_writable, "no host can write this")?;
                 extents([piece.extent()], SPAN_MAX)
-            }
-            Entry::Reserve(Reservation { origin: _, volume: _, extent }) => {
-                extents([*extent], SPAN_MAX)
             }
             Entry::Resize { volume: _, size } => volume_size(*size),
             Entry::Compare { volume: _, from } => block_or_end(*from),

@@ -50,7 +50,12 @@ fn flood(cluster: &mut Cluster, group: u64) {
         };
         let (volume, token, piece) = (VolumeId(group), Default::default(), piece.clone());
         let write = Write { origin, volume, token, piece: piece.into(), first: true, place: None };
-        Request::Write { write, expires: Instant(1 << 50), mark: None }
+        Request::Write {
+            write,
+            expires: Instant(1 << 50),
+            mark: Instant(1 << 50),
+            setbacks: Default::default(),
+        }
     };
     cluster.send_requests(A0, GroupId(group.into()), (0..300).map(request).collect());
     cluster.run_for(100);

@@ -30,7 +30,12 @@ fn write_to(volume: VolumeId) -> Request {
         first: true,
         place: None,
     };
-    Request::Write { write, expires: Instant(1 << 50), mark: None }
+    Request::Write {
+        write,
+        expires: Instant(1 << 50),
+        mark: Instant(1 << 50),
+        setbacks: Default::default(),
+    }
 }
 
 /// The others may have gone on, and have created or grown the volume.

@@ -69,8 +69,9 @@ fn steps_of_a_lone_write(cluster: &mut Cluster) -> usize {
 }
 
 /// Returns the steps of a lone write, and what [`rewrite`] returns.
-fn time_rewrites(sites: &[Site], period: usize) -> (usize, [[usize; 2]; 2]) {
+fn time_rewrites(sites: &[Site], period: usize, link_steps: usize) -> (usize, [[usize; 2]; 2]) {
     let mut cluster = Cluster::in_sync();
+    cluster.link_steps = link_steps;
     Site::BOTH.into_iter().for_each(|site| cluster.write(site, 0..8, 1));
     let alone = steps_of_a_lone_write(&mut cluster);
     cluster.run_for(200);
@@ -82,33 +83,57 @@ fn time_rewrites(sites: &[Site], period: usize) -> (usize, [[usize; 2]; 2]) {
 #[test]
 fn a_block_that_one_site_keeps_rewriting_takes_no_longer_than_any_other() {
     for site in Site::BOTH {
-        let (alone, slowest) = time_rewrites(&[site], 1);
+        let (alone, slowest) = time_rewrites(&[site], 1, 0);
         assert_eq!(slowest.map(|it| it[site.index()]), [alone; 2]);
     }
 }
 
-/// At worst it is refused twice, reserves its place, and is then logged. A refusal takes two steps at the
-/// sequencer's site, and four at the other.
+/// A question to a gateway takes two steps. The far site's write waits for two, one after the other.
 #[test]
-fn a_write_of_a_block_that_both_sites_keep_rewriting_is_sent_at_most_three_times() {
-    for period in 1..=8 {
-        let (alone, [[near, far], others]) = time_rewrites(&Site::BOTH, period);
-        assert!(near < 2 * alone + 2 * 2 && far < 2 * alone + 2 * 4, "{near}, {far}");
+fn a_block_that_both_sites_keep_rewriting_crosses_the_link_no_more_often_than_any_other() {
+    for (period, link_steps) in (1..=8).flat_map(|period| [0, 3, 6].map(|it| (period, it))) {
+        let (alone, [[near, far], others]) = time_rewrites(&Site::BOTH, period, link_steps);
+        assert!(near <= alone + 2 && far <= alone + 4, "{near} and {far}, for {alone}");
         assert_eq!(others, [alone; 2]);
     }
 }
 
-/// See `journal/bugs/L13-failed-write-lands-late.md`.
 #[test]
-#[should_panic(expected = "it has taken more than one round trip")]
-fn known_issue_a_block_that_both_sites_keep_rewriting_takes_longer_than_any_other() {
-    let (alone, [shared, _]) = time_rewrites(&Site::BOTH, 1);
-    assert!(shared == [alone; 2], "it has taken more than one round trip");
+fn a_gateway_that_hangs_holds_up_the_writes_of_others_only_briefly() {
+    for steps in 1..=3 {
+        let mut cluster = Cluster::in_sync();
+        let alone = steps_of_a_lone_write(&mut cluster);
+        begin_a_contended_write(&mut cluster, steps).unwrap();
+        cluster.stall_data_channel_of_gateway(true);
+        let tag = cluster.submit(Site::B, 0..8, 3);
+        assert!(steps_until_answered(&mut cluster, tag) < alone + 15);
+    }
+}
+
+/// Site a's write fails while it crosses site b's, which was issued later.
+#[test]
+fn a_write_does_not_go_beneath_one_that_has_been_given_up() {
+    let mut cluster = Cluster::in_sync();
+    cluster.link_steps = 6;
+    Site::BOTH.into_iter().for_each(|site| cluster.write(site, 0..8, 1));
+    cluster.run_for(300);
+    for (is_abandoned, last) in [(true, 3), (false, 2)] {
+        let first = cluster.submit(Site::A, 0..8, 2);
+        cluster.step();
+        if is_abandoned {
+            cluster.abandon(Site::A, first);
+        }
+        cluster.write(Site::B, 0..16, 3);
+        cluster.run_for(300);
+        assert!(
+            [A, B].iter().all(|it| cluster.holds(*it, 0..8, last) && cluster.holds(*it, 8..16, 3))
+        );
+    }
 }
 
 /// Runs a write of site a for so many steps, in each of which site b rewrites its block. Returns it if
-/// it is still unanswered.
-fn begin_a_contended_write(cluster: &mut Cluster, steps: usize) -> Option<Tag> {
+/// it is still unanswered, and whether its gateway has just said yes for it.
+fn begin_a_contended_write(cluster: &mut Cluster, steps: usize) -> Option<(Tag, bool)> {
     let run = |cluster: &mut Cluster, steps| {
         for _ in 0..steps {
             cluster.submit(Site::B, 0..8, 9);
@@ -118,32 +143,34 @@ fn begin_a_contended_write(cluster: &mut Cluster, steps: usize) -> Option<Tag> {
     rewrite(cluster, &Site::BOTH, 1);
     run(cluster, 10);
     let tag = cluster.submit(Site::A, 0..8, 2);
-    run(cluster, steps);
-    cluster.outcome(tag).is_none().then_some(tag)
+    run(cluster, 1);
+    let id = cluster.last_request_sent().unwrap();
+    run(cluster, steps - 1);
+    cluster.outcome(tag).is_none().then(|| (tag, cluster.is_sending_a_yes_for(id)))
 }
 
 /// The gateway gives up at each stage of the write in turn.
 #[test]
 fn a_failed_write_to_a_contended_volume_does_not_land_at_a_node_whose_clock_stood_still() {
-    let mut reserved = 0;
+    let mut held_answers = 0;
     for steps in 1.. {
         let mut cluster = Cluster::in_sync();
-        let Some(_) = begin_a_contended_write(&mut cluster, steps) else { break };
-        reserved += usize::from(cluster.is_sending_a_reserved_write());
+        let Some((_, has_said_yes)) = begin_a_contended_write(&mut cluster, steps) else { break };
+        held_answers += usize::from(has_said_yes);
         deliver_a_failed_write_late(cluster);
     }
-    assert_eq!(reserved, 1);
+    assert!(held_answers > 0);
 }
 
 /// See `journal/bugs/L7-closed-connection.md`. Here no clock stops. The write is held up at each of its
 /// stages in turn, while its host closes and the block is rewritten.
 #[test]
 fn nor_does_the_write_of_a_closed_connection_that_was_on_its_way_to_the_log() {
-    let mut reserved = 0;
+    let mut held_answers = 0;
     for steps in 1.. {
         let mut cluster = Cluster::in_sync();
-        let Some(tag) = begin_a_contended_write(&mut cluster, steps) else { break };
-        reserved += usize::from(cluster.is_sending_a_reserved_write());
+        let Some((tag, has_said_yes)) = begin_a_contended_write(&mut cluster, steps) else { break };
+        held_answers += usize::from(has_said_yes);
         cluster.abandon(Site::A, tag);
         cluster.stall_data_channel_of_gateway(true);
         cluster.run_for(100);
@@ -152,7 +179,7 @@ fn nor_does_the_write_of_a_closed_connection_that_was_on_its_way_to_the_log() {
         cluster.run_for(2000);
         assert!(cluster.holds(A, 0..8, 3), "the abandoned write has landed last");
     }
-    assert_eq!(reserved, 1);
+    assert!(held_answers > 0);
 }
 
 /// [`A`] is removed while its clock stands still. [`B`] acknowledges a write, `A` logs a later one,
@@ -182,7 +209,12 @@ fn log_a_write_at(cluster: &mut Cluster, clock: Instant) {
         place: None,
     };
     let (request, before) = (
-        Request::Write { write, expires: clock + REQUEST_LIFE, mark: None },
+        Request::Write {
+            write,
+            expires: clock + REQUEST_LIFE,
+            mark: Instant(u64::MAX),
+            setbacks: Default::default(),
+        },
         cluster.journal_len(A),
     );
     cluster.deliver_at(clock, GroupMessage::Request(id, request));

@@ -50,6 +50,8 @@ pub enum Family {
     Aftershocks,
     /// Hosts take a volume from each other, while survivors are lost and the other site is promoted.
     LostTakeovers,
+    /// Both sites rewrite a few sectors in volleys, among the faults that make writes fail or late.
+    HotBlocks,
 }
 
 impl Family {
@@ -76,6 +78,11 @@ impl Family {
             Rollbacks if rng.chance(0.2) => safety::rollback(rng),
             Rollbacks => Scenario::rollbacks(rng),
             Failovers => Scenario::failovers(rng),
+            HotBlocks => {
+                let family =
+                    rng.one_of(&[Mixed, StoppedClocks, StoppedClocks, Failovers, LostTakeovers]);
+                Scenario { hot_blocks: true, ..family.draw(rng) }
+            }
             Aftershocks => Scenario::with_aftershocks(rng),
             LostTakeovers => {
                 let faults = vec![Fault::LinkCut, Fault::SurvivorLoss];
@@ -100,6 +107,8 @@ pub(crate) struct Scenario {
     pub(crate) fenced_volume: bool,
     /// Whether hosts leave writes unanswered, and change the stamp for a new connection.
     pub(crate) failovers: bool,
+    /// Whether a request may set off a volley of others for the same sectors.
+    pub(crate) hot_blocks: bool,
     /// Whether the manager tells a witness that starts of the newest configurations. Only then may the
     /// disks of a witness and a node be harmed together.
     pub(crate) recalls: bool,
@@ -276,6 +285,7 @@ impl Scenario {
             moves,
             fenced_volume,
             failovers: false,
+            hot_blocks: false,
             lone_lanes: None,
             recalls: rng.chance(0.5),
             aftershocks: 0,
@@ -305,6 +315,7 @@ impl Scenario {
             moves: true,
             fenced_volume: false,
             failovers: false,
+            hot_blocks: false,
             lone_lanes: None,
             recalls: false,
             aftershocks: 0,
@@ -334,6 +345,7 @@ impl Scenario {
         Scenario {
             fenced_volume: false,
             failovers: false,
+            hot_blocks: false,
             lone_lanes: None,
             recalls: false,
             aftershocks: 0,
@@ -441,6 +453,7 @@ impl Scenario {
             moves: false,
             fenced_volume: false,
             failovers: false,
+            hot_blocks: false,
             lone_lanes: None,
             recalls: false,
             aftershocks: 0,

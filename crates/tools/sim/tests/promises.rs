@@ -166,6 +166,15 @@ fn a_write_that_its_host_has_left_does_not_land_on_those_of_a_new_connection() {
 }
 
 #[test]
+fn blocks_that_both_sites_rewrite_keep_their_order() {
+    let summary = sweep(0..SEEDS / 6, only(Family::HotBlocks), 20);
+    assert_eq!(summary.failed(), 0, "{summary}");
+    for state in ["write Beneath", "write Overtaken", "write Uncovered", "write CoverDenied"] {
+        assert!(summary.reach.seeds(state) > 0, "no seed reached {state}\n{}", summary.reach);
+    }
+}
+
+#[test]
 fn a_stopped_clock_gives_no_stale_answer() {
     let summary = sweep(0..SEEDS / 6, only(Family::StoppedClocks), 20);
     assert_eq!(summary.failed(), 0, "{summary}");

@@ -151,9 +151,17 @@ impl Jobs {
         });
     }
 
+    pub(super) fn host_seen(&self, tag: Tag) -> Instant {
+        self.get(tag).expect("a part without a job").host_seen
+    }
+
+    pub(super) fn has_checks_for_rivals(&self, tag: Tag) -> bool {
+        self.get(tag).is_some_and(|job| job.host_checks < RIVAL_CHECKS_MAX)
+    }
+
     pub(super) fn note_overtaken(&mut self, tag: Tag, now: Instant) {
-        if let Some(job) = self.get_mut(tag).filter(|it| it.host_checks < RIVAL_CHECKS_MAX) {
-            job.overtaken_at = now;
+        if self.has_checks_for_rivals(tag) {
+            self.update(tag, |job| job.overtaken_at = now);
         }
     }
 

@@ -5,8 +5,8 @@
 //! route. The log drops duplicates, so a resent write is applied once. Every write carries an
 //! expiry time, after which no sequencer accepts it. The gateway reports an error only after that
 //! time, so a write that failed cannot be ordered after a later one. In case a node's clock
-//! has stood still, a write also carries a mark: see `node/view/recent_writes.rs`. One that keeps
-//! being overtaken [reserves its place](crate::log::reservations) instead.
+//! has stood still, a write also carries a mark, and a member that finds it overtaken asks its
+//! gateway whether it has failed: see `node/view/order`.
 //!
 //! A gateway whose process was paused may hold writes of hosts that gave up long ago and have since
 //! written the same blocks through another gateway. So it sends no write for a short time after it
@@ -273,6 +273,11 @@ impl Router {
                     self.cuts.note_open_route(id, absence.is_some());
                     shard.recall_reads(now, &mut self.context, |_| true);
                 }
+            }
+            GroupMessage::Ask(question) => {
+                let is_yes = shard.vouches(now, &self.context, &self.jobs, question);
+                let answer = GroupMessage::Answer(question, is_yes);
+                return self.context.connections.send(Peer::Node(node), group, answer);
             }
             GroupMessage::Reply(request, reply, times) => {
                 let is_leased = self.context.connections.holds_lease(now, Peer::Node(node));

@@ -1,6 +1,8 @@
 //! A gateway's requests to one shard: which replica gets them, when they are resent, and when they
 //! fail.
 
+mod vouch;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -9,9 +11,8 @@ use twox_hash::XxHash3_64;
 use super::acknowledged::Commit;
 use super::job::{Jobs, Part};
 use super::timelines::Timelines;
-use super::{Command, ShardId};
+use super::{Command, ShardId, Tag};
 use crate::connections::Connections;
-use crate::log::reservations::Reservation;
 use crate::log::{FenceUpdate, Write};
 use crate::types::class::Class;
 use crate::types::config::{LogPoint, Timeline};
@@ -22,7 +23,7 @@ use crate::types::ids::{
 };
 use crate::types::layout::Placement;
 use crate::types::outcome::{Failure, Outcome};
-use crate::types::position::{Fingerprint, Index, Origin, RequestId};
+use crate::types::position::{Fingerprint, Origin, RequestId};
 use crate::types::stages::NodeTimes;
 use crate::types::summed::{Summed, Sums};
 use crate::types::time::{Instant, LEASE, REQUEST_LIFE, with_drift};
@@ -30,7 +31,9 @@ use crate::types::validate::PART_MAX;
 use crate::util::series::Series;
 use crate::util::tables::SmallMap;
 use crate::window::{Window, cost};
-use crate::wire::message::{Absence, CutOffIn, GroupMessage, Preference, Reply, Request, Route};
+use crate::wire::message::{
+    Absence, CutOffIn, GroupMessage, Preference, Reply, Request, Route, Setbacks,
+};
 
 /// The latest time after its arrival at which a request is sent. It leaves time for the request to
 /// expire and fail within the promised 10 s.
@@ -57,10 +60,6 @@ const CLOSED_GRACE: Duration = Duration::from_secs(2);
 /// A write whose host was seen at most this long before its first turn, before the end of an outage, or
 /// before another write was found to have overtaken it, needs no check.
 const UNCHECKED_WAIT_MAX: Duration = Duration::from_millis(100);
-
-/// A write that has been overtaken so often reserves its place. The first time often means only that
-/// its mark was old.
-const OVERTAKEN_MAX: u8 = 2;
 
 /// How long a read waits for its turn to be moved from a copy that is slow to read.
 const RECALL_ALL_AFTER: Duration = Duration::from_secs(5);
@@ -136,10 +135,7 @@ struct Pending {
     failure: Option<Failure>,
     /// It is fixed when the part is first sent.
     fingerprint: Option<Fingerprint>,
-    /// How often it has been answered with [`Reply::Overtaken`].
-    overtaken: u8,
-    /// The index of its reservation.
-    place: Option<Index>,
+    setbacks: Setbacks,
 }
 
 impl Pending {
@@ -221,9 +217,9 @@ pub(super) struct Shard {
     was_cut_off: bool,
     /// When a route last opened, or a connection was lost with requests in flight.
     rerouted_at: Instant,
-    /// The last mark that a node has given on its present connection.
-    mark: Option<(NodeId, Instant)>,
     last_id: RequestId,
+    /// The highest that has failed, or has committed while its host may have been gone.
+    last_unvouched: RequestId,
     pending: Series<RequestId, Pending>,
     unsent: [BTreeSet<RequestId>; 2],
 }
@@ -246,7 +242,7 @@ impl Shard {
             absence: cut.or(Some(CutOffIn::Unknown)),
             was_cut_off: cut.is_some(),
             rerouted_at: now,
-            mark: None,
+            last_unvouched: RequestId(0),
             last_id: RequestId(0),
             pending: Series::default(),
             unsent: Default::default(),
@@ -373,7 +369,6 @@ impl Shard {
     /// Forgets the node's route, and queues the requests that were in flight to it for resending.
     pub(super) fn disconnect(&mut self, now: Instant, context: &mut Context, node: NodeId) {
         self.set_route(now, node, None);
-        self.mark.take_if(|(of, _)| *of == node);
         self.take_back_from(now, context, node);
     }
 
@@ -454,8 +449,7 @@ impl Shard {
             live_until,
             failure,
             fingerprint,
-            overtaken: 0,
-            place: None,
+            setbacks: Setbacks::default(),
         };
         self.unsent[pending.class()].insert(self.last_id);
         self.pending.insert(self.last_id, pending);
@@ -608,25 +602,18 @@ impl Shard {
         });
         let (gateway, incarnation) = (context.id, context.incarnation);
         let origin = Origin { gateway, incarnation, id, low_water, fingerprint };
-        let given = self.mark.filter(|(of, _)| *of == to).unwrap_or_default().1;
-        let Pending { place, overtaken, .. } = *pending;
-        let mark =
-            place.is_none().then(|| given.max(context.connections.peer_clock(Peer::Node(to))));
+        let (mark, setbacks) = (context.connections.peer_clock(Peer::Node(to)), pending.setbacks);
         let mut expiry = || {
             // The write must expire by its deadline, or its error would be late.
             let life = REQUEST_LIFE.min((pending.arrived + DEADLINE).since(now));
             pending.live_until = pending.live_until.max(now + with_drift(life));
-            context.connections.peer_clock(Peer::Node(to)) + life
+            mark + life
         };
         let request = match pending.part.command.clone() {
             Command::Read(extent, token) => Request::Read(volume, extent, token),
             Command::Describe => Request::Describe(volume),
             Command::Date => Request::Date(volume),
             Command::Map(extent, token) => Request::Map(volume, extent, token),
-            Command::Write(piece, _) if overtaken >= OVERTAKEN_MAX && place.is_none() => {
-                let reservation = Reservation { origin, volume, extent: piece.extent() };
-                Request::Reserve { reservation, expires: expiry() }
-            }
             Command::Write(piece, token) => Request::Write {
                 write: Write {
                     origin,
@@ -634,10 +621,11 @@ impl Shard {
                     token,
                     piece: Summed::new(piece, pending.sums.clone()),
                     first: pending.part.first,
-                    place,
+                    place: None,
                 },
                 expires: expiry(),
                 mark,
+                setbacks,
             },
             Command::Change(change) => Request::Change {
                 update: Box::new(FenceUpdate { origin, volume, change: *change }),
@@ -679,7 +667,7 @@ impl Shard {
         let outcome = match &reply {
             Reply::Done(outcome) => Some(outcome),
             Reply::Committed(_) => Some(&Outcome::Written),
-            Reply::Failed(_) | Reply::Retry | Reply::Overtaken(_) | Reply::Reserved(_) => None,
+            Reply::Failed(_) | Reply::Retry | Reply::Overtaken => None,
         };
         if let Some(outcome) = outcome
             && pending.in_flight.is_some_and(|(to, _)| to == from)
@@ -751,13 +739,9 @@ impl Shard {
                 }
                 self.fail(now, jobs, id, Failure::IdReused);
             }
-            Reply::Reserved(index) => {
-                pending.place = Some(index);
+            Reply::Failed(Failure::Uncovered) => {
+                pending.setbacks.is_whole = true;
                 jobs.note_overtaken(pending.part.tag, now);
-                self.unsent[pending.class()].insert(id);
-            }
-            Reply::Failed(Failure::NotReserved) => {
-                pending.place = None;
                 self.unsent[pending.class()].insert(id);
             }
             Reply::Failed(failure) => self.fail(now, jobs, id, failure),
@@ -765,10 +749,9 @@ impl Shard {
                 self.fail(now, jobs, id, Failure::Lost)
             }
             Reply::Retry => _ = self.unsent[pending.class()].insert(id),
-            Reply::Overtaken(mark) => {
-                self.mark = Some((from, mark));
+            Reply::Overtaken => {
                 jobs.note_overtaken(pending.part.tag, now);
-                pending.overtaken = pending.overtaken.saturating_add(1);
+                pending.setbacks.overtaken = pending.setbacks.overtaken.saturating_add(1);
                 self.unsent[pending.class()].insert(id);
             }
         }
@@ -799,7 +782,9 @@ impl Shard {
                 let queued = commit.arrived.since(pending.arrived).saturating_sub(commit.took);
                 jobs.report_times(commit.times.of_write(queued, commit.took, save));
             }
+            let is_awaited = vouch::is_awaited(now, jobs, pending.part.tag);
             jobs.commit_part(pending.part.tag, commit.timeline);
+            self.note_end(id, is_awaited);
             self.pending.remove(&id);
         }
     }
@@ -807,6 +792,7 @@ impl Shard {
     /// Reports the error now if the request can no longer be accepted. Otherwise a later timeout
     /// scan reports it.
     fn fail(&mut self, now: Instant, jobs: &mut Jobs, id: RequestId, failure: Failure) {
+        self.note_end(id, false);
         let pending = self.pending.get_mut(&id).expect("a request fails once");
         self.unsent[pending.class()].remove(&id);
         pending.failure = Some(failure);

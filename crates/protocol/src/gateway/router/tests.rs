@@ -8,7 +8,7 @@ use crate::types::config::{LogPoint, Timeline};
 use crate::types::extent::Content;
 use crate::types::fence::{Applicant, SEATS_MAX};
 use crate::types::ids::VolumeId;
-use crate::types::position::{Index, Origin, RequestId};
+use crate::types::position::{Origin, RequestId};
 use crate::types::time::TICK;
 use crate::wire::message::{Preference, Request, Route};
 
@@ -593,7 +593,7 @@ fn the_point_of_a_removed_node_stays_on_the_disk_until_the_next_commit() {
 /// Its host may have closed unnoticed, and have made the other write by another connection.
 #[test]
 fn a_write_that_was_overtaken_while_it_was_held_up_is_sent_again_only_if_its_host_is_still_there() {
-    for reply in [Reply::Overtaken(Instant(0)), Reply::Reserved(Index(0))] {
+    for reply in [Reply::Overtaken, Reply::Failed(Failure::Uncovered)] {
         for (held_up, host_checks) in [(25, 0), (300, 1)] {
             let mut fixture = writable();
             fixture.replies = false;

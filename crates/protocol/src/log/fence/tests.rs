@@ -6,8 +6,7 @@ mod stamps;
 use serde::Serialize;
 
 use super::*;
-use crate::log::reservations::Reservation;
-use crate::log::{Applied, Entry, FenceUpdate, Log};
+use crate::log::{Applied, Entry, FenceUpdate, Log, Place};
 use crate::types::extent::{Content, Extent, Piece, SECTOR};
 use crate::types::fence::{Attachment, AttachmentEpoch, Detachment, SEATS_MAX};
 use crate::types::ids::{Incarnation, VolumeId};
@@ -196,12 +195,11 @@ fn the_first_write_of_a_new_holder_never_has_a_place_before_the_last_of_the_form
     let [old, new] = [(); 2].map(|()| shard.start(&local()).1);
     shard.take(old).unwrap();
     let mut write = shard.request(new, 0, 2);
-    shard.commit(Entry::Reserve(Reservation::of(&write))).unwrap();
-    write.place = Some(shard.now());
     shard.write(old, 0, 1).unwrap();
+    write.place = Some(Box::new(Place::Beneath { cover: shard.now(), kept: Vec::new() }));
     assert_eq!(shard.commit(Entry::Write(write.clone())).err(), Some(Failure::NotSeated));
     shard.take(new).unwrap();
-    assert_eq!(shard.commit(Entry::Write(write)).err(), Some(Failure::NotReserved));
+    assert_eq!(shard.commit(Entry::Write(write)).err(), Some(Failure::Uncovered));
 }
 
 #[test]

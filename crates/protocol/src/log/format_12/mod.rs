@@ -1,10 +1,11 @@
-//! The fences of folder format 12, which release 0.3 wrote, and their conversion.
+//! The fences and reservations of folder format 12, which release 0.3 wrote, and their conversion.
 //!
 //! A journal or a tail of that format has entries that other members may have applied under 0.3, so
-//! each must get the verdict that 0.3 gave it. `fences`, `sessions` and `types` are 0.3's rules, and
+//! each must get the verdict that 0.3 gave it. `fences`, `reservations`, `sessions` and `types` are 0.3's rules, and
 //! must never change. They judge nothing else: a volume's first later entry drops their state.
 
 mod fences;
+mod reservations;
 mod sessions;
 #[cfg(test)]
 mod tests;
@@ -15,16 +16,17 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 pub use self::fences::Fences;
+pub use self::reservations::Reservation;
+pub(super) use self::reservations::Reservations;
 pub use self::sessions::{LostSession, SessionChange};
 pub use self::types::{Connection, FencePolicy, FencingToken, SessionUpdate, Writer};
 use crate::log::history::{self, Runs};
-use crate::log::reservations::Reservation;
 use crate::log::{self, Applied, Log, Quorum, Write};
 use crate::types::fence::{self, AccessSetting, Authority, BarsVersion, Client, Era, Release};
 use crate::types::ids::{Incarnation, NodeId, VolumeId};
 use crate::types::position::{Fingerprint, RequestId, View};
 use crate::types::scrub::ScrubState;
-use crate::types::validate::{Validate, Validity};
+use crate::types::validate::{SPAN_MAX, Validate, Validity, extents};
 
 impl From<FencingToken> for fence::FencingToken {
     fn from(FencingToken { attachment, host, connection, stamp }: FencingToken) -> Self {
@@ -100,7 +102,7 @@ impl From<Entry> for log::Entry {
             Entry::Session(update) => log::Entry::Format12(update.volume, Update::Session(update)),
             Entry::Rescrub(node) => log::Entry::Rescrub(node),
             Entry::Quorum(quorum) => log::Entry::Quorum(quorum),
-            Entry::Reserve(reservation) => log::Entry::Reserve(reservation),
+            Entry::Reserve(it) => log::Entry::Format12(it.volume, Update::Reserve(it)),
         }
     }
 }
@@ -111,6 +113,7 @@ impl From<Entry> for log::Entry {
 pub enum Update {
     Policy(Box<FencePolicy>),
     Session(Box<SessionUpdate>),
+    Reserve(Reservation),
 }
 
 impl Validate for Update {
@@ -118,6 +121,7 @@ impl Validate for Update {
         match self {
             Update::Policy(policy) => policy.validate(),
             Update::Session(update) => update.change.validate(),
+            Update::Reserve(reservation) => extents([reservation.extent], SPAN_MAX),
         }
     }
 }
@@ -144,6 +148,7 @@ impl Log {
                     }
                 })
             }
+            Update::Reserve(it) => self.reservations.add(self.tail.base.index, it),
             _ => {}
         }
     }

@@ -467,6 +467,11 @@ impl Replica {
                     None => cx.reply(caller, Reply::Retry),
                 }
             }
+            (Peer::Gateway(gateway), GroupMessage::Answer(question, is_yes)) => {
+                if let Some(view) = &mut self.view {
+                    view.handle_gateways_answer(cx, gateway, question, is_yes);
+                }
+            }
             (Peer::Gateway(_), GroupMessage::Acknowledged(shard, point))
                 if shard == cx.durable.placement.shard =>
             {

@@ -16,8 +16,6 @@ pub(in crate::node) struct WriteAdmission {
     pub(in crate::node) unrecorded: u64,
     /// The groups that have writes to admit, indexed by [`Class`].
     pub(in crate::node) waiting: [ReadyQueue<GroupId>; 2],
-    /// No earlier than any time that the next two methods have returned.
-    clock: Instant,
 }
 
 impl WriteAdmission {
@@ -27,20 +25,7 @@ impl WriteAdmission {
             bulk: BulkWindow::new(),
             unrecorded: 0,
             waiting: Default::default(),
-            clock: Instant(0),
         }
-    }
-
-    /// The time at which an entry counts as logged.
-    pub(in crate::node) fn log_time(&mut self, now: Instant) -> Instant {
-        self.clock = self.clock.max(now);
-        self.clock
-    }
-
-    /// A time after that of every entry so far, and not after that of any later one.
-    pub(in crate::node) fn new_mark(&mut self, now: Instant) -> Instant {
-        self.clock = Instant(self.log_time(now).0 + 1);
-        self.clock
     }
 
     pub(in crate::node) fn has_room_for_bulk(&self, now: Instant) -> bool {

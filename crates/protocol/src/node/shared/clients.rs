@@ -28,7 +28,19 @@ pub(in crate::node) struct Caller {
     stage_began: Instant,
 }
 
+/// The part of a [`Caller`] that names the request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(in crate::node) struct Sender {
+    pub(in crate::node) gateway: GatewayId,
+    pub(in crate::node) connection: u64,
+    pub(in crate::node) id: RequestId,
+}
+
 impl Caller {
+    pub(in crate::node) fn sender(&self) -> Sender {
+        Sender { gateway: self.gateway, connection: self.connection, id: self.id }
+    }
+
     /// Begins the request's next stage, and returns the microseconds that the last one took.
     pub(in crate::node) fn next_stage(&mut self, now: Instant) -> u32 {
         let began = std::mem::replace(&mut self.stage_began, now);
@@ -98,6 +110,11 @@ impl Clients {
             times: NodeTimes::default(),
             stage_began: Instant(0),
         })
+    }
+
+    /// Names a request on the gateway's present connection.
+    pub(in crate::node) fn sender(&self, gateway: GatewayId, id: RequestId) -> Option<Sender> {
+        self.caller(gateway, id).map(|it| it.sender())
     }
 
     pub(super) fn is_current(&self, caller: Caller) -> bool {

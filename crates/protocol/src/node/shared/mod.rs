@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use self::admission::WriteAdmission;
 use self::clients::Routing;
-pub(super) use self::clients::{Caller, Clients};
+pub(super) use self::clients::{Caller, Clients, Sender};
 use self::journal::Journal;
 pub(super) use self::requests::Written;
 use self::requests::{DivergedSaves, Queries};

@@ -13,27 +13,29 @@
 //! durable at all members, so any one of them has every acknowledged write. From either site that
 //! takes one round trip, with the two sites' syncs in parallel.
 //!
-//! Messages between two members arrive in order, so a member matches each index that it gets back
-//! to the oldest entry that it has forwarded. A message that does not fit ends the view.
+//! A forwarded entry has a serial, since a write may wait for its [`order`] while others pass it.
+//! A message that does not fit ends the view.
 
 mod checks;
 mod fair_queue;
+mod order;
 mod reads;
-mod recent_writes;
 mod repair;
 mod service;
 mod verify;
+mod writes;
 
 use std::collections::{BTreeSet, VecDeque};
 
 use self::checks::Checks;
+use self::order::{Entered, Order};
 use self::reads::Reads;
 pub(super) use self::reads::{ClientQuery, answer_caller};
-use self::recent_writes::{Mark, RecentWrites};
 pub(super) use self::repair::Damage;
 use self::repair::Repairer;
-use self::service::{Admitted, Service};
+use self::service::Service;
 use self::verify::Verifier;
+use self::writes::Author;
 use super::durable_state::Step;
 use super::peers::PeerReplicas;
 use super::replica::Purpose;
@@ -46,8 +48,7 @@ use crate::types::ids::{Lsn, NodeId, Peer, VolumeId};
 use crate::types::position::{Index, Position, View};
 use crate::types::scrub::Rescrub;
 use crate::types::store::{Answer, Digests};
-use crate::types::time::Instant;
-use crate::wire::message::{FetchId, GroupMessage, Reached, Reply, ViewMessage};
+use crate::wire::message::{FetchId, GroupMessage, Reached, Reply, Serial, ViewMessage};
 
 /// The tail is measured whenever it has grown by this many entries.
 const TAIL_CHECK_PERIOD: usize = 256;
@@ -64,12 +65,6 @@ pub(super) enum ViewQuery {
 
 /// The error for a message that is invalid in the view's current state. It ends the view.
 pub(super) struct OutOfStep;
-
-/// Who waits for the index of an entry that has been forwarded.
-enum Author {
-    Gateway(Admitted),
-    Member(NodeId),
-}
 
 /// A replica's volatile state for the view that it is in.
 pub(super) struct OpenView {
@@ -89,10 +84,11 @@ pub(super) struct OpenView {
     unsynced: VecDeque<(Lsn, Index)>,
     /// The entries that have been forwarded towards the sequencer and have no index yet, in the
     /// order sent.
-    forwarded: VecDeque<(Author, Entry)>,
+    forwarded: VecDeque<(Serial, Author, Entry)>,
+    last_serial: Serial,
     /// Whether [`OpenView::follow_layout`] has run for the current layout.
     follows_layout: bool,
-    recent_writes: RecentWrites,
+    order: Order<Author>,
     service: Service,
     checks: Checks,
     reads: Reads,
@@ -141,11 +137,9 @@ impl OpenView {
             durable: None,
             unsynced: VecDeque::from([(lsn, cx.durable.log.end().index)]),
             forwarded: VecDeque::new(),
+            last_serial: Serial(0),
             follows_layout: false,
-            recent_writes: RecentWrites::new(
-                cx.shared.writes.log_time(cx.now),
-                cx.durable.log.end().index,
-            ),
+            order: Order::new(cx.now, cx.durable.log.end().index, sequencer == me.node),
             service: Service::new(cx),
             checks: Checks::default(),
             reads: Reads::default(),
@@ -157,7 +151,8 @@ impl OpenView {
 
     /// Ends the view. Every waiting request is answered with `Retry`, so its gateway resends it.
     pub(super) fn close(self, cx: &mut Cx) {
-        for (author, _) in self.forwarded {
+        let forwarded = self.forwarded.into_iter().map(|(_, author, _)| author);
+        for author in forwarded.chain(self.order.into_authors()) {
             if let Author::Gateway(admitted) = author {
                 admitted.cancel(cx, Reply::Retry);
             }
@@ -185,66 +180,30 @@ impl OpenView {
         self.others.iter().for_each(|node| self.send(cx, *node, message.clone()));
     }
 
-    /// Appends a gateway's entry, or forwards it to the sequencer. `expires` is on this node's
-    /// clock.
-    fn submit(
+    /// Appends an entry that this member has not been forwarded, and no gateway has given it.
+    fn append(&mut self, cx: &mut Cx, entry: Entry) -> Index {
+        self.append_from(cx, entry, Entered::At(self.upstream), None)
+    }
+
+    /// Appends an entry to the log and sends it downstream. The member that has forwarded it already has
+    /// the payload, and gets only the index.
+    fn append_from(
         &mut self,
         cx: &mut Cx,
-        admitted: Admitted,
         entry: Entry,
-        expires: Instant,
-        mark: Option<Index>,
-    ) {
-        if !cx.durable.at_risk.is_exposed() {
-            cx.shared.resync.note_live(entry.payload());
-        }
-        if self.sequencer == cx.shared.id {
-            let index = self.number(cx, entry, None);
-            return self.service.await_commit(cx.now, index, admitted);
-        }
-        self.forward(cx, Author::Gateway(admitted), entry, expires, mark);
-    }
-
-    /// Sends an entry towards the sequencer, and keeps its payload. `expires` is on this node's
-    /// clock.
-    fn forward(
-        &mut self,
-        cx: &mut Cx,
-        author: Author,
-        entry: Entry,
-        expires: Instant,
-        mark: Option<Index>,
-    ) {
-        let expires =
-            cx.shared.connections.peer_clock(Peer::Node(self.upstream)) + expires.since(cx.now);
-        self.send(cx, self.upstream, ViewMessage::Forward { entry: entry.clone(), expires, mark });
-        self.forwarded.push_back((author, entry));
-    }
-
-    fn is_overtaken(&self, entry: &Entry, mark: Option<Mark>) -> bool {
-        let Entry::Write(write) = entry else { return false };
-        mark.is_some_and(|mark| self.recent_writes.has_overtaken(write, mark))
-    }
-
-    /// As the sequencer, appends a gateway's entry. The layout's fences are logged first, because
-    /// the log of a promoted replica may lack fences that were already in effect.
-    fn number(&mut self, cx: &mut Cx, entry: Entry, author: Option<NodeId>) -> Index {
-        self.follow_layout(cx);
-        self.append(cx, entry, author)
-    }
-
-    /// Appends an entry to the log and sends it downstream. The `author` already has the payload,
-    /// and gets only the index.
-    fn append(&mut self, cx: &mut Cx, entry: Entry, author: Option<NodeId>) -> Index {
-        let index = cx.durable.log.end().index.next();
+        entered: Entered,
+        forwarded_by: Option<(NodeId, Serial)>,
+    ) -> Index {
+        let (index, mut place) = (cx.durable.log.end().index.next(), &None);
         if let Entry::Write(write) = &entry {
             note_foreground_write(cx, write);
+            self.order.note_logged(cx.now, index, write, entered);
+            place = &write.place;
         }
-        self.recent_writes.note(&entry, cx.shared.writes.log_time(cx.now), index);
         for node in &self.downstream {
-            let message = match author == Some(*node) {
-                true => ViewMessage::Numbered(index),
-                false => ViewMessage::Append(index, entry.clone()),
+            let message = match forwarded_by.filter(|(author, _)| author == node) {
+                Some((_, serial)) => ViewMessage::Numbered(serial, index, place.clone()),
+                None => ViewMessage::Append(index, entry.clone()),
             };
             self.send(cx, *node, message);
         }
@@ -263,58 +222,35 @@ impl OpenView {
         // A member that adds entries and lets none commit would otherwise fill the node's memory.
         let tail = cx.durable.log.tail();
         if (tail.entries.len() + 1).is_multiple_of(TAIL_CHECK_PERIOD) && tail.is_overlong()
-            || self.forwarded.len() > FORWARDED_MAX
+            || self.forwarded.len() + self.order.waiting() > FORWARDED_MAX
         {
             return Err(OutOfStep);
         }
         match message {
-            ViewMessage::Forward {
-                entry: entry @ (Entry::Write(_) | Entry::Change(_) | Entry::Reserve(_)),
-                expires,
-                mark,
-            } if self.downstream.contains(&from) => {
-                match (sequencing, has_expired(cx, expires)) {
-                    (true, true) => self.send(cx, from, ViewMessage::Expired),
-                    (true, false) if self.is_overtaken(&entry, mark.map(Mark::Index)) => {
-                        self.send(cx, from, ViewMessage::Overtaken)
-                    }
-                    (true, false) => _ = self.number(cx, entry, Some(from)),
-                    // Answers must keep their order, so even an expired entry is forwarded.
-                    (false, _) => self.forward(cx, Author::Member(from), entry, expires, mark),
-                }
+            ViewMessage::Forward(forward) if self.downstream.contains(&from) => {
+                self.handle_forward(cx, from, forward)
             }
-            ViewMessage::Numbered(index) if index == next => {
-                match self.forwarded.pop_front().ok_or(OutOfStep)? {
-                    (Author::Gateway(admitted), entry) => {
-                        self.append(cx, entry, None);
-                        self.service.await_commit(cx.now, index, admitted);
-                    }
-                    (Author::Member(node), entry) => _ = self.append(cx, entry, Some(node)),
-                }
+            ViewMessage::Numbered(serial, index, place) if index == next => {
+                self.handle_verdict(cx, serial, Ok(place))?
             }
-            ViewMessage::Expired | ViewMessage::Overtaken => {
-                match self.forwarded.pop_front().ok_or(OutOfStep)?.0 {
-                    Author::Gateway(admitted) => {
-                        let reply = match message {
-                            ViewMessage::Expired => Reply::Retry,
-                            _ => Reply::Overtaken(cx.shared.writes.new_mark(cx.now)),
-                        };
-                        self.service.reject(cx, admitted, reply)
-                    }
-                    Author::Member(node) => self.send(cx, node, message),
-                }
+            ViewMessage::Refused(serial, refusal) => {
+                self.handle_verdict(cx, serial, Err(refusal))?
+            }
+            ViewMessage::Ask(serial, ticket) => self.handle_ask(cx, serial, ticket)?,
+            ViewMessage::Answer(ticket, is_yes) if self.downstream.contains(&from) => {
+                self.handle_members_answer(cx, from, ticket, is_yes)
             }
             ViewMessage::Append(index, entry) if index == next && !sequencing => {
-                self.append(cx, entry, None);
+                self.append(cx, entry);
             }
             ViewMessage::Fetch { id, volume, extents } => {
                 self.reads.fetch(cx, from, id, volume, extents)?
             }
             ViewMessage::Deleted(volume) if sequencing => {
-                self.append(cx, Entry::Delete { volume }, None);
+                self.append(cx, Entry::Delete { volume });
             }
             ViewMessage::Fence(volume, policy) if sequencing => {
-                self.append(cx, Entry::Fence { volume, policy }, None);
+                self.append(cx, Entry::Fence { volume, policy });
             }
             ViewMessage::Rescrub if sequencing => self.rescrub(cx, from),
             ViewMessage::Digests(index, digests) => self.handle_digests(from, index, digests),
@@ -395,7 +331,7 @@ impl OpenView {
     /// As the sequencer, logs `quorum` unless the log already ends with it.
     pub(super) fn set_quorum(&mut self, cx: &mut Cx, quorum: Quorum) {
         if self.sequencer == cx.shared.id && cx.durable.log.quorums().last() != Some(quorum) {
-            self.append(cx, Entry::Quorum(quorum), None);
+            self.append(cx, Entry::Quorum(quorum));
         }
     }
 
@@ -414,7 +350,7 @@ impl OpenView {
         }
         for volume in cx.durable.log.deleted_early().clone() {
             match self.sequencer == cx.shared.id {
-                true => _ = self.append(cx, Entry::Delete { volume }, None),
+                true => _ = self.append(cx, Entry::Delete { volume }),
                 false => self.send(cx, self.sequencer, ViewMessage::Deleted(volume)),
             }
         }
@@ -460,7 +396,7 @@ impl OpenView {
         let deletions = to_delete.map(|volume| Entry::Delete { volume: *volume });
         // Fences come first, so that a volume that is created exclusive is never shared.
         for entry in fences.chain(resizes).chain(deletions).collect::<Vec<_>>() {
-            self.append(cx, entry, None);
+            self.append(cx, entry);
         }
     }
 
@@ -496,10 +432,4 @@ fn note_foreground_write(cx: &mut Cx, write: &Write) {
     if !cx.durable.at_risk.is_exposed() {
         cx.shared.resync.on_foreground_write(cx.now);
     }
-}
-
-/// Whether a write has expired. Its gateway may then have reported an error, so the write must not
-/// be ordered after a later one.
-fn has_expired(cx: &Cx, expires: Instant) -> bool {
-    cx.now >= expires && !mutants::active(Mutant::IgnoreExpiry)
 }

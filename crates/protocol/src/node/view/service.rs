@@ -6,15 +6,16 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::OpenView;
 use super::checks::Held;
 use super::fair_queue::FairQueue;
+use super::order::{Arrival, Entered, Mark, has_expired};
 use super::reads::Wanted;
-use super::recent_writes::Mark;
-use super::{OpenView, has_expired};
+use super::writes::Author;
 use crate::log::Entry;
 use crate::log::history::Verdict;
 use crate::mutants::{self, Mutant};
-use crate::node::shared::{Caller, Cx};
+use crate::node::shared::{Caller, Cx, Sender};
 use crate::types::class::{BULK_PART, Class};
 use crate::types::config::LogPoint;
 use crate::types::ids::VolumeId;
@@ -23,7 +24,7 @@ use crate::types::position::Index;
 use crate::types::scrub::Rescrub;
 use crate::types::time::{Instant, TICK};
 use crate::types::validate::Validate;
-use crate::wire::message::{Reply, Request};
+use crate::wire::message::{Reply, Request, Setbacks};
 
 /// The most bytes that one replica may have admitted and not yet committed, for small and for bulk
 /// writes. It bounds the log tail that a view change must carry.
@@ -50,7 +51,6 @@ pub(super) struct Admitted {
     durable_at: Option<Instant>,
     /// Set when its entry is applied.
     verdict: Verdict,
-    is_reservation: bool,
 }
 
 /// A gateway's entry that waits to be admitted.
@@ -59,12 +59,18 @@ struct QueuedWrite {
     volume: VolumeId,
     entry: Entry,
     expires: Instant,
-    mark: Option<Instant>,
+    /// Only a write has these two.
+    mark: Instant,
+    setbacks: Setbacks,
     /// Whether a lease check has passed since it arrived.
     is_checked: bool,
 }
 
 impl Admitted {
+    pub(super) fn sender(&self) -> Sender {
+        self.caller.sender()
+    }
+
     /// Releases the write's share of the node's window, and tells the gateway to resend it.
     pub(super) fn cancel(self, cx: &mut Cx, reply: Reply) {
         match self.class {
@@ -153,7 +159,7 @@ impl Service {
     fn next_unexpired_write(&mut self, cx: &mut Cx, class: Class) -> Option<QueuedWrite> {
         let queue = &mut self.new_writes[class];
         let mut next = queue.pop()?;
-        while has_expired(cx, next.expires) {
+        while has_expired(cx.now, next.expires) {
             cx.reply(next.caller, Reply::Retry);
             next = queue.pop_again()?;
         }
@@ -203,7 +209,6 @@ impl Service {
                 _ if cx.durable.log.is_deleted(done.volume) => Reply::Failed(Failure::OutOfRange),
                 Err(failure) => Reply::Failed(failure),
                 Ok(Some(description)) => Reply::Done(Outcome::Described(description)),
-                Ok(None) if done.is_reservation => Reply::Reserved(index),
                 Ok(None) => Reply::Committed(LogPoint { timeline: cx.durable.timeline, index }),
             };
             cx.reply(done.caller, reply);
@@ -228,7 +233,7 @@ impl OpenView {
                 true
             }
             // A write cannot commit without its shard's members, but it can without the other shards'.
-            Request::Write { .. } | Request::Change { .. } | Request::Reserve { .. } => {
+            Request::Write { .. } | Request::Change { .. } => {
                 cx.durable.at_risk.is_exposed()
                     && cx.membership().is_some_and(|config| config.is_crossed())
                     && !mutants::active(Mutant::WriteCrossedOnLease)
@@ -266,23 +271,28 @@ impl OpenView {
         is_checked: bool,
     ) {
         let new_writes = &mut self.service.new_writes;
-        let mut enqueue = |volume, entry: Entry, expires, mark| {
+        let mut enqueue = |volume, entry: Entry, expires, mark, setbacks| {
             if entry.validate().is_err() {
                 return cx.reply(caller, Reply::Failed(Failure::OutOfRange));
             }
             let class = Class::of(entry.payload());
-            new_writes[class]
-                .push(volume, QueuedWrite { caller, volume, entry, expires, mark, is_checked });
+            new_writes[class].push(
+                volume,
+                QueuedWrite { caller, volume, entry, expires, mark, setbacks, is_checked },
+            );
         };
         match request {
-            Request::Write { write, expires, mark } => {
-                enqueue(write.volume, Entry::Write(write), expires, mark);
+            Request::Write { write, expires, mark, setbacks } => {
+                enqueue(write.volume, Entry::Write(write), expires, mark, setbacks);
             }
             Request::Change { update, expires } => {
-                enqueue(update.volume, Entry::Change(update), expires, None);
-            }
-            Request::Reserve { reservation, expires } => {
-                enqueue(reservation.volume, Entry::Reserve(reservation), expires, None);
+                enqueue(
+                    update.volume,
+                    Entry::Change(update),
+                    expires,
+                    Instant(0),
+                    Setbacks::default(),
+                );
             }
             Request::Read(volume, extent, token) => {
                 self.accept_read(cx, caller, volume, Wanted::Data(extent, token))
@@ -302,7 +312,9 @@ impl OpenView {
     pub(in crate::node) fn serve(&mut self, cx: &mut Cx, may_serve: bool) {
         // Without the delay, all the busy groups would wake in the same tick.
         let delay = Duration::from_millis(cx.group.0 as u64 % 1000);
-        self.recent_writes.forget_old(cx.now).into_iter().for_each(|due| cx.wake_at(due + delay));
+        self.release_writes(cx);
+        let due = self.order.forget_old(cx.now, cx.durable.log.committed().index);
+        due.into_iter().for_each(|due| cx.wake_at(due + delay));
         self.service.acknowledge(cx);
         self.drop_given_up(cx);
         let service = &self.service;
@@ -361,7 +373,7 @@ impl OpenView {
             if admitted_bytes >= BULK_PART || !room {
                 return cx.shared.writes.waiting[class].push(cx.group);
             }
-            let Some(QueuedWrite { caller, volume, entry, expires, mark, is_checked }) =
+            let Some(QueuedWrite { caller, volume, entry, expires, mark, setbacks, is_checked }) =
                 self.service.next_unexpired_write(cx, class)
             else {
                 continue;
@@ -374,14 +386,11 @@ impl OpenView {
                 match entry {
                     // This refusal is not logged either, and the others may have gone on with room.
                     Entry::Write(write) if !is_checked => {
-                        let request = Request::Write { write, expires, mark };
+                        let request = Request::Write { write, expires, mark, setbacks };
                         self.checks.begin(cx, Held::Write(caller, request), 0);
                     }
                     _ => cx.reply(caller, Reply::Failed(Failure::NoSpace)),
                 }
-            } else if self.is_overtaken(&entry, mark.map(Mark::Time)) {
-                let mark = cx.shared.writes.new_mark(cx.now);
-                cx.reply(caller, Reply::Overtaken(mark));
             } else if matches!(&entry, Entry::Write(write) if !write.piece.is_intact()) {
                 // Every member would get this copy. From here on, bad memory spoils only some.
                 cx.reply(caller, Reply::Retry);
@@ -401,10 +410,14 @@ impl OpenView {
                     at: cx.now,
                     durable_at: None,
                     verdict: Ok(None),
-                    is_reservation: matches!(entry, Entry::Reserve(_)),
                 };
                 admitted.caller.times.queue_micros = admitted.caller.next_stage(cx.now);
-                self.submit(cx, admitted, entry, expires, mark.map(|_| cx.durable.log.end().index));
+                if !cx.durable.at_risk.is_exposed() {
+                    cx.shared.resync.note_live(entry.payload());
+                }
+                let (entered, mark) = (Entered::Here(caller.sender()), Mark::Time(mark));
+                let arrival = Arrival { entered, mark, expires, setbacks };
+                self.take(cx, Author::Gateway(admitted), entry, arrival);
             }
         }
     }

@@ -163,7 +163,7 @@ impl OpenView {
         state.restart_after_damage();
         *comparison = None;
         damaged.clear();
-        self.append(cx, Entry::Rescrub(member), None);
+        self.append(cx, Entry::Rescrub(member));
     }
 
     /// As the sequencer, reschedules the background pass if the period or the shard's size has
@@ -220,7 +220,7 @@ impl OpenView {
             let is_empty = cx.durable.log.volumes().is_empty();
             return self.save_progress(cx, if is_empty { u64::MAX } else { 0 });
         };
-        let index = self.append(cx, Entry::Compare { volume, from }, None);
+        let index = self.append(cx, Entry::Compare { volume, from });
         self.verifier.comparison = Some(Comparison { index, volume, digests: BTreeMap::new() });
     }
 
@@ -242,7 +242,7 @@ impl OpenView {
             state.finish_pass();
         }
         let entry = Entry::Scrubbed(state.clone());
-        self.append(cx, entry, None);
+        self.append(cx, entry);
         if let Some(schedule) = schedule {
             self.set_schedule(cx, schedule);
         }

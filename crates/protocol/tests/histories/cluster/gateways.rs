@@ -78,11 +78,19 @@ impl Cluster {
         self.deliver_from_gateway(held.unwrap_or_default());
     }
 
-    /// Whether a write that has reserved its place is on its way from site a's gateway to [`A`].
-    pub(crate) fn is_sending_a_reserved_write(&self) -> bool {
+    /// Whether a yes is on its way from site a's gateway to [`A`].
+    pub(crate) fn is_sending_a_yes_for(&self, id: RequestId) -> bool {
         self.in_flight[&(Peer::Gateway(GatewayId(0)), Peer::Node(A))].iter().any(|it| {
-            matches!(it, Message::Group(_, GroupMessage::Request(_, Request::Write { write, .. }))
-                if write.place.is_some())
+            matches!(it, Message::Group(_, GroupMessage::Answer(question, true)) if question.write == id)
+        })
+    }
+
+    /// The id of the last request that is on its way there.
+    pub(crate) fn last_request_sent(&self) -> Option<RequestId> {
+        let sent = &self.in_flight[&(Peer::Gateway(GatewayId(0)), Peer::Node(A))];
+        sent.iter().rev().find_map(|it| match it {
+            Message::Group(_, GroupMessage::Request(id, _)) => Some(*id),
+            _ => None,
         })
     }
 

@@ -115,6 +115,10 @@ pub(crate) struct Cluster {
     pub(crate) witness_period: u64,
     /// If this is set, the witness's messages to [`A`] wait here for one more step.
     pub(crate) late_from_witness: Option<VecDeque<Message>>,
+    /// How many further steps a message takes between nodes of different sites.
+    pub(crate) link_steps: usize,
+    /// What was sent there in each of the last steps.
+    on_link: BTreeMap<Path, VecDeque<VecDeque<Message>>>,
     /// Whether a copy has told the witness that its exit would be clean.
     pub(crate) has_claimed_clean_exit: bool,
     /// A node that runs, but reaches no other process.
@@ -258,6 +262,8 @@ impl Cluster {
             witness_save_time: Duration::ZERO,
             witness_period: 1,
             late_from_witness: None,
+            link_steps: 0,
+            on_link: BTreeMap::new(),
             has_claimed_clean_exit: false,
             isolated: None,
             saved_points: Default::default(),

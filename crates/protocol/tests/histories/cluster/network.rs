@@ -130,6 +130,16 @@ impl Cluster {
             {
                 std::mem::swap(late, &mut queue);
             }
+            if let (Peer::Node(_), Peer::Node(_)) = path
+                && site_of(path.0) != site_of(path.1)
+            {
+                let on_link = self.on_link.entry(path).or_default();
+                on_link.push_back(queue);
+                queue = on_link
+                    .drain(..on_link.len().saturating_sub(self.link_steps))
+                    .flatten()
+                    .collect();
+            }
             if self.held.contains(&path) {
                 let held;
                 (held, queue) = queue.into_iter().partition(|it| matches!(it, Message::Group(..)));

@@ -65,7 +65,7 @@ pub(super) fn reason(failure: Failure) -> &'static str {
             "another connection has begun to write, and this host could not be shown to be waiting"
         }
         Failure::StampHeld(..) => "other connections' writes keep this one from beginning to write",
-        Failure::NotReserved => "the write has lost its place in the log",
+        Failure::Uncovered => "the write has lost its place in the log",
         Failure::IdReused => "the gateway has been restored from a snapshot; try again",
         Failure::Held => "another writer holds this volume; stop it, or run `twinsite claim`",
         Failure::Shared => "a shared volume is claimed by seat: give it as VOLUME/SEAT",

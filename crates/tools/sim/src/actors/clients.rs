@@ -36,6 +36,8 @@ enum Urge {
     Anything,
     /// A request aimed at the same sectors as an earlier one.
     Revisit(Tag, Verb),
+    /// One of a volley, for the hot sectors of a volume.
+    Contend(VolumeId),
     Abandon(Tag),
     FailOver(Tag),
 }
@@ -71,6 +73,17 @@ impl Clients {
                 let Request { address, extent, .. } = *evidence.history.request(tag);
                 let extent = Extent { len: extent.len.min(2 * BLOCK), ..extent };
                 self.issue_anywhere(world, evidence, address.volume, verb, extent);
+            }
+            Some(Urge::Contend(volume)) => {
+                let verb = if world.rng.chance(0.75) { Verb::Write } else { Verb::Read };
+                let extent = draw_hot_extent(&mut world.rng);
+                if evidence
+                    .history
+                    .live_volumes()
+                    .any(|it| it.address.volume == volume && extent.fits(it.size))
+                {
+                    self.issue_anywhere(world, evidence, volume, verb, extent);
+                }
             }
             Some(Urge::Abandon(tag)) if evidence.history.open.contains(&tag) => {
                 trace!(world, "request", "{tag:?} is abandoned");
@@ -111,6 +124,13 @@ impl Clients {
     fn improvise(&mut self, world: &mut World, evidence: &mut Evidence) {
         let rng = &mut world.rng;
         let Some(volume) = rng.pick(evidence.history.live_volumes()) else { return };
+        if evidence.scenario.hot_blocks && rng.chance(0.15) {
+            let length = rng.spread(us(500)..=ms(20));
+            for _ in 0..rng.within(4..=24) {
+                let at = world.now + rng.within(ms(0)..=length);
+                self.agenda.add(at, Urge::Contend(volume.address.volume));
+            }
+        }
         let verb = match rng.within(0..=99) {
             0..58 => Verb::Write,
             58..63 => Verb::Zero,
@@ -196,8 +216,13 @@ impl Clients {
     }
 }
 
-/// Half the requests go to a few hot sectors, which straddle the end of the first block. A large
-/// one is given the greatest length that it may have.
+/// The hot sectors straddle the end of the first block.
+fn draw_hot_extent(rng: &mut Rng) -> Extent {
+    let first = rng.within(BLOCK / SECTOR - 2..=BLOCK / SECTOR);
+    Extent { offset: first * SECTOR, len: rng.within(1..=3) * SECTOR }
+}
+
+/// Half the requests go to a few hot sectors. A large one is given the greatest length that it may have.
 fn draw_extent(rng: &mut Rng, size: u64, large: Option<u64>) -> Extent {
     let (sectors, per_block) = (size / SECTOR, BLOCK / SECTOR);
     let (first, count) = match (large, rng.within(0..=9)) {
@@ -205,7 +230,10 @@ fn draw_extent(rng: &mut Rng, size: u64, large: Option<u64>) -> Extent {
             let count = rng.within(LARGE / SECTOR..=longest / SECTOR);
             (rng.within(0..=sectors - count), count)
         }
-        (_, 0..5) => (rng.within(per_block - 2..=per_block), rng.within(1..=3)),
+        (_, 0..5) => {
+            let Extent { offset, len } = draw_hot_extent(rng);
+            (offset / SECTOR, len / SECTOR)
+        }
         (_, 5..8) => (rng.within(0..=(sectors - 1) / per_block) * per_block, per_block),
         _ => (rng.within(0..=sectors - 1), rng.within(1..=3 * per_block)),
     };

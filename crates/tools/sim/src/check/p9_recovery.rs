@@ -131,7 +131,7 @@ pub(crate) fn on_failure(evidence: &Evidence, request: &Request, failure: Failur
         | Failure::Unrecorded
         | Failure::IdReused
         | Failure::StampHeld(..)
-        | Failure::NotReserved => false,
+        | Failure::Uncovered => false,
         Failure::Fenced(fenced) => return super::p10_fences::on_refusal(evidence, request, fenced),
         Failure::Lost => meets_a_lost_sector(evidence, request),
         // A promotion may have lost a volume's creation or growth, until the manager repeats it.

@@ -5,10 +5,11 @@ use std::collections::VecDeque;
 use twinsite_protocol::gateway::{GatewayInput, GatewayOutput};
 use twinsite_protocol::types::config::TailLimit;
 use twinsite_protocol::types::ids::{GroupId, NodeId, Peer, WitnessId};
+use twinsite_protocol::types::outcome::Failure;
 use twinsite_protocol::types::status::ReplicaStatus;
 use twinsite_protocol::types::time::{TICK, WallTime};
 use twinsite_protocol::wire::message::{
-    Channel, GroupMessage, Message, Reply, Request, ResyncMessage,
+    Channel, Concern, GroupMessage, Message, Question, Refusal, Reply, ResyncMessage, ViewMessage,
 };
 use twinsite_protocol::witness::{UnsureGroup, WitnessInput};
 use twinsite_protocol::{Effect, Event};
@@ -339,10 +340,10 @@ impl World {
                 {
                     peer_status.tail_limits.iter().for_each(|it| self.note_tail_limit(*group, *it));
                 }
-                if let Message::Group(_, GroupMessage::Request(_, request)) = &message
-                    && let Request::Reserve { .. } = request
+                if let Message::Group(_, message) = &message
+                    && let Some(name) = contention_in(message)
                 {
-                    self.coverage.count(Mark::new("write", "Reserved"));
+                    self.coverage.count(Mark::new("write", name));
                 }
                 if let Message::Group(_, GroupMessage::Resync(_, resync)) = &message
                     && matches!(&**resync, ResyncMessage::Chunk { sums, .. } if !sums.is_empty())
@@ -393,4 +394,17 @@ fn is_eventful(effect: &Effect<Output>) -> bool {
 fn concerns(event: &Event<Input>, peer: Peer) -> bool {
     matches!(event, Event::Connected(other) | Event::Disconnected(other) | Event::Message(other, _)
         if *other == peer)
+}
+
+/// What a message shows of writes that overlap.
+fn contention_in(message: &GroupMessage) -> Option<&'static str> {
+    match message {
+        GroupMessage::InView(_, ViewMessage::Numbered(.., Some(_))) => Some("Beneath"),
+        GroupMessage::InView(_, ViewMessage::Refused(_, Refusal::Overtaken)) => Some("Overtaken"),
+        GroupMessage::Reply(_, Reply::Failed(Failure::Uncovered), _) => Some("Uncovered"),
+        GroupMessage::Answer(Question { concern: Concern::Cover(_), .. }, false) => {
+            Some("CoverDenied")
+        }
+        _ => None,
+    }
 }

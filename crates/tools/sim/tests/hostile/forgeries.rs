@@ -170,8 +170,10 @@ fn a_gateway_cannot_make_the_writes_of_another_vanish() {
     let (mut forged, expires) = sent.unwrap();
     assert_eq!(forged.origin.gateway, GatewayId(1));
     forged.origin.low_water = RequestId(u64::MAX);
-    let request =
-        GroupMessage::Request(RequestId(9), Request::Write { write: forged, expires, mark: None });
+    let request = GroupMessage::Request(
+        RequestId(9),
+        Request::Write { write: forged, expires, mark: expires, setbacks: Default::default() },
+    );
     cluster.forge((thief, NODES[1]), OTHER.group, request);
     cluster.run_for(200);
     cluster.call(honest, OTHER, write(0, BLOCK as usize, 7)).unwrap();

@@ -10,7 +10,7 @@ use crate::cluster::*;
 fn count_appended_writes(cluster: &mut Cluster) -> usize {
     let is_write = |message: &&Message| match message {
         Message::Group(_, GroupMessage::InView(_, message)) => {
-            matches!(message, ViewMessage::Append(_, Entry::Write(_)) | ViewMessage::Numbered(_))
+            matches!(message, ViewMessage::Append(_, Entry::Write(_)) | ViewMessage::Numbered(..))
         }
         _ => false,
     };

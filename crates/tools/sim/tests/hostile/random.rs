@@ -12,6 +12,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use twinsite_protocol::gateway::{Command, Tag};
+use twinsite_protocol::log::Place;
 use twinsite_protocol::types::config::TailLimit;
 use twinsite_protocol::types::extent::{BLOCK, Content, Extent, Piece, SECTOR};
 use twinsite_protocol::types::fence::{
@@ -24,7 +25,8 @@ use twinsite_protocol::types::outcome::Failure;
 use twinsite_protocol::types::position::{Index, Position, View};
 use twinsite_protocol::types::time::Instant;
 use twinsite_protocol::wire::message::{
-    CutOffIn, GroupMessage, HeardRun, Message, Preference, Reply, Request, Route, ViewMessage,
+    Concern, CutOffIn, GroupMessage, HeardRun, Message, Preference, Question, Refusal, Reply,
+    Request, Route, Serial, Ticket, ViewMessage,
 };
 
 use crate::cluster::*;
@@ -122,8 +124,7 @@ fn make_contrary(message: &mut GroupMessage, rng: &mut StdRng) {
     let end =
         Some(Position { view: View { number: rng.random_range(0..9), ..View::default() }, index });
     let held = Failure::StampHeld(WriterStamp(1), StampHold::Long);
-    let failures =
-        [Failure::NotReserved, Failure::IdReused, Failure::OldStamp(WriterStamp(1)), held];
+    let failures = [Failure::Uncovered, Failure::IdReused, Failure::OldStamp(WriterStamp(1)), held];
     match message {
         GroupMessage::Reply(_, reply, _) => *reply = Reply::Failed(*failures.choose(rng).unwrap()),
         GroupMessage::Route(route, ..) => *route = Route::Open(Preference::SlowToRead),
@@ -146,16 +147,39 @@ fn make_rare(message: &mut GroupMessage, now: Instant, rng: &mut StdRng) {
     let view = View { number: rng.random_range(0..9), ..View::default() };
     let index = Index(if rng.random() { number } else { rng.random_range(0..100) });
     let limit = TailLimit { node, timeline: Default::default(), view, index };
+    let (serial, ticket) = (Serial(index.0), Ticket(index.0));
+    let concerns =
+        [Concern::Own(ticket), Concern::Cover(ticket), Concern::Forwarded(serial, ticket)];
+    let concern = *concerns.choose(rng).unwrap();
     match message {
         GroupMessage::Watch { cut_off_in, .. } => *cut_off_in = Some(CutOffIn::Unknown),
         GroupMessage::Request(_, Request::Write { write, .. }) if rng.random() => {
-            write.place = Some(index)
+            write.place = Some(Box::new(Place::Reserved(index)))
         }
-        GroupMessage::Reply(_, reply, _) if rng.random() => *reply = Reply::Reserved(index),
-        GroupMessage::Request(_, Request::Write { mark, .. }) => *mark = Some(Instant(number)),
-        GroupMessage::Reply(_, reply, _) => *reply = Reply::Overtaken(Instant(number)),
-        GroupMessage::InView(_, ViewMessage::Forward { mark, .. }) => *mark = Some(index),
-        GroupMessage::InView(_, it @ ViewMessage::Numbered(_)) => *it = ViewMessage::Overtaken,
+        GroupMessage::Request(id, _) if rng.random() => {
+            *message = GroupMessage::Answer(Question { view, write: *id, concern }, rng.random())
+        }
+        GroupMessage::Reply(id, ..) if rng.random() => {
+            *message = GroupMessage::Ask(Question { view, write: *id, concern })
+        }
+        GroupMessage::Request(_, Request::Write { mark, .. }) => *mark = Instant(number),
+        GroupMessage::Reply(_, reply, _) => *reply = Reply::Overtaken,
+        GroupMessage::InView(_, ViewMessage::Forward(forward)) => {
+            (forward.mark, forward.entered_at) = (index, rng.random::<bool>().then_some(node))
+        }
+        GroupMessage::InView(_, ViewMessage::Numbered(_, _, place)) if rng.random() => {
+            let kept = vec![Extent { offset: 512, len: 512 }];
+            *place = Some(Box::new(Place::Beneath { cover: index, kept }))
+        }
+        GroupMessage::InView(_, it @ ViewMessage::Numbered(..)) => {
+            let ViewMessage::Numbered(serial, ..) = *it else { unreachable!() };
+            let refusal = *[Refusal::Expired, Refusal::Overtaken].choose(rng).unwrap();
+            let all = [ViewMessage::Refused(serial, refusal), ViewMessage::Ask(serial, ticket)];
+            *it = all.choose(rng).unwrap().clone()
+        }
+        GroupMessage::InView(_, it @ ViewMessage::Reached(_)) => {
+            *it = ViewMessage::Answer(ticket, rng.random())
+        }
         GroupMessage::Progress(_) => *message = GroupMessage::Withdraw,
         GroupMessage::Report(_, report) => report.cleared_by.push(WitnessId(rng.random())),
         GroupMessage::Announcement(it) if rng.random() => it.is_abandoned = true,

@@ -1,17 +1,13 @@
-//! The places that writes have reserved in a log's order.
+//! The places that writes had reserved in a log's order, under release 0.3.
 //!
-//! A write whose blocks others keep rewriting has a [`Reservation`] logged first, and is sent once that
-//! has committed. It then counts as made at the reservation: it leaves out the sectors of every write
-//! with a later place (Thomas's write rule). So it is never overtaken, and holds no other write up.
-//!
-//! The place lies after every write that was answered before this one was issued, and before every
-//! write that is issued after this one has failed. Neither depends on a clock.
+//! Such a write counts as made at its [`Reservation`]: it leaves out the sectors of every write with a
+//! later place. The log may have dropped the reservation, and the write is then refused.
 
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
-use crate::log::Write;
+use crate::log::{Place, Write};
 use crate::types::extent::Extent;
 use crate::types::ids::VolumeId;
 use crate::types::position::{Index, Origin};
@@ -33,7 +29,7 @@ pub struct Reservation {
 }
 
 impl Reservation {
-    pub(crate) fn of(write: &Write) -> Reservation {
+    fn of(write: &Write) -> Reservation {
         Reservation { origin: write.origin, volume: write.volume, extent: write.piece.extent() }
     }
 
@@ -46,7 +42,7 @@ impl Reservation {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct Place {
+struct Held {
     index: Index,
     reservation: Reservation,
     /// The sectors that no write with a later place has written.
@@ -55,26 +51,36 @@ struct Place {
 
 /// The reservations whose writes have not been applied, the oldest first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Reservations(VecDeque<Place>);
+pub(crate) struct Reservations(VecDeque<Held>);
+
+impl From<Index> for Place {
+    fn from(index: Index) -> Place {
+        Place::Reserved(index)
+    }
+}
+
+fn place_of(write: &Write) -> Option<Index> {
+    if let Some(Place::Reserved(index)) = write.place.as_deref() { Some(*index) } else { None }
+}
 
 impl Reservations {
-    pub(crate) fn add(&mut self, index: Index, reservation: Reservation) {
+    pub(super) fn add(&mut self, index: Index, reservation: Reservation) {
         self.drop_given_up(reservation.origin);
-        self.0.push_back(Place { index, reservation, left: vec![reservation.extent] });
+        self.0.push_back(Held { index, reservation, left: vec![reservation.extent] });
         self.drop_oldest(index);
     }
 
     /// Ends the reservation that `write` names, and returns the sectors that are left to it.
-    pub(crate) fn take(&mut self, write: &Write) -> Option<Vec<Extent>> {
-        let at = self.0.binary_search_by_key(&write.place?, |it| it.index).ok();
+    pub(super) fn take(&mut self, write: &Write) -> Option<Vec<Extent>> {
+        let at = self.0.binary_search_by_key(&place_of(write)?, |it| it.index).ok();
         let place = self.0.remove(at.filter(|at| self.0[*at].reservation.is_for(write))?)?;
         Some(place.left)
     }
 
     /// Takes the sectors of a write that is applied at `index` from all that have an earlier place.
-    pub(crate) fn note_write(&mut self, index: Index, write: &Write) {
+    pub(super) fn note_write(&mut self, index: Index, write: &Write) {
         self.drop_given_up(write.origin);
-        let (place, written) = (write.place.unwrap_or(index), write.piece.extent());
+        let (place, written) = (place_of(write).unwrap_or(index), write.piece.extent());
         for earlier in self.0.iter_mut().take_while(|it| it.index < place) {
             let Reservation { volume, extent, .. } = earlier.reservation;
             if volume == write.volume && extent.overlaps(written) && !earlier.left.is_empty() {
@@ -120,17 +126,20 @@ impl Validate for Reservations {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::log::format_12::{self, Connection, FencingToken};
     use crate::log::{Applied, Entry, Log};
     use crate::types::extent::{Content, Piece, SECTOR};
     use crate::types::ids::GatewayId;
-    use crate::types::outcome::Failure;
     use crate::types::position::RequestId;
 
     /// A log with a volume, and the request that has last written each of its first sectors.
     struct Shard(Log, [u64; 4]);
 
     fn write(id: u64, sectors: std::ops::Range<u64>) -> Write {
-        let (incarnation, low_water, fingerprint, volume, token) = Default::default();
+        let (incarnation, low_water, fingerprint, volume, attachment, stamp) = Default::default();
+        let token =
+            FencingToken { attachment, host: None, connection: Connection::Session(1), stamp }
+                .into();
         let (gateway, id) = (GatewayId(0), RequestId(id));
         let origin = Origin { gateway, incarnation, id, low_water, fingerprint };
         let content = Content::Zero((sectors.end - sectors.start) * SECTOR);
@@ -151,17 +160,17 @@ mod tests {
         }
 
         fn reserve(&mut self, write: Write) -> Write {
-            self.log(Entry::Reserve(Reservation::of(&write)));
-            Write { place: Some(self.0.end().index), ..write }
+            self.log(format_12::Entry::Reserve(Reservation::of(&write)).into());
+            Write { place: Some(Box::new(self.0.end().index.into())), ..write }
         }
 
-        fn apply(&mut self, write: &Write) -> Result<[u64; 4], Failure> {
-            let applied = self.log(Entry::Write(write.clone())).unwrap();
+        fn apply(&mut self, write: &Write) -> Option<[u64; 4]> {
+            let applied = self.log(Entry::Write(write.clone()))?;
             for (_, piece) in applied.pieces() {
                 let sectors = piece.offset / SECTOR..(piece.extent().end() / SECTOR).min(4);
                 sectors.for_each(|it| self.1[it as usize] = write.origin.id.0);
             }
-            if let Applied::Refused(failure) = applied { Err(failure) } else { Ok(self.1) }
+            Some(self.1)
         }
     }
 
@@ -171,7 +180,7 @@ mod tests {
             let mut shard = Shard::new();
             let writes = [shard.reserve(write(1, 0..4)), shard.reserve(write(2, 1..3))];
             let writes = [&writes[0], &writes[1], &write(3, 2..3)];
-            assert_eq!(order.map(|it| shard.apply(writes[it]))[2], Ok([1, 2, 3, 1]));
+            assert_eq!(order.map(|it| shard.apply(writes[it]))[2], Some([1, 2, 3, 1]));
         }
     }
 
@@ -182,19 +191,22 @@ mod tests {
         shard.apply(&earlier).unwrap();
         let reserved = shard.reserve(write(2, 0..4));
         shard.apply(&earlier).unwrap();
-        shard.apply(&Write { place: Some(Index(1)), ..write(3, 0..4) }).unwrap_err();
+        shard
+            .apply(&Write { place: Some(Box::new(Index(1).into())), ..write(3, 0..4) })
+            .ok_or(())
+            .unwrap_err();
         shard.reserve(write(4, 0..4));
-        assert_eq!(shard.apply(&reserved), Ok([2; 4]));
+        assert_eq!(shard.apply(&reserved), Some([2; 4]));
         shard.apply(&write(5, 0..1)).unwrap();
-        assert_eq!(shard.apply(&reserved), Ok([5, 2, 2, 2]));
+        assert_eq!(shard.apply(&reserved), Some([5, 2, 2, 2]));
     }
 
     #[test]
     fn a_write_without_its_own_reservation_is_refused_until_it_has_made_another() {
         let mut shard = Shard::new();
         let dropped = shard.reserve(write(1, 0..4));
-        let other = Write { place: dropped.place, ..write(2, 0..4) };
-        assert_eq!(shard.apply(&other), Err(Failure::NotReserved));
+        let other = Write { place: dropped.place.clone(), ..write(2, 0..4) };
+        assert_eq!(shard.apply(&other), None);
         let mut elsewhere = write(0, 9..10);
         for id in 3..=3 + AGE_MAX {
             (elsewhere.origin.id, elsewhere.origin.low_water) = (RequestId(id), RequestId(id));
@@ -202,8 +214,8 @@ mod tests {
             shard.apply(&elsewhere).unwrap();
         }
         let renewed = shard.reserve(dropped.clone());
-        assert_eq!(shard.apply(&dropped), Err(Failure::NotReserved));
-        assert_eq!(shard.apply(&renewed), Ok([1; 4]));
+        assert_eq!(shard.apply(&dropped), None);
+        assert_eq!(shard.apply(&renewed), Some([1; 4]));
     }
 
     #[test]

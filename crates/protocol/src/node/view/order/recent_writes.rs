@@ -1,18 +1,15 @@
-//! Keeps a write that has failed from landing on a later one, whatever the clocks do.
+//! Tells at little cost whether a write may be about to land on a later one, whatever the clocks do.
 //!
 //! A write expires by the nodes' clocks, which stand still while their machines are paused. So it also
 //! carries a [`Mark`]: a point in the history of the node that receives it, which lay before the write
-//! was last sent. A write that was issued after its error is logged after that point. The node refuses
-//! a write that overlaps any such, and its gateway sends it again with a later mark if it still wants it.
-//! A write that keeps being refused [reserves its place](crate::log::reservations) instead.
+//! was last sent. A write that was issued after its error reaches the node after that point.
 //!
 //! See `journal/bugs/L13-failed-write-lands-late.md`.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use crate::log::reservations::Reservation;
-use crate::log::{Entry, Write};
+use crate::log::Write;
 use crate::mutants::{self, Mutant};
 use crate::types::extent::Extent;
 use crate::types::ids::{GatewayId, Incarnation, VolumeId};
@@ -20,7 +17,7 @@ use crate::types::position::{Index, Origin, RequestId};
 use crate::types::time::{Instant, REQUEST_LIFE};
 use crate::util::tables::Map;
 
-/// The most blocks that one view remembers. A write with an older mark is refused.
+/// The most blocks that one view remembers. The gateway of a write with an older mark is asked.
 const BLOCKS_MAX: usize = 1 << 17;
 
 /// A write of more blocks, which can only be of zeros, is remembered as one of its [`WHOLE_VOLUME`].
@@ -28,15 +25,15 @@ const WRITE_BLOCKS_MAX: u64 = 64;
 const WHOLE_VOLUME: u64 = u64::MAX;
 
 #[derive(Clone, Copy)]
-pub(super) enum Mark {
+pub(in crate::node::view) enum Mark {
     /// From a gateway: a reading of this node's clock.
     Time(Instant),
-    /// From a member: the end of its log when it found that the write overlapped nothing.
+    /// From a member: the end of the entry member's log when that admitted the write.
     Index(Index),
 }
 
-/// When an entry was appended.
-#[derive(Clone, Copy, Default)]
+/// When a write was admitted or appended, and where the log then ended.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 struct Logged {
     at: Instant,
     index: Index,
@@ -71,7 +68,7 @@ impl Writers {
 
 type Block = (VolumeId, u64);
 
-/// The blocks that a view has lately logged writes of.
+/// The blocks that a view has lately seen writes of.
 pub(super) struct RecentWrites {
     blocks: Map<Block, Writers>,
     /// The oldest first.
@@ -93,16 +90,10 @@ impl RecentWrites {
         RecentWrites { blocks, order, forgotten: Logged { at, index } }
     }
 
-    /// A reservation counts too, since its write would give way to one that is logged after it.
-    pub(super) fn note(&mut self, entry: &Entry, at: Instant, index: Index) {
-        let write = match entry {
-            Entry::Write(write) => Reservation::of(write),
-            Entry::Reserve(reservation) => *reservation,
-            _ => return,
-        };
+    pub(super) fn note(&mut self, write: &Write, at: Instant, index: Index) {
         let (origin, last) = (write.origin, Logged { at, index });
         let gateway = (origin.gateway, origin.incarnation);
-        let (blocks, is_long) = blocks_of(write.extent);
+        let (blocks, is_long) = blocks_of(write.piece.extent());
         for block in blocks.take_while(|_| !is_long).chain(is_long.then_some(WHOLE_VOLUME)) {
             let new = |before| Writers { gateway, highest_id: origin.id, last, before };
             let writers = self.blocks.entry((write.volume, block)).or_insert_with(|| new(None));
@@ -144,7 +135,7 @@ impl RecentWrites {
         {
             self.order.pop_front();
             self.forgotten = logged;
-            if self.blocks.get(&block).is_some_and(|it| it.last.index == logged.index) {
+            if self.blocks.get(&block).is_some_and(|it| it.last == logged) {
                 self.blocks.swap_remove(&block);
             }
         }
@@ -181,9 +172,7 @@ mod tests {
     /// The clock stands at 5 from the mark on.
     fn is_overtaken_by(later: &[Write], late: Write) -> bool {
         let mut recent = RecentWrites::new(Instant(1), Index(0));
-        (1..).zip(later).for_each(|(index, it)| {
-            recent.note(&Entry::Write(it.clone()), Instant(5), Index(index))
-        });
+        (1..).zip(later).for_each(|(index, it)| recent.note(it, Instant(5), Index(index)));
         let verdict = recent.has_overtaken(&late, Mark::Time(Instant(5)));
         assert_eq!(recent.has_overtaken(&late, Mark::Index(Index(0))), verdict);
         assert!(!recent.has_overtaken(&late, Mark::Time(Instant(6))));
@@ -205,9 +194,10 @@ mod tests {
     }
 
     #[test]
-    fn a_write_is_overtaken_by_a_reservation() {
-        let mut recent = RecentWrites::new(Instant(1), Index(0));
-        recent.note(&Entry::Reserve(Reservation::of(&write(1, 1, 0..1))), Instant(5), Index(1));
+    fn a_block_is_kept_for_its_last_write_although_the_log_has_not_grown() {
+        let mut recent = RecentWrites::new(Instant(0), Index(0));
+        [1, 9].into_iter().for_each(|at| recent.note(&write(1, at, 0..1), Instant(at), Index(0)));
+        recent.forget_old(Instant(1) + REQUEST_LIFE);
         assert!(recent.has_overtaken(&write(0, 7, 0..1), Mark::Time(Instant(5))));
     }
 
@@ -221,7 +211,7 @@ mod tests {
     #[test]
     fn an_idle_view_keeps_no_memory() {
         let mut recent = RecentWrites::new(Instant(0), Index(0));
-        recent.note(&Entry::Write(write(0, 1, 0..64)), Instant(1), Index(1));
+        recent.note(&write(0, 1, 0..64), Instant(1), Index(1));
         let due = recent.forget_old(Instant(2)).unwrap();
         assert_eq!(recent.forget_old(due), None);
         assert_eq!(recent.order.capacity() + recent.blocks.capacity(), 0);

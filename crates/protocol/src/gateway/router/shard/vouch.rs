@@ -1,0 +1,47 @@
+//! A gateway's answer to a member that asks whether a write may land on others.
+//!
+//! It says yes only if the host has had no error for the write, and is not likely to have left it. A
+//! no costs little: the write is refused, its host is checked, and it is sent again.
+
+use super::{Context, Jobs, Shard, Tag, UNCHECKED_WAIT_MAX};
+use crate::mutants::{self, Mutant};
+use crate::types::position::RequestId;
+use crate::types::time::Instant;
+use crate::wire::message::{Concern, Question};
+
+impl Shard {
+    pub(in crate::gateway::router) fn vouches(
+        &self,
+        now: Instant,
+        context: &Context,
+        jobs: &Jobs,
+        Question { write: id, concern, .. }: Question,
+    ) -> bool {
+        if mutants::active(Mutant::EchoIsYes) {
+            return true;
+        }
+        let Some(pending) = self.pending.get(&id) else {
+            return self.last_unvouched < id && id <= self.last_id;
+        };
+        let tag = pending.part.tag;
+        // It would be sent again without a check. A cover loses nothing by a no.
+        let is_spared = !matches!(concern, Concern::Cover(_))
+            && jobs.is_wanted(tag)
+            && !jobs.has_checks_for_rivals(tag)
+            && !self.needs_host_check(&pending.part, jobs);
+        pending.failure.is_none()
+            && now >= context.writes_from
+            && (is_spared || is_awaited(now, jobs, tag))
+    }
+
+    /// Notes that a part ends. It gets a yes from now on only if it has committed while its host waited.
+    pub(super) fn note_end(&mut self, id: RequestId, is_vouched: bool) {
+        if !is_vouched {
+            self.last_unvouched = self.last_unvouched.max(id);
+        }
+    }
+}
+
+pub(super) fn is_awaited(now: Instant, jobs: &Jobs, tag: Tag) -> bool {
+    jobs.is_wanted(tag) && now.since(jobs.host_seen(tag)) <= UNCHECKED_WAIT_MAX
+}
