@@ -83,7 +83,8 @@ pub enum GroupMessage {
     Route(Route, Option<Absence>, Option<ShardIndex>),
     Request(RequestId, Request),
     Reply(RequestId, Reply, NodeTimes),
-    Ask(Question),
+    /// The reading of the node's clock is a newer mark than the last heartbeat's.
+    Ask(Question, Instant),
     /// The question as it was asked, and whether the answer is yes.
     Answer(Question, bool),
 

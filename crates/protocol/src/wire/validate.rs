@@ -79,7 +79,7 @@ impl GroupMessage {
             GroupMessage::PeerStatus { peer_status, .. } => is_node(peer_status.placement.node),
             GroupMessage::Route(..)
             | GroupMessage::Reply(..)
-            | GroupMessage::Ask(_)
+            | GroupMessage::Ask(_, _)
             | GroupMessage::Active { .. }
             | GroupMessage::TailLimits(..)
             | GroupMessage::Withdraw
@@ -100,7 +100,7 @@ impl Validate for GroupMessage {
     fn validate(&self) -> Validity {
         match self {
             GroupMessage::Watch { site: _, cut_off_in: _ }
-            | GroupMessage::Ask(_)
+            | GroupMessage::Ask(_, _)
             | GroupMessage::Answer(_, _)
             | GroupMessage::Withdraw
             | GroupMessage::Receipt

@@ -274,7 +274,8 @@ impl Router {
                     shard.recall_reads(now, &mut self.context, |_| true);
                 }
             }
-            GroupMessage::Ask(question) => {
+            GroupMessage::Ask(question, mark) => {
+                shard.set_mark(node, mark);
                 let is_yes = shard.vouches(now, &self.context, &self.jobs, question);
                 let answer = GroupMessage::Answer(question, is_yes);
                 return self.context.connections.send(Peer::Node(node), group, answer);

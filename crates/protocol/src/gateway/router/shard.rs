@@ -217,6 +217,8 @@ pub(super) struct Shard {
     was_cut_off: bool,
     /// When a route last opened, or a connection was lost with requests in flight.
     rerouted_at: Instant,
+    /// The last mark that a node has given on its present connection.
+    mark: Option<(NodeId, Instant)>,
     last_id: RequestId,
     /// The highest that has failed, or has committed while its host may have been gone.
     last_unvouched: RequestId,
@@ -242,8 +244,9 @@ impl Shard {
             absence: cut.or(Some(CutOffIn::Unknown)),
             was_cut_off: cut.is_some(),
             rerouted_at: now,
-            last_unvouched: RequestId(0),
+            mark: None,
             last_id: RequestId(0),
+            last_unvouched: RequestId(0),
             pending: Series::default(),
             unsent: Default::default(),
         }
@@ -369,6 +372,7 @@ impl Shard {
     /// Forgets the node's route, and queues the requests that were in flight to it for resending.
     pub(super) fn disconnect(&mut self, now: Instant, context: &mut Context, node: NodeId) {
         self.set_route(now, node, None);
+        self.mark.take_if(|(of, _)| *of == node);
         self.take_back_from(now, context, node);
     }
 
@@ -602,12 +606,13 @@ impl Shard {
         });
         let (gateway, incarnation) = (context.id, context.incarnation);
         let origin = Origin { gateway, incarnation, id, low_water, fingerprint };
-        let (mark, setbacks) = (context.connections.peer_clock(Peer::Node(to)), pending.setbacks);
+        let given = self.mark.filter(|(of, _)| *of == to).unwrap_or_default().1;
+        let (clock, setbacks) = (context.connections.peer_clock(Peer::Node(to)), pending.setbacks);
         let mut expiry = || {
             // The write must expire by its deadline, or its error would be late.
             let life = REQUEST_LIFE.min((pending.arrived + DEADLINE).since(now));
             pending.live_until = pending.live_until.max(now + with_drift(life));
-            mark + life
+            clock + life
         };
         let request = match pending.part.command.clone() {
             Command::Read(extent, token) => Request::Read(volume, extent, token),
@@ -624,7 +629,7 @@ impl Shard {
                     place: None,
                 },
                 expires: expiry(),
-                mark,
+                mark: given.max(clock),
                 setbacks,
             },
             Command::Change(change) => Request::Change {

@@ -10,7 +10,7 @@ use crate::types::fence::{Applicant, SEATS_MAX};
 use crate::types::ids::VolumeId;
 use crate::types::position::{Origin, RequestId};
 use crate::types::time::TICK;
-use crate::wire::message::{Preference, Request, Route};
+use crate::wire::message::{Concern, Message, Preference, Question, Request, Route, Ticket};
 
 const GROUP: GroupId = GroupId(0);
 const GATEWAY: Peer = Peer::Gateway(GatewayId(0));
@@ -193,6 +193,20 @@ impl Fixture {
                 GroupMessage::Reply(id, reply, Default::default()),
             );
         }
+    }
+
+    /// What the gateway says of a write when it is asked for its own sake, and as a cover.
+    fn ask(&mut self, write: RequestId) -> [bool; 2] {
+        [Concern::Own, Concern::Cover].map(|concern| {
+            let question = Question { view: <_>::default(), write, concern: concern(Ticket(0)) };
+            let ask = Message::Group(GROUP, GroupMessage::Ask(question, self.now));
+            self.gateway.handle(self.now, Event::Message(Peer::Node(NodeId(0)), ask));
+            let mut effects = Vec::new();
+            self.gateway.poll(self.now, &mut effects);
+            effects.iter().any(|it| {
+                matches!(it, Effect::Send(_, Message::Group(_, GroupMessage::Answer(_, true))))
+            })
+        })
     }
 
     /// A connection through another gateway begins to write.
@@ -609,6 +623,46 @@ fn a_write_that_was_overtaken_while_it_was_held_up_is_sent_again_only_if_its_hos
             fixture.run(IN_SYNC, 25);
             assert!(fixture.unanswered.is_some());
         }
+    }
+}
+
+#[test]
+fn a_gateway_vouches_for_a_write_only_while_its_host_is_known_to_wait() {
+    let mut fixture = writable();
+    fixture.replies = false;
+    fixture.write(1, 512);
+    fixture.run(IN_SYNC, 25);
+    let Some(Request::Write { write, .. }) = fixture.unanswered.take() else { panic!() };
+    let id = write.origin.id;
+    assert_eq!([id, RequestId(id.0 + 1)].map(|it| fixture.ask(it)), [[true; 2], [false; 2]]);
+    for _ in 0..2 {
+        fixture.run(IN_SYNC, 200);
+        assert_eq!(fixture.ask(id), [false; 2]);
+        fixture.tell(RouterInput::HostChecked(Tag(0)));
+        assert_eq!(fixture.ask(id), [true; 2]);
+    }
+    fixture.run(IN_SYNC, 200);
+    assert_eq!(fixture.ask(id), [true, false], "it has no check left");
+    fixture.tell(RouterInput::Abandon(Tag(0)));
+    assert_eq!(fixture.ask(id), [false; 2]);
+}
+
+#[test]
+fn a_gateway_vouches_for_a_write_that_has_ended_only_if_it_committed_while_its_host_waited() {
+    let commit = Reply::Committed(LogPoint::default());
+    let failure = Reply::Failed(Failure::Fenced(crate::types::fence::Fenced::Replaced));
+    for (reply, after, is_yes) in
+        [(&commit, 25, true), (&commit, 300, false), (&failure, 25, false)]
+    {
+        let mut fixture = writable();
+        fixture.replies = false;
+        fixture.write(1, 512);
+        fixture.run(IN_SYNC, after);
+        let Some(Request::Write { write, .. }) = fixture.unanswered.take() else { panic!() };
+        let reply = GroupMessage::Reply(write.origin.id, reply.clone(), Default::default());
+        fixture.nodes[0].send(GATEWAY, GROUP, reply);
+        fixture.run(IN_SYNC, 500);
+        assert_eq!(fixture.ask(write.origin.id), [is_yes; 2]);
     }
 }
 

@@ -46,7 +46,8 @@ pub(super) struct Admitted {
     volume: VolumeId,
     cost: u64,
     class: Class,
-    at: Instant,
+    /// When it left this member's order. The windows time only the disks and the link.
+    pub(super) at: Instant,
     /// When it became durable at every member. From then on it waits only for a recorder.
     durable_at: Option<Instant>,
     /// Set when its entry is applied.

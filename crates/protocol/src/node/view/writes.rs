@@ -53,7 +53,10 @@ impl OpenView {
     /// Numbers, forwards or refuses the writes that need wait no longer.
     pub(super) fn release_writes(&mut self, cx: &mut Cx) {
         let mut position = 0;
-        while let Some((it, verdict)) = self.order.release(cx.now, &mut position) {
+        while let Some((mut it, verdict)) = self.order.release(cx.now, &mut position) {
+            if let Author::Gateway(admitted) = &mut it.author {
+                admitted.at = cx.now;
+            }
             let entry = Entry::Write(it.write);
             match verdict {
                 Ok(()) => self.pass_on(cx, it.author, entry, it.arrival, it.admitted_after),
@@ -194,7 +197,8 @@ impl OpenView {
     fn ask_gateway(&self, cx: &mut Cx, sender: Sender, concern: Concern) -> bool {
         let is_connected = cx.shared.clients.sender(sender.gateway, sender.id) == Some(sender);
         if is_connected {
-            let question = GroupMessage::Ask(Question { view: self.id, write: sender.id, concern });
+            let question =
+                GroupMessage::Ask(Question { view: self.id, write: sender.id, concern }, cx.now);
             cx.shared.connections.send(Peer::Gateway(sender.gateway), cx.group, question);
         }
         is_connected

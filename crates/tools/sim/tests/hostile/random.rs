@@ -160,7 +160,7 @@ fn make_rare(message: &mut GroupMessage, now: Instant, rng: &mut StdRng) {
             *message = GroupMessage::Answer(Question { view, write: *id, concern }, rng.random())
         }
         GroupMessage::Reply(id, ..) if rng.random() => {
-            *message = GroupMessage::Ask(Question { view, write: *id, concern })
+            *message = GroupMessage::Ask(Question { view, write: *id, concern }, Instant(number))
         }
         GroupMessage::Request(_, Request::Write { mark, .. }) => *mark = Instant(number),
         GroupMessage::Reply(_, reply, _) => *reply = Reply::Overtaken,

@@ -5,11 +5,16 @@
 
 use super::{Context, Jobs, Shard, Tag, UNCHECKED_WAIT_MAX};
 use crate::mutants::{self, Mutant};
+use crate::types::ids::NodeId;
 use crate::types::position::RequestId;
 use crate::types::time::Instant;
 use crate::wire::message::{Concern, Question};
 
 impl Shard {
+    pub(in crate::gateway::router) fn set_mark(&mut self, node: NodeId, mark: Instant) {
+        self.mark = Some((node, mark));
+    }
+
     pub(in crate::gateway::router) fn vouches(
         &self,
         now: Instant,

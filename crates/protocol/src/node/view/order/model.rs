@@ -15,7 +15,9 @@ use self::judge::{Judge, SECTORS};
 use super::*;
 use crate::log::{Applied, Entry, FenceUpdate, Log};
 use crate::types::extent::{Content, Piece, SECTOR};
-use crate::types::fence::{Applicant, FenceChange, FencingToken, GrantId, Taker, WriterStamp};
+use crate::types::fence::{
+    Access, Applicant, FenceChange, FencePolicy, FencingToken, GrantId, Taker, WriterStamp,
+};
 use crate::types::ids::{GatewayId, Incarnation, VolumeId};
 use crate::types::outcome::Failure;
 use crate::types::position::{Origin, RequestId};
@@ -105,6 +107,10 @@ impl World {
             judge: Judge::new(is_exclusive),
         };
         let mut log = vec![Entry::Resize { volume: VOLUME, size: 1 << 20 }];
+        let mut policy = FencePolicy::default();
+        policy.access =
+            policy.access.changed_to(if is_exclusive { Access::Auto } else { Access::Shared });
+        log.push(Entry::Fence { volume: VOLUME, policy: policy.into() });
         for gateway in GATEWAYS.filter(|_| is_exclusive) {
             log.push(world.change(gateway, FenceChange::Issue(Applicant::default())));
             let grant = GrantId { number: Index(log.len() as u64), ..GrantId::default() };
@@ -525,6 +531,9 @@ fn every_shortcut_is_caught() {
     ] {
         mutants::plant(Some(mutant));
         let seed = (0..1_000_000).find(|seed| history(*seed).violation == Some(violation));
-        println!("{mutant:?} is caught in history {:?}", seed.expect(violation));
+        let seed = seed.unwrap_or_else(|| panic!("{mutant:?} is missed"));
+        mutants::plant(None);
+        assert_eq!(history(seed).violation, None);
+        println!("{mutant:?} is caught in history {seed}");
     }
 }
