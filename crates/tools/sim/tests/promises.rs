@@ -257,6 +257,10 @@ fn every_deliberate_bug_is_caught() {
             | Mutant::WriteWithComplements
             | Mutant::AdmitPartOfSite => Family::CrossedShards,
             Mutant::KeepLateWrites | Mutant::ExpireByClockAlone => Family::StoppedClocks,
+            Mutant::EchoIsYes
+            | Mutant::IgnoreVoidCover
+            | Mutant::NoteOnlyLoggedWrites
+            | Mutant::PassWaitingWrites => Family::HotBlocks,
             Mutant::IgnoreStamp => Family::Failovers,
             Mutant::OutlivePromotion => Family::LostTakeovers,
             Mutant::IgnoreDeficit => Family::Slowness,

@@ -164,6 +164,12 @@ impl Clients {
                 let patience = world.rng.spread(us(100)..=ms(2000));
                 self.agenda.add(world.now + patience, Urge::Abandon(tag));
             }
+            if evidence.scenario.hot_blocks
+                && evidence.scenario.is_stormy()
+                && world.rng.chance(0.1)
+            {
+                self.agenda.add(world.now + world.rng.spread(us(10)..=ms(2)), Urge::Abandon(tag));
+            }
             if evidence.scenario.failovers && verb == Verb::Write && world.rng.chance(0.3) {
                 let patience = world.rng.spread(us(100)..=ms(1000));
                 self.agenda.add(world.now + patience, Urge::FailOver(tag));

@@ -73,6 +73,9 @@ pub(crate) fn close(world: &mut World, evidence: &mut Evidence, id: ConnectionId
         let history = &evidence.history;
         let answered = history.open.iter().all(|tag| history.request(*tag).connection != id);
         tell(world, evidence, id, HostEvent::Gone { answered });
+        if world.is_awake(world.lane_with(evidence.connections.guest(id).gateway, id)) {
+            evidence.history.abandon(id, world.now);
+        }
     }
 }
 

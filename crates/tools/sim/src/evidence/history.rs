@@ -161,6 +161,16 @@ impl History {
         }
     }
 
+    /// A gateway has seen a host close, so its open writes may land on no later one.
+    pub(crate) fn abandon(&mut self, connection: ConnectionId, now: Time) {
+        for tag in self.open.clone() {
+            let request = *self.request(tag);
+            if request.connection == connection {
+                self.written_by(request).iter_mut().for_each(|register| register.fence(tag, now));
+            }
+        }
+    }
+
     /// The write's connection has been fenced since this time, or if it is `NEVER` is no longer.
     pub(crate) fn revoke(&mut self, tag: Tag, since: Time) {
         let request = *self.request(tag);

@@ -99,7 +99,8 @@ impl Register {
 
     /// The write failed: it may yet take effect, but not on top of one issued from now on.
     pub(crate) fn fence(&mut self, write: Tag, now: Time) {
-        self.version(write).fenced = now;
+        let version = self.version(write);
+        version.fenced = version.fenced.min(now);
     }
 
     pub(crate) fn revoke(&mut self, write: Tag, since: Time) {

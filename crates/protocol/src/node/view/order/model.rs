@@ -94,7 +94,7 @@ struct World {
 impl World {
     fn new(seed: u64) -> World {
         let mut rng = Rng::new(seed);
-        let (copies, is_exclusive) = (2 << (rng.next_u32() % 3 / 2), rng.next_u32() % 3 == 0);
+        let (copies, is_exclusive) = (2 << (rng.next_u32() % 2), rng.next_u32() % 3 == 0);
         let mut world = World {
             rng,
             is_exclusive,
@@ -434,7 +434,7 @@ impl World {
 
     /// Each history has its own mix of steps, and its paths change their speeds now and then.
     fn storm(&mut self) {
-        let (sectors, strays) = (1 + self.below(SECTORS), self.below(3) == 0);
+        let (sectors, strays) = (1 + self.below(SECTORS), self.below(5) < self.view.len() - 1);
         let mut weights = [60, 100, 40, 40, 30, 10, 6, 2, 8, 3];
         weights[4..].iter_mut().for_each(|it| *it *= [0, 1, 1, 3][self.below(4)]);
         let mut speeds = [0; 64];
