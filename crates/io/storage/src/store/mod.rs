@@ -36,6 +36,7 @@ mod overlay;
 mod pages;
 mod patches;
 mod query;
+mod read_ahead;
 mod root;
 mod saved;
 #[cfg(test)]
