@@ -557,12 +557,18 @@ impl Log {
         let size = *self.volumes.get(&volume).ok_or(Failure::OutOfRange)?;
         let now = Now { era: view.era, index: self.tail.base.index };
         let fences = self.fences.entry(volume).or_default();
-        self.request_histories.of(origin).once(origin, || {
+        let verdict = self.request_histories.of(origin).once(origin, || {
             fences.change(now, origin.gateway, change)?;
             let described =
                 Description { size, stamp: fences.stamp(), era: now.era, now: now.index };
             Ok(change.is_described().then_some(described))
-        })
+        })?;
+        // A forged change may have taken its id, and a gateway drops a node whose reply does not fit.
+        if verdict.is_some() == change.is_described() {
+            Ok(verdict)
+        } else {
+            Err(Failure::IdReused)
+        }
     }
 }
 

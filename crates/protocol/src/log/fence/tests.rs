@@ -190,6 +190,15 @@ fn a_write_is_applied_once_although_dead_runs_of_its_gateway_come_in_between() {
 }
 
 #[test]
+fn a_change_never_gets_the_verdict_of_another_kind_that_has_taken_its_id() {
+    let mut shard = Shard::new(Access::Auto);
+    let (origin, connection) = (shard.origin(), Default::default());
+    let entry = |change| Entry::Change(FenceUpdate { origin, volume: VOLUME, change }.into());
+    shard.commit(entry(FenceChange::ReleaseStamp { connection })).unwrap();
+    assert_eq!(shard.commit(entry(FenceChange::Issue(local()))).err(), Some(Failure::IdReused));
+}
+
+#[test]
 fn the_first_write_of_a_new_holder_never_has_a_place_before_the_last_of_the_former() {
     let mut shard = Shard::new(Access::Auto);
     let [old, new] = [(); 2].map(|()| shard.start(&local()).1);

@@ -79,8 +79,8 @@ fn a_hostile_process_harms_no_other_group_with_what_is_rarely_said() {
     }
 }
 
-/// The hosts of the group also write the same sector at both sites, so that writes reserve their
-/// places, and change their fences in every way.
+/// The hosts of the group also write the same sector at both sites, so that their gateways are
+/// asked, and change their fences in every way.
 #[test]
 fn a_hostile_process_harms_no_other_group_through_one_whose_hosts_contend() {
     for hostile in [NODES[0], NODES[3], GATEWAYS[0]] {
