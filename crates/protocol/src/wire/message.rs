@@ -250,8 +250,8 @@ pub struct Setbacks {
 }
 
 newtype! {
-    /// Counts the entries that a member forwards in one view.
-    Serial(u64)
+    /// Counts the entries that a member forwards in one view. It wraps around.
+    Serial(u32)
 }
 
 newtype! {
@@ -518,8 +518,8 @@ pub struct Forward {
     pub entry: Entry,
     /// On the receiver's clock.
     pub expires: Instant,
-    /// The member that took it from the gateway, unless that is the sender.
-    pub entered_at: Option<NodeId>,
+    /// The member that took it from the gateway.
+    pub entered_at: NodeId,
     /// The end of that member's log when it admitted the entry.
     pub mark: Index,
     pub setbacks: Setbacks,

@@ -204,7 +204,12 @@ fn a_change_never_gets_the_verdict_of_another_kind_that_has_taken_its_id() {
     let (origin, connection) = (shard.origin(), Default::default());
     let entry = |change| Entry::Change(FenceUpdate { origin, volume: VOLUME, change }.into());
     shard.commit(entry(FenceChange::ReleaseStamp { connection })).unwrap();
-    assert_eq!(shard.commit(entry(FenceChange::Issue(local()))).err(), Some(Failure::IdReused));
+    assert_eq!(
+        shard
+            .commit(entry(FenceChange::Issue { applicant: local(), born: Default::default() }))
+            .err(),
+        Some(Failure::IdReused)
+    );
 }
 
 #[test]

@@ -82,7 +82,7 @@ impl OpenView {
             self.follow_layout(cx);
             return self.append_for(cx, author, entry, arrival.entered);
         }
-        self.last_serial.0 += 1;
+        self.last_serial.0 = self.last_serial.0.wrapping_add(1);
         let clock = cx.shared.connections.peer_clock(Peer::Node(self.upstream));
         let forward = Forward {
             serial: self.last_serial,
@@ -90,8 +90,8 @@ impl OpenView {
             expires: clock + arrival.expires.since(cx.now),
             mark,
             entered_at: match arrival.entered {
-                Entered::Here(_) => None,
-                Entered::At(node) => Some(node),
+                Entered::Here(_) => cx.shared.id,
+                Entered::At(node) => node,
             },
             setbacks: arrival.setbacks,
         };
@@ -125,9 +125,8 @@ impl OpenView {
 
     pub(super) fn handle_forward(&mut self, cx: &mut Cx, from: NodeId, forward: Forward) {
         let Forward { serial, entry, expires, mark, entered_at, setbacks } = forward;
-        let (author, entered) = (Author::Member(from, serial), entered_at.unwrap_or(from));
-        let arrival =
-            Arrival { entered: Entered::At(entered), mark: Mark::Index(mark), expires, setbacks };
+        let (author, entered) = (Author::Member(from, serial), Entered::At(entered_at));
+        let arrival = Arrival { entered, mark: Mark::Index(mark), expires, setbacks };
         if has_expired(cx.now, expires) {
             self.refuse(cx, author, Refusal::Expired);
         } else if self.sequencer == cx.shared.id {
@@ -139,9 +138,11 @@ impl OpenView {
 
     /// Nearly every answer is for the oldest.
     fn position_of(&self, serial: Serial) -> Result<usize, OutOfStep> {
-        match self.forwarded.front() {
-            Some((oldest, ..)) if *oldest == serial => Ok(0),
-            _ => self.forwarded.binary_search_by_key(&serial, |it| it.0).map_err(|_| OutOfStep),
+        let oldest = self.forwarded.front().ok_or(OutOfStep)?.0;
+        let age = |it: Serial| it.0.wrapping_sub(oldest.0);
+        match age(serial) {
+            0 => Ok(0),
+            key => self.forwarded.binary_search_by_key(&key, |it| age(it.0)).map_err(|_| OutOfStep),
         }
     }
 

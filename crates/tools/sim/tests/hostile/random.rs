@@ -149,7 +149,7 @@ fn make_rare(message: &mut GroupMessage, now: Instant, rng: &mut StdRng) {
     let view = View { number: rng.random_range(0..9), ..View::default() };
     let index = Index(if rng.random() { number } else { rng.random_range(0..100) });
     let limit = TailLimit { node, timeline: Default::default(), view, index };
-    let (serial, ticket) = (Serial(index.0), Ticket(index.0));
+    let (serial, ticket) = (Serial(index.0 as u32), Ticket(index.0));
     let concerns =
         [Concern::Own(ticket), Concern::Cover(ticket), Concern::Forwarded(serial, ticket)];
     let concern = *concerns.choose(rng).unwrap();
@@ -167,7 +167,7 @@ fn make_rare(message: &mut GroupMessage, now: Instant, rng: &mut StdRng) {
         GroupMessage::Request(_, Request::Write { mark, .. }) => *mark = Instant(number),
         GroupMessage::Reply(_, reply, _) => *reply = Reply::Overtaken,
         GroupMessage::InView(_, ViewMessage::Forward(forward)) => {
-            (forward.mark, forward.entered_at) = (index, rng.random::<bool>().then_some(node))
+            (forward.mark, forward.entered_at) = (index, node)
         }
         GroupMessage::InView(_, ViewMessage::Numbered(_, _, place)) if rng.random() => {
             let kept = vec![Extent { offset: 512, len: 512 }];

@@ -94,7 +94,7 @@ struct World {
 impl World {
     fn new(seed: u64) -> World {
         let mut rng = Rng::new(seed);
-        let (copies, is_exclusive) = (2 << (rng.next_u32() % 2), rng.next_u32() % 3 == 0);
+        let (copies, is_exclusive) = (2 << (rng.next_u32() % 2), rng.next_u32().is_multiple_of(3));
         let mut world = World {
             rng,
             is_exclusive,
@@ -112,7 +112,8 @@ impl World {
             policy.access.changed_to(if is_exclusive { Access::Auto } else { Access::Shared });
         log.push(Entry::Fence { volume: VOLUME, policy: policy.into() });
         for gateway in GATEWAYS.filter(|_| is_exclusive) {
-            log.push(world.change(gateway, FenceChange::Issue(Applicant::default())));
+            let (applicant, born) = Default::default();
+            log.push(world.change(gateway, FenceChange::Issue { applicant, born }));
             let grant = GrantId { number: Index(log.len() as u64), ..GrantId::default() };
             let token = Applicant::default().token(grant, grant.number, WriterStamp::default());
             world.gateway(gateway).token = token;
@@ -139,8 +140,9 @@ impl World {
     /// Takes the seat, or changes the stamp. The host's writes do not wait for that.
     fn begin_writing(&mut self, gateway: Process) -> Entry {
         let (token, stamp) = (self.gateway(gateway).token, WriterStamp(self.changes as u32));
-        let (host, seat, first_use) = (None, None, Index(1000));
-        let taker = Taker::Process { host, seat, first_use, has_waited: true, is_inherited: false };
+        let ((host, seat, born), first_use) = (Default::default(), Index(1000));
+        let taker =
+            Taker::Process { host, seat, first_use, born, has_waited: true, is_inherited: false };
         let change = match self.is_exclusive {
             true => FenceChange::Take { token, taker },
             false => FenceChange::StartWriting { token, known: None, stamp, waited: None },
