@@ -1,4 +1,4 @@
-//! Finds the peers that were added after this process started, and a witness that has moved.
+//! Finds the peers that were added after this process started, and those that have moved.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,17 +6,18 @@ use std::time::Duration;
 use twinsite_names::Names;
 use twinsite_protocol::types::ids::Peer;
 
-const RETRY_PAUSE: Duration = Duration::from_secs(1);
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 /// How often the names of peers that are not being dialled are looked up.
 const REFRESH_PERIOD: Duration = Duration::from_secs(60);
+const UNKNOWN_NAME_PAUSE: Duration = Duration::from_secs(5);
 
 /// Keeps the addresses of all peers known. Some are first dialled at a failover, when the name
 /// server may have been lost with a site.
 pub(crate) async fn keep_resolved(names: Names, addresses: Vec<String>) {
     loop {
         let unknown = addresses.iter().filter(|name| names.known(name).is_empty()).count();
-        tokio::time::sleep(if unknown > 0 { 5 * RETRY_PAUSE } else { REFRESH_PERIOD }).await;
+        tokio::time::sleep(if unknown > 0 { UNKNOWN_NAME_PAUSE } else { REFRESH_PERIOD }).await;
     }
 }
 

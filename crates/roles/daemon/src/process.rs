@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::path::PathBuf;
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use serde::de::DeserializeOwned;
@@ -17,6 +19,9 @@ use twinsite_settings::NodeEntry;
 
 /// The size of a lane's stack, which is that of a main thread's.
 const LANE_STACK: usize = 8 << 20;
+
+/// For how long the addresses that were read from the settings file are used.
+const REREAD_PAUSE: Duration = Duration::from_millis(500);
 
 /// Runs a role on this thread until it fails or is told to stop.
 ///
@@ -100,17 +105,23 @@ pub(crate) async fn listen(address: &str) -> anyhow::Result<TcpListener> {
     Ok(listener)
 }
 
-/// Returns an address lookup that rereads the settings file, so that a node can be added or a
-/// witness moved without a restart.
+/// Returns an address lookup that rereads the settings file, so that a peer can be added or moved
+/// without a restart. Every dialler asks after every failure, so one reading serves them all for a while.
 pub(crate) fn address_book<Settings: twinsite_settings::Check + DeserializeOwned>(
     file: PathBuf,
     read: fn(Settings) -> (Compression, BTreeMap<Peer, String>),
 ) -> impl Fn(Peer) -> Option<Destination> + Send + Sync {
+    let last = Mutex::new(None);
     move |peer| {
-        let settings =
-            twinsite_settings::load(&file).inspect_err(|error| tracing::warn!("{error}"));
-        let (compression, mut addresses) = read(settings.ok()?);
-        let address = addresses.remove(&peer)?;
+        let mut last = last.lock().expect("a panic ends the process");
+        last.take_if(|(at, _)| Instant::elapsed(at) >= REREAD_PAUSE);
+        let (_, known) = last.get_or_insert_with(|| {
+            let settings =
+                twinsite_settings::load(&file).inspect_err(|error| tracing::warn!("{error}"));
+            (Instant::now(), settings.ok().map(read))
+        });
+        let (compression, addresses) = known.as_ref()?;
+        let address = addresses.get(&peer)?.clone();
         Some(Destination { address, compress: compression.applies_to(peer) })
     }
 }

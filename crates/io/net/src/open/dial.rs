@@ -30,9 +30,6 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// repeats its TCP connect every [`RETRY_PAUSE`].
 const EAGER_FOR: Duration = Duration::from_secs(3);
 
-/// The least time between two lookups of a witness's address.
-const LOOK_UP_PAUSE: Duration = Duration::from_secs(1);
-
 /// Opens a connection to `peer` whenever there is none, one attempt at a time.
 pub(crate) async fn dial_forever(
     endpoint: Endpoint,
@@ -41,7 +38,7 @@ pub(crate) async fn dial_forever(
     book: AddressBook,
 ) {
     let Destination { mut address, compress } = destination;
-    let mut looked_up = Instant::now();
+    let mut lookup = std::pin::pin!(book.look_up(peer));
     let mut last_failure = LastFailure::default();
     let mut lost: Option<Instant> = None;
     // A name's addresses are tried in turn, so that one which drops packets cannot hide the others.
@@ -74,13 +71,13 @@ pub(crate) async fn dial_forever(
             }
             Err(error) => tracing::warn!(?peer, address, %error, "cannot dial"),
         }
-        sleep_until(retry_at).await;
-        // Follow a witness that has moved. A node that had to restart to learn the new address
-        // could not serve until all the other nodes had restarted too.
-        if matches!(peer, Peer::Witness(_)) && looked_up.elapsed() >= LOOK_UP_PAUSE {
-            address = book.look_up(peer).await.map_or(address, |found| found.address);
-            looked_up = Instant::now();
+        // Follow a peer that has moved. A node that had to restart to learn the new address might
+        // not serve until the other nodes had restarted too. A hung disk must not hold up the dialling.
+        if let Ok(found) = timeout(RETRY_PAUSE, &mut lookup).await {
+            address = found.map_or(address, |found| found.address);
+            lookup.set(book.look_up(peer));
         }
+        sleep_until(retry_at).await;
     }
 }
 
