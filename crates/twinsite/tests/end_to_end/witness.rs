@@ -58,7 +58,8 @@ fn a_node_at_a_new_address_is_found_with_no_restart_of_the_others() {
             let text = fs::read_to_string(&path).unwrap();
             let moved = |line: &str| {
                 let is_kept = |it| line.starts_with("metrics") || !is_old(it);
-                Vec::from_iter(line.split('"').map(|it| if is_kept(it) { it } else { &new })).join("\"")
+                Vec::from_iter(line.split('"').map(|it| if is_kept(it) { it } else { &new }))
+                    .join("\"")
             };
             fs::write(path, Vec::from_iter(text.lines().map(moved)).join("\n")).unwrap();
         }
