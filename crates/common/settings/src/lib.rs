@@ -51,6 +51,12 @@ pub struct NodeSettings {
     /// carries such writes keeps a core busy. Turn it on if those cores would otherwise be idle. See
     /// `journal/the-nodes-turn.md`.
     pub poll: Option<bool>,
+    /// Lets a survivor that has two copies acknowledge a write once both have it, which saves the round
+    /// trip to the witness. It is off because the last writes are then not counted as at risk, can be
+    /// lost in silence if both disks go back, and can be taken just after the site is isolated. Turn it
+    /// on if the witness is too far away for the hosts to run during a split. See
+    /// `journal/one-trip-at-a-survivor.md`.
+    pub record_at_sibling: Option<bool>,
     /// Names a file of [`DiskFaults`], with which a test breaks this node's disk without root.
     /// There is no gain to measure. It is off because whoever can write that file can stop the
     /// node, so set it only in a lab. See `journal/lab-processes.md`.

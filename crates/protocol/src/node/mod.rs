@@ -85,6 +85,13 @@ impl Node {
         node
     }
 
+    /// Lets a survivor with members on two disks commit without a recorder, while it holds its leases.
+    /// See `record_at_sibling` in the node's settings for what that gives up.
+    pub fn recording_at_siblings(mut self, is_on: bool) -> Node {
+        self.shared.records_at_siblings = is_on;
+        self
+    }
+
     pub fn status(&self, now: Instant) -> Vec<ReplicaStatus> {
         self.replicas.keys().filter_map(|group| self.status_of(now, *group)).collect()
     }

@@ -2,11 +2,11 @@
 
 use twinsite_protocol::gateway::Tag;
 use twinsite_protocol::node::NodeInput;
-use twinsite_protocol::types::ids::{Peer, Site};
+use twinsite_protocol::types::ids::{NodeId, Peer, Site};
 use twinsite_protocol::types::layout::ResyncLimit;
 use twinsite_protocol::witness::WitnessInput;
 
-use crate::cluster::{A, B, Cluster, SPARE_B, WITNESS};
+use crate::cluster::{A, B, Cluster, SPARE_A, SPARE_B, WITNESS};
 
 const SURVIVOR: Peer = Peer::Node(A);
 
@@ -64,6 +64,45 @@ fn a_witness_that_has_forgotten_the_last_request_is_asked_in_full() {
     cluster.tell_witness(WitnessInput::Recall(vec![recollection]));
     cluster.write(Site::A, 0..1, 8);
     assert_eq!(cluster.writes_at_risk(), 2);
+}
+
+/// Site a has these members to itself, and may record at a sibling.
+fn with_the_setting(members: &[NodeId]) -> Cluster {
+    let mut cluster = split();
+    cluster.tell(A, NodeInput::ResyncLimit(ResyncLimit::default()));
+    cluster.place(&[members, &[B]].concat(), &[]);
+    cluster.await_members(members);
+    cluster.record_at_siblings();
+    cluster.write(Site::A, 0..1, 8);
+    cluster
+}
+
+#[test]
+fn with_the_setting_a_sibling_stands_in_for_the_witness_which_is_still_told() {
+    for (members, outcome) in [(&[A, SPARE_A][..], Some(true)), (&[A], None)] {
+        let mut cluster = with_the_setting(members);
+        members.iter().for_each(|it| cluster.hold_notes(Peer::Node(*it), WITNESS));
+        let tag = cluster.submit(Site::A, 1..2, 8);
+        cluster.run_for(200);
+        assert_eq!((cluster.outcome(tag), cluster.writes_at_risk()), (outcome, 2));
+        members.iter().for_each(|it| cluster.release_notes(Peer::Node(*it), WITNESS));
+        cluster.run_for(200);
+        assert_eq!((cluster.outcome(tag), cluster.writes_at_risk()), (Some(true), 3));
+    }
+}
+
+#[test]
+fn a_sibling_does_not_stand_in_once_the_lease_has_ended() {
+    let mut cluster = with_the_setting(&[A, SPARE_A]);
+    let members = [SURVIVOR, Peer::Node(SPARE_A)];
+    cluster.cut(&members, &[WITNESS]);
+    cluster.run_for(500);
+    let paths = [members, [members[1], members[0]]];
+    paths.into_iter().for_each(|[from, to]| cluster.hold_notes(from, to));
+    let tag = cluster.submit(Site::A, 1..2, 8);
+    cluster.run_for(350);
+    paths.into_iter().for_each(|[from, to]| cluster.release_notes(from, to));
+    assert!(cluster.await_answer(tag).is_err());
 }
 
 /// The stale copy is being replaced, and the survivor records at the new one, which no promotion tells.

@@ -31,6 +31,7 @@ pub struct Options {
     pub lanes: Lanes,
     /// Whether the known issues of stopped clocks and of aftershocks count as failures.
     pub strict: bool,
+    pub record_at_sibling: bool,
     /// It has an effect only in a build with debug assertions.
     pub bug: Option<Mutant>,
 }

@@ -52,6 +52,9 @@ struct Arguments {
     // fix. See `journal/simulator-checks.md`.
     #[arg(long)]
     strict: bool,
+    /// Give every node that setting. Two disks of a site that go back together may then lose writes.
+    #[arg(long)]
+    record_at_sibling: bool,
     /// Plant a deliberate bug, such as AckBeforeSync.
     #[arg(long, value_parser = parse_bug)]
     bug: Option<Mutant>,
@@ -67,8 +70,8 @@ fn parse_bug(name: &str) -> Result<Mutant, String> {
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
-    let Arguments { trace, heartbeats, scenario, lanes, strict, bug, .. } = arguments;
-    let options = Options { trace, heartbeats, family: scenario, lanes, strict, bug };
+    let Arguments { trace, heartbeats, scenario, lanes, strict, record_at_sibling, bug, .. } = arguments;
+    let options = Options { trace, heartbeats, family: scenario, lanes, strict, record_at_sibling, bug };
     let (text, passed) = match arguments.seed {
         Some(seed) if arguments.trace => {
             let run = twinsite_sim::run(seed, options);

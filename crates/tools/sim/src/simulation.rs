@@ -65,6 +65,7 @@ impl Simulation {
         let mut world =
             World::new(scenario.topology, scenario.medium, scenario.times_bulk(), rng, trace);
         world.witnesses_await_recall = scenario.recalls;
+        world.records_at_siblings = options.record_at_sibling;
         trace!(world, "seed", "{seed} {scenario:?}");
         Simulation {
             referee: Referee::default(),

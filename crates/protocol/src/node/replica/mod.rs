@@ -292,7 +292,8 @@ impl Replica {
         let Some(view) = self.view.as_mut().filter(|_| !bound) else { return };
         let was_established = view.is_established();
         let quorum = cx.durable.log.quorums().next();
-        let everywhere = view.commit(cx, &self.peers, self.recorders.commit_limit(cx.durable));
+        let recorded = self.recorders.commit_limit(cx, may_serve);
+        let everywhere = view.commit(cx, &self.peers, recorded);
         self.recorders.note_durable_everywhere(everywhere);
         self.needs_reconcile |= view.is_established() != was_established;
         if view.is_established() && !was_established {

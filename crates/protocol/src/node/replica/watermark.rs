@@ -28,6 +28,7 @@ use crate::node::Step;
 use crate::node::durable_state::DurableReplica;
 use crate::node::shared::{Cx, Shared};
 use crate::types::claim::Claim;
+use crate::types::config::Config;
 use crate::types::ids::{NodeId, Peer, WitnessId};
 use crate::types::position::{Index, Position};
 use crate::types::status::Exposure;
@@ -76,9 +77,17 @@ impl Recorders {
         self.target = position.or(self.target);
     }
 
-    /// How far entries may commit.
-    pub(super) fn commit_limit(&self, durable: &DurableReplica) -> Index {
-        match is_exposed(durable) && !mutants::active(Mutant::CommitUnrecorded) {
+    /// How far entries may commit. A sibling stands in for a recorder only for as long as the leases last,
+    /// since a promotion does not reach it.
+    pub(super) fn commit_limit(&self, cx: &Cx, holds_leases: bool) -> Index {
+        let has_sibling = |config: &Config| {
+            let mut members = config.members_of(cx.durable.placement.shard);
+            members.any(|it| !it.node.shares_disk_with(cx.shared.id))
+        };
+        let is_waived = cx.shared.records_at_siblings
+            && holds_leases
+            && cx.membership().is_some_and(has_sibling);
+        match is_exposed(cx.durable) && !is_waived && !mutants::active(Mutant::CommitUnrecorded) {
             true => self.saved,
             false => Index(u64::MAX),
         }

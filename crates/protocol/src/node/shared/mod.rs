@@ -44,6 +44,7 @@ pub(super) struct Shared {
     // Other processes.
     pub(super) connections: Connections,
     pub(super) witnesses: Vec<WitnessId>,
+    pub(super) records_at_siblings: bool,
     /// The nodes that have held a replica of one of this node's shards since it started.
     pub(super) partners: BTreeMap<NodeId, Site>,
     pub(super) clients: Clients,
@@ -103,6 +104,7 @@ impl Shared {
             view_nonces: 0,
             connections,
             witnesses,
+            records_at_siblings: false,
             partners: BTreeMap::new(),
             clients: Clients::default(),
             journal: Journal::new(last),

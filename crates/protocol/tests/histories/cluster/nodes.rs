@@ -12,7 +12,7 @@ use twinsite_protocol::types::store::{Answer, Asker, Query, StoreOp};
 use twinsite_protocol::{Event, Machine};
 
 use super::store::{self, Store};
-use super::{Cluster, Disk, Process, index, start};
+use super::{Cluster, Disk, Host, Process, index, start};
 use crate::common::poll;
 
 impl Cluster {
@@ -45,6 +45,12 @@ impl Cluster {
 
     pub(crate) fn completeness(&self, node: NodeId) -> Option<Completeness> {
         self.status(node).map(|status| status.completeness)
+    }
+
+    /// Gives the nodes' present runs that setting.
+    pub(crate) fn record_at_siblings(&mut self) {
+        let set = |host: Host| Host { node: host.node.recording_at_siblings(true), ..host };
+        self.hosts = std::mem::take(&mut self.hosts).into_iter().map(set).collect();
     }
 
     /// Lets a stopped node run on with the memory that it had.

@@ -76,13 +76,15 @@ impl Lanes {
         };
         let witnesses = settings.witnesses.iter().map(|witness| witness.id).collect();
         let options = NodeOptions { id: settings.id.with_lane(lane), witnesses, seed: self.seed };
+        let records_at_siblings = settings.record_at_sibling.unwrap_or(false);
         let port = self.ports.next().expect("every possible lane has a port");
         let file = self.settings_file.clone();
         let book = process::address_book(file, |now| (compression(&now), addresses(&now)));
         let failed = format!("the disk under {} has failed", settings.dir.display());
         let failure = process::spawn_lane(lane, async move || {
             let network = Network::on(port).with_address_book(book);
-            let node = Node::new(options, durable_state, last, clock::now());
+            let node = Node::new(options, durable_state, last, clock::now())
+                .recording_at_siblings(records_at_siblings);
             drive(node, network, environment).await.context(failed)
         })?;
         let fail = self.fail.clone();

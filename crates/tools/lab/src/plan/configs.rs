@@ -53,6 +53,7 @@ impl Configs<'_> {
             lanes: self.lanes,
             compress: self.compress,
             poll: self.poll,
+            record_at_sibling: None,
             cuts_file: Some(self.folder.cuts(member)),
             disk_faults_file: Some(self.folder.disk_faults(member)),
             nodes: self.nodes(member),

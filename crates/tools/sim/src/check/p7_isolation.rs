@@ -1,8 +1,10 @@
 //! P7: a site that reaches neither its peer nor the witness refuses writes.
 //!
 //! No lease excuses one, since every write has to reach a process outside the site before it commits.
+//! Only the setting `record_at_sibling` gives that up, for the length of a lease.
 
 use twinsite_protocol::types::ids::{Peer, Site};
+use twinsite_protocol::types::time::{LEASE, with_drift};
 
 use super::{Verdict, require};
 use crate::agenda::Time;
@@ -36,8 +38,9 @@ impl Isolation {
         let deaf =
             deaf.map(|since| ways_out(world, write.site()).map(heard).fold(since, Time::max));
         let since = mute.into_iter().chain(deaf).min();
+        let grace = if world.records_at_siblings { with_drift(LEASE) } else { Time::ZERO };
         require!(
-            since.is_none_or(|since| write.issued < since),
+            since.is_none_or(|since| write.issued < since + grace),
             "P7 an isolated site took a write",
             "{write}, alone since {since:.6?}"
         );

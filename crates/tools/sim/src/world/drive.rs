@@ -118,6 +118,7 @@ impl World {
         }
         let witnesses = self.topology.witnesses().collect();
         Node::new(NodeOptions { id, witnesses, seed }, durable_state, last, now)
+            .recording_at_siblings(self.records_at_siblings)
     }
 
     pub(super) fn submit(&mut self, node: NodeId, output: NodeOutput) {
