@@ -44,6 +44,14 @@ fn a_group_on_lanes_does_all_that_is_demanded_of_one_without() {
 }
 
 #[test]
+fn a_sibling_that_records_gives_up_no_more_than_it_says() {
+    for family in [Family::Availability, Family::WitnessStorms] {
+        let summary = sweep(0..SEEDS / 20, Options { record_at_sibling: true, ..only(family) }, 20);
+        assert_eq!(summary.failed(), 0, "{family:?}: {summary}");
+    }
+}
+
+#[test]
 fn every_promise_holds() {
     // Other families take 15% of these seeds, which leaves about `SEEDS` with random deployments.
     let summary = sweep(0..SEEDS * 100 / 85, Options::default(), 20);
