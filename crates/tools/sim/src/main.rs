@@ -70,8 +70,10 @@ fn parse_bug(name: &str) -> Result<Mutant, String> {
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
-    let Arguments { trace, heartbeats, scenario, lanes, strict, record_at_sibling, bug, .. } = arguments;
-    let options = Options { trace, heartbeats, family: scenario, lanes, strict, record_at_sibling, bug };
+    let Arguments { trace, heartbeats, scenario, lanes, strict, record_at_sibling, bug, .. } =
+        arguments;
+    let options =
+        Options { trace, heartbeats, family: scenario, lanes, strict, record_at_sibling, bug };
     let (text, passed) = match arguments.seed {
         Some(seed) if arguments.trace => {
             let run = twinsite_sim::run(seed, options);
