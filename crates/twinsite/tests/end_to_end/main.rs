@@ -34,6 +34,7 @@ mod scrub;
 mod siblings;
 mod space;
 mod splits;
+mod sibling;
 mod spreading;
 mod stolen_credentials;
 mod try_script;

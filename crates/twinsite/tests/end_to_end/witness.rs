@@ -1,10 +1,9 @@
-//! Replacing the witness under verified load, as the runbook says, and writing without waiting for it.
+//! Replacing the witness as the runbook says, and moving a node, under verified load.
 
 use std::fs;
 use std::net::TcpListener;
-use std::time::{Duration, Instant};
 
-use crate::harness::{Expect, Lab, Load, SITES, eventually};
+use crate::harness::{Expect, Lab, Load, SITES};
 
 /// Changes the first line of a process's settings that follows `after` and sets `key`.
 fn set(lab: &Lab, process: &str, after: &str, key: &str, value: &str) {
@@ -45,26 +44,31 @@ fn an_empty_witness_at_a_new_address_takes_over_with_no_restart_of_the_nodes() {
 }
 
 #[test]
-fn a_survivor_that_records_at_its_sibling_does_not_wait_for_the_witness() {
-    const TRIP: Duration = Duration::from_millis(200);
-    const WRITES: u32 = 100;
-    let lab = Lab::up(&format!("--nodes-per-site 2 --witness-rtt {}ms", TRIP.as_millis()));
-    for node in ["a-node-0", "a-node-1"] {
-        let path = lab.path(&format!("lab/config/{node}.toml"));
+fn a_node_at_a_new_address_is_found_with_no_restart_of_the_others() {
+    for (site, other) in [("a", "b"), ("b", "a")] {
+        let (lab, node) = (Lab::with_volume("8MiB"), format!("{site}-node-0"));
+        let host = Load::start(&lab, site, "v");
+        let old = lab.setting(&node, "listen");
+        let port = old.rsplit_once(':').unwrap().1;
         lab.control(&format!("kill {node}")).succeeds();
-        let settings = fs::read_to_string(&path).unwrap();
-        fs::write(path, format!("record_at_sibling = true\n{settings}")).unwrap();
+        let new = TcpListener::bind("127.0.7.2:0").unwrap().local_addr().unwrap().to_string();
+        let is_old = |it: &str| it.starts_with("127.") && it.ends_with(&format!(":{port}"));
+        for process in ["a-node-0", "b-node-0", "a-gateway-0", "b-gateway-0"] {
+            let path = lab.path(&format!("lab/config/{process}.toml"));
+            let text = fs::read_to_string(&path).unwrap();
+            let moved = |line: &str| {
+                let is_kept = |it| line.starts_with("metrics") || !is_old(it);
+                Vec::from_iter(line.split('"').map(|it| if is_kept(it) { it } else { &new }))
+                    .join("\"")
+            };
+            fs::write(path, Vec::from_iter(text.lines().map(moved)).join("\n")).unwrap();
+        }
         lab.control(&format!("start {node}")).succeeds();
+        lab.wait_in_sync();
+        lab.control(&format!("kill {other}")).succeeds();
+        lab.wait_alone_at("g", site);
+        host.wait_for_writes();
+        lab.control(&format!("start {other}")).succeeds();
+        host.finish(&lab);
     }
-    lab.admin("group create g --prefer a --copies-per-site 2").succeeds();
-    lab.admin("volume create v --group g --size 8MiB").succeeds();
-    lab.split(&[("g", "a")]);
-
-    let (mut host, began) = (lab.await_connection("a", "v"), Instant::now());
-    (0..WRITES).for_each(|block| host.write(u64::from(block) * 4096, &[7; 4096]).unwrap());
-    assert!(began.elapsed() < TRIP * WRITES, "they had time for a trip each");
-    eventually("the witness has counted them", || lab.group("g")["at_risk"]["writes"] == WRITES);
-    lab.control("heal a b").succeeds();
-    lab.wait_in_sync();
-    lab.expect_contents("b", "v", &[7; WRITES as usize * 4096]);
 }
