@@ -11,6 +11,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 ## A write's path
 - [far-write-without-early-acknowledgement](far-write-without-early-acknowledgement.md): the far site gets a write's number first, and journals once.
 - [writes-expire](writes-expire.md): why a write that failed can never land on top of a later one.
+- [contended-writes](contended-writes.md): one round trip for blocks that both sites rewrite, and for reads.
 - [small-writes-pass-bulk](small-writes-pass-bulk.md): keeping a journal's writes fast beside large ones.
 - [bulk-on-a-noisy-path](bulk-on-a-noisy-path.md): telling a hiccup from a queue.
 - [gateway-budget](gateway-budget.md): sharing a gateway's memory, so that one stalled group stops no other.
@@ -33,8 +34,10 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 ## Who may write
 - [fencing-writers](fencing-writers.md): how the log refuses the writes of a host that was detached or replaced. Grants have replaced this design.
 - [grants](grants.md): the log knows a writer by a name that outlives its connections.
+- [connecting-during-an-outage](connecting-during-an-outage.md): the manager names the size, and a grant that is issued late keeps its age.
 - [knowing-local-processes](knowing-local-processes.md): how a gateway knows a process, and how a hypervisor claims.
 - [grants-for-operators](grants-for-operators.md): showing holders, and refusing to delete a volume that is in use.
+- [sets-of-hosts](sets-of-hosts.md): attaching whole groups, and acts in bulk.
 
 ## Storage
 - [store-layout](store-layout.md): copied on write, not written in place.

@@ -6,8 +6,7 @@ mod stamps;
 use serde::Serialize;
 
 use super::*;
-use crate::log::reservations::Reservation;
-use crate::log::{Applied, Entry, FenceUpdate, Log};
+use crate::log::{Applied, Entry, FenceUpdate, Log, Place};
 use crate::types::extent::{Content, Extent, Piece, SECTOR};
 use crate::types::fence::{Attachment, AttachmentEpoch, Detachment, SEATS_MAX};
 use crate::types::ids::{Incarnation, VolumeId};
@@ -23,9 +22,18 @@ pub(in crate::log) struct Shard {
     requests: u64,
 }
 
-pub(super) fn taker(who: &Applicant, first_use: Index, has_waited: bool) -> Taker {
+fn taker(who: &Applicant, first_use: Index, has_waited: bool) -> Taker {
+    late_taker(who, first_use, has_waited, None)
+}
+
+pub(super) fn late_taker(
+    who: &Applicant,
+    first_use: Index,
+    has_waited: bool,
+    born: Option<Index>,
+) -> Taker {
     let Applicant { host, seat, .. } = who.clone();
-    Taker::Process { host, seat, first_use, has_waited, is_inherited: false }
+    Taker::Process { host, seat, first_use, has_waited, is_inherited: false, born }
 }
 
 impl Shard {
@@ -94,7 +102,7 @@ impl Shard {
     }
 
     pub(in crate::log) fn start(&mut self, who: &Applicant) -> (GrantId, FencingToken) {
-        let grant = self.change(FenceChange::Issue(who.clone())).unwrap();
+        let grant = self.change(FenceChange::Issue { applicant: who.clone(), born: None }).unwrap();
         (grant, who.token(grant, grant.number, WriterStamp::default()))
     }
 
@@ -137,7 +145,7 @@ impl Shard {
         self.commit(Entry::Write(write)).map(|it| assert!(matches!(it, Some(Applied::Write(..)))))
     }
 
-    fn status(&self) -> FenceStatus {
+    pub(super) fn status(&self) -> FenceStatus {
         self.log.fences()[&VOLUME].status().unwrap()
     }
 }
@@ -191,17 +199,30 @@ fn a_write_is_applied_once_although_dead_runs_of_its_gateway_come_in_between() {
 }
 
 #[test]
+fn a_change_never_gets_the_verdict_of_another_kind_that_has_taken_its_id() {
+    let mut shard = Shard::new(Access::Auto);
+    let (origin, connection) = (shard.origin(), Default::default());
+    let entry = |change| Entry::Change(FenceUpdate { origin, volume: VOLUME, change }.into());
+    shard.commit(entry(FenceChange::ReleaseStamp { connection })).unwrap();
+    assert_eq!(
+        shard
+            .commit(entry(FenceChange::Issue { applicant: local(), born: Default::default() }))
+            .err(),
+        Some(Failure::IdReused)
+    );
+}
+
+#[test]
 fn the_first_write_of_a_new_holder_never_has_a_place_before_the_last_of_the_former() {
     let mut shard = Shard::new(Access::Auto);
     let [old, new] = [(); 2].map(|()| shard.start(&local()).1);
     shard.take(old).unwrap();
     let mut write = shard.request(new, 0, 2);
-    shard.commit(Entry::Reserve(Reservation::of(&write))).unwrap();
-    write.place = Some(shard.now());
     shard.write(old, 0, 1).unwrap();
+    write.place = Some(Box::new(Place::Beneath { cover: shard.now(), kept: Vec::new() }));
     assert_eq!(shard.commit(Entry::Write(write.clone())).err(), Some(Failure::NotSeated));
     shard.take(new).unwrap();
-    assert_eq!(shard.commit(Entry::Write(write)).err(), Some(Failure::NotReserved));
+    assert_eq!(shard.commit(Entry::Write(write)).err(), Some(Failure::Uncovered));
 }
 
 #[test]
@@ -325,7 +346,7 @@ fn an_attachment_counts_only_once_the_log_has_the_detachment_before_it() {
 #[test]
 fn reads_wait_for_a_detachment_and_descriptions_for_all_that_another_member_may_have_answered() {
     let mut shard = Shard::new(Access::Auto);
-    let (origin, change) = (shard.origin(), FenceChange::Issue(local()));
+    let (origin, change) = (shard.origin(), FenceChange::Issue { applicant: local(), born: None });
     let write = Entry::Write(shard.request(FencingToken::default(), 99, 1));
     shard.log.append(Entry::Fence { volume: VOLUME, policy: Box::default() });
     let policy = shard.log.end().index;
@@ -368,8 +389,14 @@ fn a_process_from_before_the_upgrade_that_returns_after_a_detachment_cannot_writ
     let attachment = Attachment::Gateway(AttachmentEpoch(2), name, Detachment(1));
     for (is_inherited, verdict) in [(true, Fenced::Detached.into()), (false, Failure::Shared)] {
         let (token, first_use) = (shard.start(&Applicant { attachment, ..local() }).1, shard.now());
-        let taker =
-            Taker::Process { host: None, seat: None, first_use, has_waited: true, is_inherited };
+        let taker = Taker::Process {
+            host: None,
+            seat: None,
+            first_use,
+            has_waited: true,
+            is_inherited,
+            born: None,
+        };
         assert_eq!(shard.change(FenceChange::Take { token, taker }), Err(verdict));
     }
 }
