@@ -65,6 +65,7 @@ impl Simulation {
         let mut world =
             World::new(scenario.topology, scenario.medium, scenario.times_bulk(), rng, trace);
         world.witnesses_await_recall = scenario.recalls;
+        world.records_at_siblings = options.record_at_sibling;
         trace!(world, "seed", "{seed} {scenario:?}");
         Simulation {
             referee: Referee::default(),
@@ -384,6 +385,7 @@ impl Simulation {
         match effect {
             HostEffect::Greet(greeting) => sockets::on_greeting(world, evidence, id, greeting),
             HostEffect::Record(record) => sockets::record(world, evidence, id, record),
+            HostEffect::AskManager => sockets::vouch(world, evidence, id),
             HostEffect::Check(check, _) => sockets::check(world, evidence, id, check),
             HostEffect::Admitted | HostEffect::DropCheck(_) => {}
             HostEffect::Done { tag, result, .. } => {

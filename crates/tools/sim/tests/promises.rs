@@ -44,6 +44,14 @@ fn a_group_on_lanes_does_all_that_is_demanded_of_one_without() {
 }
 
 #[test]
+fn a_sibling_that_records_gives_up_no_more_than_it_says() {
+    for family in [Family::Availability, Family::WitnessStorms] {
+        let summary = sweep(0..SEEDS / 20, Options { record_at_sibling: true, ..only(family) }, 20);
+        assert_eq!(summary.failed(), 0, "{family:?}: {summary}");
+    }
+}
+
+#[test]
 fn every_promise_holds() {
     // Other families take 15% of these seeds, which leaves about `SEEDS` with random deployments.
     let summary = sweep(0..SEEDS * 100 / 85, Options::default(), 20);
@@ -166,6 +174,15 @@ fn a_write_that_its_host_has_left_does_not_land_on_those_of_a_new_connection() {
 }
 
 #[test]
+fn blocks_that_both_sites_rewrite_keep_their_order() {
+    let summary = sweep(0..SEEDS / 6, only(Family::HotBlocks), 20);
+    assert_eq!(summary.failed(), 0, "{summary}");
+    for state in ["write Beneath", "write Overtaken", "write Uncovered", "write CoverDenied"] {
+        assert!(summary.reach.seeds(state) > 0, "no seed reached {state}\n{}", summary.reach);
+    }
+}
+
+#[test]
 fn a_stopped_clock_gives_no_stale_answer() {
     let summary = sweep(0..SEEDS / 6, only(Family::StoppedClocks), 20);
     assert_eq!(summary.failed(), 0, "{summary}");
@@ -248,6 +265,10 @@ fn every_deliberate_bug_is_caught() {
             | Mutant::WriteWithComplements
             | Mutant::AdmitPartOfSite => Family::CrossedShards,
             Mutant::KeepLateWrites | Mutant::ExpireByClockAlone => Family::StoppedClocks,
+            Mutant::EchoIsYes
+            | Mutant::IgnoreVoidCover
+            | Mutant::NoteOnlyLoggedWrites
+            | Mutant::PassWaitingWrites => Family::HotBlocks,
             Mutant::IgnoreStamp => Family::Failovers,
             Mutant::OutlivePromotion => Family::LostTakeovers,
             Mutant::IgnoreDeficit => Family::Slowness,

@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod bad_sectors;
+mod bulk;
 mod catalog;
 mod claims;
 mod clients;
@@ -30,6 +31,7 @@ mod rollbacks;
 mod rolling_restart;
 mod rotation;
 mod scrub;
+mod sibling;
 mod siblings;
 mod space;
 mod splits;

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use twinsite_protocol::mutants::{self, Mutant};
 
-use super::{DIRECT_ALIGN, DiskError, FileId, FileKind, ReadDisk};
+use super::{DIRECT_ALIGN, DiskError, FileId, ReadDisk};
 
 /// The pause before the first retry. Each later pause is twice as long as the one before.
 const FIRST_PAUSE: Duration = Duration::from_millis(8);
@@ -102,9 +102,8 @@ pub(super) fn retry<D: ReadDisk>(
 
 /// Whether anything can be read from the journal and, if `file` is part of the store, from that.
 fn works(disk: &mut impl ReadDisk, file: FileId) -> Result<bool, DiskError> {
-    let in_store = matches!(file.kind(), FileKind::Data | FileKind::Index);
     Ok(reads_any(disk, FileId::Ring, JOURNAL_PROBES)?
-        && (!in_store || reads_any(disk, file, STORE_PROBES)?))
+        && (!file.is_heap() || reads_any(disk, file, STORE_PROBES)?))
 }
 
 fn reads_any(disk: &mut impl ReadDisk, file: FileId, offsets: [u64; 3]) -> Result<bool, DiskError> {

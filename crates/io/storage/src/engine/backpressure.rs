@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 /// The fraction of the free space that the journal may use before the checkpoint has written
 /// anything.
 const HEAD_START: f64 = 0.35;
-/// The fraction that is kept for the time between the checkpoint's last data block and its end.
+/// The fraction that is kept for the time between the checkpoint's last write and its end.
 const RESERVE: f64 = 0.15;
 
 /// The space that the journal has used during this checkpoint, as a fraction of what it is allowed
@@ -39,36 +39,44 @@ impl Pressure {
 pub(super) struct CheckpointBackpressure {
     room: AtomicU64,
     room_at_start: AtomicU64,
-    /// The data bytes that the checkpoint must write in total, of which `written` are done.
-    data_bytes: AtomicU64,
+    /// An estimate of the bytes that the checkpoint must write, of which `written` are done.
+    total: AtomicU64,
     written: AtomicU64,
 }
 
 impl CheckpointBackpressure {
+    /// The pressure on the journal. It may use the reserve once the estimate has been written.
     pub(super) fn pressure(&self) -> Pressure {
-        let [room, at_start, data_bytes, written] =
-            [&self.room, &self.room_at_start, &self.data_bytes, &self.written]
+        let is_writing = self.written.load(Relaxed) < self.total.load(Relaxed);
+        if is_writing { self.lag() } else { Pressure(0.0) }
+    }
+
+    /// The pressure on the checkpoint, which lasts until it has ended.
+    pub(super) fn lag(&self) -> Pressure {
+        let [room, at_start, total, written] =
+            [&self.room, &self.room_at_start, &self.total, &self.written]
                 .map(|bytes| bytes.load(Relaxed) as f64);
-        if written >= data_bytes {
-            return Pressure(0.0);
-        }
-        let allowed = HEAD_START + (1.0 - HEAD_START - RESERVE) * written / data_bytes;
+        let progress = (written / total.max(1.0)).min(1.0);
+        let allowed = HEAD_START + (1.0 - HEAD_START - RESERVE) * progress;
         Pressure((at_start - room) / (allowed * at_start).max(1.0))
     }
 
+    pub(super) fn written(&self) -> u64 {
+        self.written.load(Relaxed)
+    }
+
     pub(super) fn is_ahead(&self) -> bool {
-        self.written.load(Relaxed) < self.data_bytes.load(Relaxed)
-            && self.pressure() < Pressure::LOW
+        self.written.load(Relaxed) < self.total.load(Relaxed) && self.pressure() < Pressure::LOW
     }
 
     pub(super) fn set_room(&self, room: u64) {
         self.room.store(room, Relaxed);
     }
 
-    pub(super) fn start(&self, data_bytes: u64) {
+    pub(super) fn start(&self, total: u64) {
         self.room_at_start.store(self.room.load(Relaxed), Relaxed);
         self.written.store(0, Relaxed);
-        self.data_bytes.store(data_bytes, Relaxed);
+        self.total.store(total, Relaxed);
     }
 
     pub(super) fn advance(&self, bytes: u64) {
@@ -76,7 +84,7 @@ impl CheckpointBackpressure {
     }
 
     pub(super) fn finish(&self) {
-        self.data_bytes.store(0, Relaxed);
+        self.total.store(0, Relaxed);
     }
 }
 

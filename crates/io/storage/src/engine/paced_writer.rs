@@ -1,14 +1,14 @@
 //! Paces a checkpoint's writes, so that they add little latency to the journal.
 //!
 //! A journal write queues behind whatever the disk has been given already. The checkpoint therefore
-//! gives the disk one short **burst** at a time, and prepares the next while that one is written.
+//! gives the disk one short **burst** at a time.
 
 use std::time::Duration;
 
 use twinsite_protocol::types::extent::BLOCK;
 
 use super::backpressure::CheckpointBackpressure;
-use crate::disk::{Disk, DiskError, FileDisk, FileId, FileKind, ReadDisk};
+use crate::disk::{Disk, DiskError, FileDisk, FileId, ReadDisk};
 
 /// The extra cost of a non-sequential write. Costs are in units of the time to transfer one block.
 const SEEK: u64 = 4;
@@ -21,7 +21,7 @@ const BURST_MAX: u64 = 1024;
 /// The pause after each burst while the checkpoint is ahead of the journal.
 const REST: Duration = Duration::from_micros(500);
 
-/// A [`Disk`] that starts writeback after each burst, and reports the checkpoint's progress.
+/// A [`Disk`] that sends its writes in bursts, and reports the checkpoint's progress.
 pub(super) struct PacedWriter<'a> {
     disk: &'a mut FileDisk,
     backpressure: &'a CheckpointBackpressure,
@@ -41,7 +41,7 @@ impl<'a> PacedWriter<'a> {
     /// The cost at which a burst ends. It grows geometrically with pressure, so mild pressure adds
     /// little latency.
     fn burst(&self) -> u64 {
-        let growth = ((BURST_MAX / BURST_MIN) as f64).powf(self.backpressure.pressure().urgency());
+        let growth = ((BURST_MAX / BURST_MIN) as f64).powf(self.backpressure.lag().urgency());
         (BURST_MIN as f64 * growth) as u64
     }
 }
@@ -64,9 +64,7 @@ impl Disk for PacedWriter<'_> {
     fn write_at(&mut self, file: FileId, offset: u64, data: &[u8]) -> Result<(), DiskError> {
         self.disk.write_at(file, offset, data)?;
         let len = data.len() as u64;
-        if file.kind() == FileKind::Data {
-            self.backpressure.advance(len);
-        }
+        self.backpressure.advance(len);
         let continued = self.ends.extract_if(.., |(it, _)| *it == file).next();
         self.work += len / BLOCK + if continued == Some((file, offset)) { 0 } else { SEEK };
         self.ends.push((file, offset + len));
