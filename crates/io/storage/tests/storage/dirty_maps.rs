@@ -50,7 +50,8 @@ fn whole(state: &DurableState) -> Vec<u8> {
 impl Survivor {
     fn new() -> Survivor {
         let mut disk = SimDisk::new();
-        let mut survivor = Survivor { node: open(&mut disk), disk, group: GROUP, writes: 0, journalled: None };
+        let mut survivor =
+            Survivor { node: open(&mut disk), disk, group: GROUP, writes: 0, journalled: None };
         survivor.join(GROUP);
         survivor
     }
