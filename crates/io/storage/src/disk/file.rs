@@ -2,8 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::{self, IoSliceMut};
-use std::num::NonZero;
+use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -11,11 +10,13 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
-use rustix::fs::{Advice, FallocateFlags, FsWord, Mode, OFlags};
-use rustix::io::{Errno, ReadWriteFlags, preadv2};
+use rustix::fs::{Advice, FallocateFlags, FlockOperation, FsWord, Mode, OFlags};
+use rustix::io::Errno;
 use twinsite_protocol::types::extent::BLOCK;
 
+use super::batch::Transfer;
 use super::health::Access;
+use super::queue::{Queue, READS_AT_ONCE};
 use super::{Disk, DiskError, FileId, FileKind, Health, ReadDisk, Wanted, batch};
 use crate::folder::LANE_PREFIX;
 
@@ -26,12 +27,16 @@ pub(crate) const DIRECT_ALIGN: usize = 4096;
 /// one.
 const JOURNAL_STEP: usize = 4 << 20;
 
+/// How many writes to the store are in flight at once.
+const WRITES_AT_ONCE: usize = 64;
+
 const TMPFS_MAGIC: FsWord = 0x0102_1994;
 
 /// A folder on a real file system. Clones share their open files, so each thread may have its own.
 ///
 /// The journal's files are opened for direct, synchronous writes, which makes a batch one system
-/// call. Their offsets and lengths must be multiples of 4 KiB. A write that finds the disk full
+/// call. The store's are direct too, unless the folder is in memory, and requests to them are sent in
+/// batches. In both, offsets and lengths must be multiples of 4 KiB. A write that finds the disk full
 /// waits for space, so this type never returns [`DiskError::Full`].
 #[derive(Clone)]
 pub struct FileDisk {
@@ -40,6 +45,7 @@ pub struct FileDisk {
     health: Option<Arc<Health>>,
     is_in_memory: bool,
     bounce: Vec<u8>,
+    queue: Queue,
 }
 
 impl FileDisk {
@@ -50,7 +56,8 @@ impl FileDisk {
     pub(crate) fn watched(dir: &Path, health: Arc<Health>) -> FileDisk {
         let is_in_memory = rustix::fs::statfs(dir).is_ok_and(|it| it.f_type == TMPFS_MAGIC);
         let (dir, health) = (Arc::new(dir.into()), Some(health));
-        FileDisk { dir, open: Arc::default(), health, is_in_memory, bounce: Vec::new() }
+        let (open, bounce, queue) = Default::default();
+        FileDisk { dir, open, health, is_in_memory, bounce, queue }
     }
 
     /// If the folder is on tmpfs, a view of it that never waits: it fails when it lacks space, has no
@@ -64,6 +71,10 @@ impl FileDisk {
 
     pub(crate) fn is_in_memory(&self) -> bool {
         self.is_in_memory
+    }
+
+    fn is_queued(&self, id: FileId) -> bool {
+        id.is_heap() && !self.is_in_memory
     }
 
     fn watch<T>(
@@ -93,16 +104,19 @@ impl FileDisk {
             let flags = flags | create | OFlags::RDWR | OFlags::CLOEXEC;
             rustix::fs::open(self.path(id), flags, Mode::from_raw_mode(0o600))
         };
+        let direct = |flags| match open(flags | OFlags::DIRECT) {
+            Err(Errno::INVAL) => open(flags),
+            other => other,
+        };
         let file = match id.kind() {
-            FileKind::Journal => match open(OFlags::DSYNC | OFlags::DIRECT) {
-                Err(Errno::INVAL) => open(OFlags::DSYNC)?,
-                other => other?,
-            },
+            FileKind::Journal => direct(OFlags::DSYNC)?,
+            _ if self.is_queued(id) => direct(OFlags::empty())?,
             _ => open(OFlags::empty())?,
         };
-        if matches!(id.kind(), FileKind::Data | FileKind::Index) {
-            // Adjacent blocks in these files are often unrelated, so kernel read-ahead would be
-            // wasted.
+        if self.is_queued(id) {
+            // See `await_earlier_writes`.
+            rustix::fs::flock(&file, FlockOperation::LockShared)?;
+            // Without direct I/O, the kernel would read ahead into unrelated blocks.
             rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
         }
         Ok(self.open_files().entry(id).or_insert(Arc::new(file.into())).clone())
@@ -137,10 +151,75 @@ impl FileDisk {
             .map_err(|error| failed("write", &self.path(id), error))
     }
 
-    /// Waits for the writeback that the last call started, and starts it for the writes made since.
-    /// This only paces the writes, and nothing is durable before a sync. Like a sync, it must not
-    /// be retried if it fails.
-    pub(crate) fn write_behind(&self, id: FileId) -> Result<(), DiskError> {
+    /// Sends the queued writes to the disk, and waits for them.
+    fn send_writes(&mut self) -> Result<(), DiskError> {
+        let mut queue = std::mem::take(&mut self.queue);
+        let sent = self.write_all(queue.writes().collect());
+        queue.forget_writes();
+        self.queue = queue;
+        sent
+    }
+
+    /// A write that fails among the others is repeated by itself, which tells why, and waits for space.
+    fn write_all(&self, mut writes: Vec<(Wanted, &mut [u8])>) -> Result<(), DiskError> {
+        let open = |(it, _): &(Wanted, _)| self.open(it.file, OFlags::CREATE);
+        let mut done = vec![false; writes.len()];
+        if writes.len() > 1
+            && let Ok(files) = self
+                .watch(Access::Write, || writes.iter().map(open).collect::<io::Result<Vec<_>>>())
+        {
+            let mut all =
+                Vec::from_iter(writes.iter_mut().zip(&files).map(|((it, buffer), file)| {
+                    Transfer { file, offset: it.offset, buffer, is_write: true, is_done: false }
+                }));
+            batch::transfer_all(&mut all, WRITES_AT_ONCE, &|wait| self.watch(Access::Write, wait));
+            done = all.iter().map(|it| it.is_done).collect();
+        }
+        let mut left = writes.iter().zip(done).filter(|(_, is_done)| !is_done);
+        left.try_for_each(|((it, data), _)| self.write(it.file, it.offset, data, Access::Write))
+    }
+
+    fn send_writes_in(&mut self, range: &Wanted) -> Result<(), DiskError> {
+        if self.queue.has_write_in(range) { self.send_writes() } else { Ok(()) }
+    }
+
+    /// Returns a block that has been [announced](ReadDisk::prefetch), having read it with others.
+    fn read_announced(&mut self, id: FileId, offset: u64) -> Option<&Bytes> {
+        if self.queue.fetched((id, offset)).is_none()
+            && let batch @ [_, _, ..] = &self.queue.take_batch((id, offset))[..]
+        {
+            for (it, block) in batch.iter().zip(self.read_all(batch, READS_AT_ONCE)) {
+                block.into_iter().for_each(|block| self.queue.keep((it.file, it.offset), block));
+            }
+        }
+        self.queue.fetched((id, offset))
+    }
+
+    /// Waits until no write of an earlier process is in flight, since it could land on a later one.
+    ///
+    /// A process that is killed does not wait for its ring, so the folder's lock goes too soon. But each
+    /// write in the ring keeps its file open, and with that the shared lock on the file.
+    pub(crate) fn await_earlier_writes(&self) -> Result<(), DiskError> {
+        let wait = || {
+            for entry in std::fs::read_dir(&*self.dir)? {
+                let entry = entry?;
+                let name = entry.file_name().to_string_lossy().into_owned();
+                if name.starts_with("data.") || name.starts_with("index") {
+                    let file = File::options().read(true).write(true).open(entry.path())?;
+                    file.lock().and_then(|()| file.unlock())?;
+                }
+            }
+            Ok(())
+        };
+        self.watch(Access::Other, wait)
+            .map_err(|error| failed("lock the files in", &self.dir, error))
+    }
+
+    /// Sends the writes that have been made. Without direct I/O, it waits only for the writeback that
+    /// the last call started. Nothing is durable before a sync, and like a sync it must not be retried
+    /// if it fails.
+    pub(crate) fn write_behind(&mut self, id: FileId) -> Result<(), DiskError> {
+        self.send_writes()?;
         self.if_present(id, Access::Sync, write_behind)
             .map(drop)
             .map_err(|error| failed("sync", &self.path(id), error))
@@ -155,7 +234,7 @@ impl FileDisk {
             .map_err(|error| failed("shorten", &self.path(id), error))
     }
 
-    /// A view of the disk whose reads succeed only from the page cache, and never block.
+    /// A view of the disk whose reads never block, and so succeed only if the folder is in memory.
     pub(crate) fn cached(&self) -> impl ReadDisk {
         Cached(self)
     }
@@ -173,7 +252,15 @@ impl FileDisk {
 
 impl ReadDisk for FileDisk {
     fn read_at(&mut self, id: FileId, offset: u64, buffer: &mut [u8]) -> Result<(), DiskError> {
-        if id.kind() != FileKind::Journal {
+        if self.is_queued(id) {
+            self.send_writes_in(&Wanted { file: id, offset, len: buffer.len() })?;
+            if buffer.len() == BLOCK as usize
+                && let Some(block) = self.read_announced(id, offset)
+            {
+                buffer.copy_from_slice(block);
+                return Ok(());
+            }
+        } else if id.kind() != FileKind::Journal {
             return self.read(id, offset, buffer);
         }
         for (part, offset) in buffer.chunks_mut(JOURNAL_STEP).zip((offset..).step_by(JOURNAL_STEP))
@@ -186,6 +273,10 @@ impl ReadDisk for FileDisk {
     }
 
     fn read_all(&mut self, wanted: &[Wanted], depth: usize) -> Vec<Option<Bytes>> {
+        // Sending that write could fail, which only `read_at` can report.
+        if wanted.iter().any(|it| self.queue.has_write_in(it)) {
+            return vec![None; wanted.len()];
+        }
         let place = |it: &Wanted| Ok((self.open(it.file, OFlags::empty())?, it.offset, it.len));
         match self.watch(Access::Other, || wanted.iter().map(place).collect::<io::Result<Vec<_>>>())
         {
@@ -194,14 +285,10 @@ impl ReadDisk for FileDisk {
         }
     }
 
-    /// Errors are ignored here, because the read that follows will report them.
     fn prefetch(&mut self, id: FileId, offset: u64) {
-        if self.is_in_memory {
-            return;
+        if self.is_queued(id) {
+            self.queue.announce((id, offset));
         }
-        let len = NonZero::new(BLOCK);
-        let advise = |file: &File| Ok(rustix::fs::fadvise(file, offset, len, Advice::WillNeed)?);
-        self.if_present(id, Access::Other, advise).ok();
     }
 
     fn pause(&mut self, length: Duration) {
@@ -211,6 +298,11 @@ impl ReadDisk for FileDisk {
 
 impl Disk for FileDisk {
     fn write_at(&mut self, id: FileId, offset: u64, data: &[u8]) -> Result<(), DiskError> {
+        if self.is_queued(id) {
+            self.send_writes_in(&Wanted { file: id, offset, len: data.len() })?;
+            let is_full = self.queue.add_write(id, offset, data);
+            return if is_full { self.send_writes() } else { Ok(()) };
+        }
         if id.kind() != FileKind::Journal {
             return self.write(id, offset, data, Access::Write);
         }
@@ -228,6 +320,7 @@ impl Disk for FileDisk {
     }
 
     fn punch(&mut self, id: FileId, offset: u64, len: u64) -> Result<(), DiskError> {
+        self.send_writes()?;
         let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
         self.if_present(id, Access::Other, |file| {
             match rustix::fs::fallocate(file, flags, offset, len) {
@@ -256,12 +349,15 @@ impl Disk for FileDisk {
         if id.kind() == FileKind::Journal && self.open_files().contains_key(&id) {
             return Ok(());
         }
+        self.send_writes()?;
+        self.queue.forget_reads();
         self.if_present(id, Access::Sync, File::sync_data)
             .map(drop)
             .map_err(|error| failed("sync", &self.path(id), error))
     }
 
     fn size(&mut self, id: FileId) -> Result<Option<u64>, DiskError> {
+        self.send_writes()?;
         match self.watch(Access::Other, || std::fs::metadata(self.path(id))) {
             Ok(metadata) => Ok(Some(metadata.len())),
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
@@ -315,13 +411,9 @@ struct Cached<'a>(&'a FileDisk);
 
 impl ReadDisk for Cached<'_> {
     fn read_at(&mut self, id: FileId, offset: u64, buffer: &mut [u8]) -> Result<(), DiskError> {
-        let (len, file) = (buffer.len(), self.0.open_files().get(&id).cloned());
-        let buffers = &mut [IoSliceMut::new(buffer)];
-        // tmpfs never waits, and refuses the flag.
-        let flags =
-            if self.0.is_in_memory { ReadWriteFlags::empty() } else { ReadWriteFlags::NOWAIT };
-        match file.map(|file| preadv2(&*file, buffers, offset, flags)) {
-            Some(Ok(read)) if read == len => Ok(()),
+        let file = self.0.is_in_memory.then(|| self.0.open_files().get(&id).cloned()).flatten();
+        match file.map(|file| file.read_at(buffer, offset)) {
+            Some(Ok(read)) if read == buffer.len() => Ok(()),
             _ => Err(DiskError::Failed {
                 action: "read",
                 name: String::new(),
@@ -343,10 +435,17 @@ fn is_of_the_medium(error: &io::Error) -> bool {
 }
 
 fn read_until_end(file: &File, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
+    let is_end = |at: u64| file.metadata().map(|file| at >= file.len());
     let mut done = 0;
     while done < buffer.len() {
         match file.read_at(&mut buffer[done..], offset + done as u64) {
             Ok(0) => break,
+            // With direct I/O, a further read from there may be refused.
+            Ok(len)
+                if !len.is_multiple_of(DIRECT_ALIGN) && is_end(offset + (done + len) as u64)? =>
+            {
+                return Ok(done + len);
+            }
             Ok(len) => done += len,
             Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
             Err(error) => return Err(error),
@@ -375,6 +474,72 @@ fn failed(action: &'static str, path: &Path, reason: io::Error) -> DiskError {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    const DATA: FileId = FileId::Data(0);
+
+    /// The folder of the test's program is on a real file system, which that for temporary files may not be.
+    fn folder() -> tempfile::TempDir {
+        tempfile::tempdir_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap()
+    }
+
+    fn block_at(disk: &mut FileDisk, block: u64) -> [u8; BLOCK as usize] {
+        let mut bytes = [9; _];
+        disk.read_at(DATA, block * BLOCK, &mut bytes).unwrap();
+        bytes
+    }
+
+    #[test]
+    fn every_read_sees_the_last_write_whatever_has_been_queued_or_announced() {
+        const BLOCKS: u64 = 300;
+        let (dir, mut expected) = (folder(), [0; BLOCKS as usize]);
+        let mut disk = FileDisk::new(dir.path());
+        for step in 0..6000u64 {
+            let noise = crate::checksum::of_bytes(0, &step.to_le_bytes());
+            let (block, byte) = ((noise >> 32) % BLOCKS, (noise >> 16) as u8);
+            match noise % 1000 {
+                0 => disk.sync(DATA).unwrap(),
+                1..100 => {
+                    let run =
+                        &mut expected[block as usize..BLOCKS.min(block + 1 + step % 3) as usize];
+                    run.fill(byte);
+                    disk.write_at(DATA, block * BLOCK, &vec![byte; run.len() * 4096]).unwrap();
+                }
+                100..500 => disk.prefetch(DATA, block * BLOCK),
+                _ => assert!(block_at(&mut disk, block) == [expected[block as usize]; _], "{step}"),
+            }
+        }
+        disk.sync(DATA).unwrap();
+        let other = &mut disk.clone();
+        assert!((0..).zip(expected).all(|(block, byte)| block_at(other, block) == [byte; _]));
+    }
+
+    #[test]
+    fn the_store_bypasses_the_page_cache_and_reads_zeros_beyond_an_uneven_end() {
+        let dir = folder();
+        let mut disk = FileDisk::new(dir.path());
+        std::fs::write(disk.path(DATA), [1; 5000]).unwrap();
+        let block = block_at(&mut disk, 1);
+        assert!(block[..904] == [1; 904] && block[904..] == [0; 3192]);
+        let flags = rustix::fs::fcntl_getfl(disk.open(DATA, OFlags::empty()).unwrap()).unwrap();
+        let direct = rustix::fs::open(disk.path(DATA), OFlags::DIRECT, Mode::empty());
+        assert_eq!(flags.contains(OFlags::DIRECT), direct.is_ok() && !disk.is_in_memory);
+        assert_eq!(disk.cached().read_at(DATA, 0, &mut [0; 4096]).is_ok(), disk.is_in_memory);
+    }
+
+    #[test]
+    fn a_start_waits_until_the_last_process_has_no_file_of_the_store_open() {
+        let dir = folder();
+        let (earlier, later) = (FileDisk::new(dir.path()), FileDisk::new(dir.path()));
+        let in_flight = earlier.open(FileId::IndexCopy(3), OFlags::CREATE).unwrap();
+        drop(earlier);
+        std::thread::scope(|scope| {
+            let start = scope.spawn(|| later.await_earlier_writes());
+            std::thread::sleep(Duration::from_millis(200));
+            assert!(later.is_in_memory || !start.is_finished());
+            drop(in_flight);
+            start.join().unwrap().unwrap();
+        });
+    }
 
     #[test]
     fn every_error_by_which_linux_reports_a_bad_sector_counts_as_one() {

@@ -7,8 +7,7 @@ mod stamps;
 use serde::Serialize;
 
 use super::*;
-use crate::log::reservations::Reservation;
-use crate::log::{Applied, Entry, FenceUpdate, Log};
+use crate::log::{Applied, Entry, FenceUpdate, Log, Place};
 use crate::types::extent::{Content, Extent, Piece, SECTOR};
 use crate::types::fence::{Attachment, AttachmentEpoch, Detachment, SEATS_MAX};
 use crate::types::ids::{Incarnation, VolumeId};
@@ -201,17 +200,30 @@ fn a_write_is_applied_once_although_dead_runs_of_its_gateway_come_in_between() {
 }
 
 #[test]
+fn a_change_never_gets_the_verdict_of_another_kind_that_has_taken_its_id() {
+    let mut shard = Shard::new(Access::Auto);
+    let (origin, connection) = (shard.origin(), Default::default());
+    let entry = |change| Entry::Change(FenceUpdate { origin, volume: VOLUME, change }.into());
+    shard.commit(entry(FenceChange::ReleaseStamp { connection })).unwrap();
+    assert_eq!(
+        shard
+            .commit(entry(FenceChange::Issue { applicant: local(), born: Default::default() }))
+            .err(),
+        Some(Failure::IdReused)
+    );
+}
+
+#[test]
 fn the_first_write_of_a_new_holder_never_has_a_place_before_the_last_of_the_former() {
     let mut shard = Shard::new(Access::Auto);
     let [old, new] = [(); 2].map(|()| shard.start(&local()).1);
     shard.take(old).unwrap();
     let mut write = shard.request(new, 0, 2);
-    shard.commit(Entry::Reserve(Reservation::of(&write))).unwrap();
-    write.place = Some(shard.now());
     shard.write(old, 0, 1).unwrap();
+    write.place = Some(Box::new(Place::Beneath { cover: shard.now(), kept: Vec::new() }));
     assert_eq!(shard.commit(Entry::Write(write.clone())).err(), Some(Failure::NotSeated));
     shard.take(new).unwrap();
-    assert_eq!(shard.commit(Entry::Write(write)).err(), Some(Failure::NotReserved));
+    assert_eq!(shard.commit(Entry::Write(write)).err(), Some(Failure::Uncovered));
 }
 
 #[test]
