@@ -7,6 +7,8 @@
 //! that needs one after another holds the stamp first, each time for longer. A large write that is
 //! refused holds it at once, because each refusal wastes all of that write which is on its way.
 
+use std::time::Duration;
+
 use super::calls::{Call, Question};
 use super::shared::{Link, Shared};
 use crate::gateway::Tag;
@@ -29,17 +31,28 @@ fn head_start(bytes: u64) -> usize {
     }
 }
 
+const PAUSE_MIN: Duration = Duration::from_millis(1);
+
 /// Another connection's hold on the stamp, and when this one first met a hold.
 #[derive(Clone, Copy)]
 struct Wait {
     stamp: WriterStamp,
     hold: StampHold,
     since: Instant,
+    /// When the log is asked next. Most holds are released long before they end.
+    ask_at: Instant,
 }
 
 impl Wait {
-    fn end(self) -> Instant {
-        self.since + self.hold.duration()
+    /// Each pause is as long as the wait so far.
+    fn new(now: Instant, stamp: WriterStamp, hold: StampHold, since: Instant) -> Wait {
+        let ask_at = (now + now.since(since).max(PAUSE_MIN)).min(since + hold.duration());
+        Wait { stamp, hold, since, ask_at }
+    }
+
+    /// The hold, if it will have been waited out by then.
+    fn served(self) -> Option<StampHold> {
+        (self.ask_at >= self.since + self.hold.duration()).then_some(self.hold)
     }
 }
 
@@ -119,7 +132,7 @@ impl Stamps {
         match self.step {
             _ if self.has_started && self.token.stamp == newest => return Ok(true),
             Step::Idle if !self.has_started => self.start(shared, link, None),
-            Step::Waiting(wait) if now >= wait.end() => self.start(shared, link, Some(wait)),
+            Step::Waiting(wait) if now >= wait.ask_at => self.start(shared, link, Some(wait)),
             Step::Idle if self.absent_at >= Some(since) => return Err(Failure::OldStamp(newest)),
             Step::Idle => self.renew(shared, link, checks),
             _ => {}
@@ -129,7 +142,7 @@ impl Stamps {
 
     fn start(&mut self, shared: &mut Shared, link: Link, wait: Option<Wait>) {
         let (token, stamp) = (self.token, WriterStamp(shared.rng.next_u32()));
-        let (known, waited) = (Some(token.stamp), wait.map(|it| (it.stamp, it.hold)));
+        let (known, waited) = (Some(token.stamp), wait.map(|it| (it.stamp, it.served())));
         self.step = Step::Starting(stamp, wait);
         shared.ask(
             link,
@@ -174,11 +187,11 @@ impl Stamps {
                 *shared.newest_stamp(link) = current;
             }
             (Step::Starting(_, waited), Err(Failure::StampHeld(stamp, hold)))
-                if waited.is_none_or(|it| it.hold < hold) =>
+                if waited.and_then(Wait::served) < Some(hold) =>
             {
-                let wait = Wait { stamp, hold, since: waited.map_or(now, |it| it.since) };
+                let wait = Wait::new(now, stamp, hold, waited.map_or(now, |it| it.since));
                 self.step = Step::Waiting(wait);
-                shared.wake_at(wait.end(), link);
+                shared.wake_at(wait.ask_at, link);
             }
             (Step::Holding, Err(Failure::OldStamp(held))) => {
                 *shared.newest_stamp(link) = held;

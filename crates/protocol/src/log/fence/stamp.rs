@@ -19,13 +19,13 @@ impl Stamp {
         &mut self,
         known: Option<WriterStamp>,
         stamp: WriterStamp,
-        waited: Option<(WriterStamp, StampHold)>,
+        waited: Option<(WriterStamp, Option<StampHold>)>,
     ) -> Result<(), Failure> {
         let before = self.current;
         if waited.is_some_and(|(held, _)| held != before) {
             return Err(Failure::OldStamp(before));
         }
-        if let Some(hold) = self.hold.filter(|hold| Some(*hold) > waited.map(|it| it.1)) {
+        if let Some(hold) = self.hold.filter(|hold| Some(*hold) > waited.and_then(|it| it.1)) {
             return Err(Failure::StampHeld(before, hold));
         }
         (self.current, self.hold) = (stamp, None);

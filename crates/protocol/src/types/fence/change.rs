@@ -64,11 +64,12 @@ pub enum FenceChange {
     ///
     /// If the stamp is held, the answer is `StampHeld`. The gateway then waits, and names that
     /// answer in `waited`. If another new writer has changed the stamp by then, that serves both.
+    /// It names no hold if it asks early, in case that has been released.
     StartWriting {
         token: FencingToken,
         known: Option<WriterStamp>,
         stamp: WriterStamp,
-        waited: Option<(WriterStamp, StampHold)>,
+        waited: Option<(WriterStamp, Option<StampHold>)>,
     },
     /// Holds the current stamp, unless `token` is fenced. The answer `OldStamp` names that stamp.
     HoldStamp { token: FencingToken, connection: ConnectionNonce, hold: StampHold },

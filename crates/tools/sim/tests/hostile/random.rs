@@ -100,7 +100,7 @@ fn any_fence_change(rng: &mut StdRng) -> FenceChange {
     match rng.random_range(0..10) {
         0 => FenceChange::Issue { applicant, born: flag.then_some(grant) },
         1 => {
-            let waited = rng.random_bool(0.5).then_some((stamp, StampHold::Short));
+            let waited = rng.random_bool(0.5).then_some((stamp, flag.then_some(StampHold::Short)));
             FenceChange::StartWriting { token, known: Some(stamp), stamp, waited }
         }
         2 => FenceChange::HoldStamp { token, connection, hold: StampHold::Short },

@@ -154,6 +154,26 @@ fn a_large_write_holds_the_stamp_from_its_first_refusal_until_it_is_answered() {
 }
 
 #[test]
+fn a_new_writer_waits_for_a_hold_until_that_is_released_or_has_ended() {
+    for is_released in [true, false] {
+        let mut fixture = Fixture::new(Access::Shared);
+        let (token, connection, hold) =
+            (FencingToken::default(), Default::default(), StampHold::Short);
+        fixture.judge(FenceChange::HoldStamp { token, connection, hold }.into()).unwrap_err();
+        let id = fixture.connect(Identity::Anonymous);
+        fixture.start_write(id);
+        if is_released {
+            fixture.judge(FenceChange::ReleaseStamp { connection }.into()).unwrap();
+        } else {
+            fixture.wait(hold.duration() - TICK);
+        }
+        assert_eq!(fixture.socket(id).check, None);
+        fixture.wait(TICK);
+        assert!(fixture.socket(id).check.is_some() && fixture.changes.len() < 8);
+    }
+}
+
+#[test]
 fn a_check_that_its_write_no_longer_needs_is_dropped() {
     for need in NEEDS {
         let (mut fixture, id, write) = writing(SECTOR);

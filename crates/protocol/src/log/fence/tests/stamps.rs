@@ -8,7 +8,7 @@ const FIRST: WriterStamp = WriterStamp(0);
 const REPLACED: Failure = Failure::Fenced(Fenced::Replaced);
 
 fn start_writing(token: FencingToken, stamp: u32, waited: Option<StampHold>) -> FenceChange {
-    let waited = waited.map(|hold| (FIRST, hold));
+    let waited = waited.map(|hold| (FIRST, Some(hold)));
     FenceChange::StartWriting { token, known: Some(FIRST), stamp: WriterStamp(stamp), waited }
 }
 
