@@ -407,7 +407,7 @@ impl Validate for Fences {
             detached,
             seats,
             anonymous_floor: _,
-            stamp: _,
+            stamp,
             last_writes,
             refused: _,
             inherited_writer: _,
@@ -415,6 +415,6 @@ impl Validate for Fences {
         } = self;
         format_12.iter().try_for_each(|old| old.validate())?;
         at_most(detached.len(), 2 * FENCE_ITEMS_MAX)?;
-        policy.validate().and(seats.validate()).and(last_writes.validate())
+        policy.validate().and(seats.validate()).and(last_writes.validate()).and(stamp.validate())
     }
 }

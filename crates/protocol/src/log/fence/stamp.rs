@@ -4,13 +4,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::types::fence::{ConnectionNonce, StampHold, WriterStamp};
 use crate::types::outcome::Failure;
+use crate::types::validate::{Validate, Validity, at_most};
+
+const HOLDERS_MAX: usize = 256;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Stamp {
     pub(super) current: WriterStamp,
     hold: Option<StampHold>,
-    /// The connection that has asked for `hold`, unless several have.
-    holder: Option<ConnectionNonce>,
+    /// The connections that have asked for `hold`, and not released it. A full list may lack some, so it stays.
+    holders: Vec<ConnectionNonce>,
 }
 
 impl Stamp {
@@ -28,18 +31,29 @@ impl Stamp {
         if let Some(hold) = self.hold.filter(|hold| Some(*hold) > waited.and_then(|it| it.1)) {
             return Err(Failure::StampHeld(before, hold));
         }
-        (self.current, self.hold) = (stamp, None);
+        *self = Stamp { current: stamp, ..Stamp::default() };
         // Others rely on the change that ends a hold, so its own client must be checked too.
         let is_unopposed = waited.is_none() && known == Some(before);
         if is_unopposed { Ok(()) } else { Err(Failure::OldStamp(stamp)) }
     }
 
     pub(super) fn hold(&mut self, connection: ConnectionNonce, hold: StampHold) {
-        let is_alone = self.hold.is_none() || self.holder == Some(connection);
-        (self.holder, self.hold) = (is_alone.then_some(connection), self.hold.max(Some(hold)));
+        self.hold = self.hold.max(Some(hold));
+        if self.holders.len() < HOLDERS_MAX && !self.holders.contains(&connection) {
+            self.holders.push(connection);
+        }
     }
 
     pub(super) fn release(&mut self, connection: ConnectionNonce) {
-        self.hold = self.hold.filter(|_| self.holder != Some(connection));
+        if self.holders.len() < HOLDERS_MAX {
+            self.holders.retain(|it| *it != connection);
+            self.hold = self.hold.filter(|_| !self.holders.is_empty());
+        }
+    }
+}
+
+impl Validate for Stamp {
+    fn validate(&self) -> Validity {
+        at_most(self.holders.len(), HOLDERS_MAX)
     }
 }

@@ -73,7 +73,7 @@ pub enum FenceChange {
     },
     /// Holds the current stamp, unless `token` is fenced. The answer `OldStamp` names that stamp.
     HoldStamp { token: FencingToken, connection: ConnectionNonce, hold: StampHold },
-    /// Ends the hold on the stamp, if no other connection has asked for it too.
+    /// Ends the hold on the stamp, once every connection that has asked for it has released it.
     ReleaseStamp { connection: ConnectionNonce },
 }
 

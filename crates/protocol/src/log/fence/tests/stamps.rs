@@ -70,7 +70,7 @@ fn a_held_stamp_changes_only_for_a_new_writer_that_has_waited_and_that_change_se
 }
 
 #[test]
-fn a_hold_is_released_only_by_its_sole_holder() {
+fn a_hold_ends_only_when_all_its_holders_have_released_it() {
     for (holders, is_released) in [(&[0][..], true), (&[1], false), (&[1, 0], false)] {
         let mut shard = Shard::new(Access::Shared);
         let token = shard.anonymous(&local());
@@ -79,6 +79,8 @@ fn a_hold_is_released_only_by_its_sole_holder() {
         }
         shard.change(FenceChange::ReleaseStamp { connection: ConnectionNonce(0) }).unwrap();
         assert_eq!(shard.change(start_writing(token, 7, None)).is_ok(), is_released);
+        shard.change(FenceChange::ReleaseStamp { connection: ConnectionNonce(1) }).unwrap();
+        assert!(is_released || shard.change(start_writing(token, 7, None)).is_ok());
     }
 }
 
