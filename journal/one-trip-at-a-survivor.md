@@ -22,6 +22,7 @@ The rules are as they were. The recorder gets the same requests, and more of the
 | A short request does not run the proposer, and a shard whose witnesses have saved all its commits sends no progress. | `witness/mod.rs`, `node/proposer_client.rs` |
 | If nothing else in the record has changed since it was saved, only the position and the count are saved. | `RecordChange::Raise` |
 | Every save is one append to a ring of 32 MiB, and one sync. A thread folds the ring into the database. | `crates/roles/daemon/src/witness/` |
+| A lone member may have 16 MiB of small writes uncommitted, where 4 MiB held 910 of them. The gateway's windows already grow with the latency, and the lane's own end at the local sync. | `node/view/service.rs` |
 
 A request that changes the list of stale copies waits until its series has been answered. An older answer would otherwise allow a copy that the witness no longer lists.
 

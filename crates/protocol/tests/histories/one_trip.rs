@@ -56,6 +56,27 @@ fn so_is_a_stale_copy() {
     ten_writes_succeed_in_one_trip(&mut cluster, Peer::Node(B));
 }
 
+/// That many are in flight at 250,000 a second and 11 ms.
+#[test]
+fn the_windows_grow_until_2750_writes_to_one_shard_share_a_trip() {
+    let mut cluster = split();
+    let submit_all = |cluster: &mut Cluster| {
+        Vec::from_iter((0..2750).map(|block| cluster.submit(Site::A, 8 * block..8 * block + 8, 7)))
+    };
+    let succeed = |it: &Cluster, tags: &[Tag]| tags.iter().all(|tag| it.outcome(*tag) == Some(true));
+    for _ in 0..4 {
+        let tags = submit_all(&mut cluster);
+        cluster.run_until("the writes succeed", |it| succeed(it, &tags));
+    }
+    cluster.hold_notes(WITNESS, SURVIVOR);
+    let tags = submit_all(&mut cluster);
+    cluster.run_for(100);
+    cluster.hold_notes(SURVIVOR, WITNESS);
+    cluster.release_notes(WITNESS, SURVIVOR);
+    cluster.run_for(50);
+    assert!(succeed(&cluster, &tags));
+}
+
 #[test]
 fn a_witness_that_has_forgotten_the_last_request_is_asked_in_full() {
     let mut cluster = split();

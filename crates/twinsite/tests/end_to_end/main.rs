@@ -31,7 +31,6 @@ mod rollbacks;
 mod rolling_restart;
 mod rotation;
 mod scrub;
-mod sibling;
 mod siblings;
 mod space;
 mod splits;

@@ -30,6 +30,9 @@ use crate::wire::message::{Reply, Request, Setbacks};
 /// writes. It bounds the log tail that a view change must carry.
 const SHARD_WINDOW: [u64; 2] = [4 << 20, 6 << 20];
 
+/// The same for a lone member, whose tail no other adds to, and whose writes wait for a distant recorder.
+const LONE_SHARD_WINDOW: [u64; 2] = [16 << 20, 6 << 20];
+
 /// Once so many of a node's bytes wait for recorders, a survivor admits one write at a time to each shard.
 const UNRECORDED_MAX: u64 = 64 << 20;
 
@@ -361,7 +364,8 @@ impl OpenView {
             return;
         }
         let mut admitted_bytes = 0;
-        while self.service.uncommitted[class] < SHARD_WINDOW[class]
+        let window = if self.others.is_empty() { LONE_SHARD_WINDOW } else { SHARD_WINDOW };
+        while self.service.uncommitted[class] < window[class]
             && !self.service.new_writes[class].is_empty()
             && !self.awaits_recorder(cx)
         {
