@@ -63,7 +63,8 @@ fn the_windows_grow_until_2750_writes_to_one_shard_share_a_trip() {
     let submit_all = |cluster: &mut Cluster| {
         Vec::from_iter((0..2750).map(|block| cluster.submit(Site::A, 8 * block..8 * block + 8, 7)))
     };
-    let succeed = |it: &Cluster, tags: &[Tag]| tags.iter().all(|tag| it.outcome(*tag) == Some(true));
+    let succeed =
+        |it: &Cluster, tags: &[Tag]| tags.iter().all(|tag| it.outcome(*tag) == Some(true));
     for _ in 0..4 {
         let tags = submit_all(&mut cluster);
         cluster.run_until("the writes succeed", |it| succeed(it, &tags));
