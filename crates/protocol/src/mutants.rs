@@ -218,6 +218,8 @@ pub enum Mutant {
     HearOneWitness,
     /// A read is answered on a lease from before it arrived, which a stopped clock prolongs.
     ReadOnLease,
+    /// A local read is answered on a lease that has run out by its gateway's clock.
+    IgnoreGatewaysClock,
     /// A promoted copy applies the writes that it logged after the others had gone on without it.
     KeepLateWrites,
     /// A group that needs both sites takes writes at each until their leases run out after a cut.

@@ -114,6 +114,11 @@ pub struct GatewaySettings {
     pub compress: Option<bool>,
     /// Off with fewer than eight cores, as [for a node](NodeSettings::poll).
     pub poll: Option<bool>,
+    /// Spares this gateway's reads the round trip to the other site, or to the witness. It is off
+    /// because reads can then be stale for up to 0.8 s after a failover, if the gateway's clock and its
+    /// node's both stand still, or another node's or the witness's runs fast. Turn it on if no
+    /// hypervisor can pause the gateway together with a node. See `journal/contended-writes.md`.
+    pub local_reads: Option<bool>,
     /// Only for a lab, as [for a node](NodeSettings::cuts_file).
     pub cuts_file: Option<PathBuf>,
     pub nodes: Vec<NodeEntry>,

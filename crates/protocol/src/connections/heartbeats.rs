@@ -64,6 +64,7 @@ impl Connections {
 
     pub(super) fn heartbeat_round(&mut self, now: Instant) {
         self.next_round = now + HEARTBEAT_PERIOD;
+        self.begin_dated_check();
         self.peers.iter_mut().for_each(|(peer, it)| it.heartbeat(now, *peer, &mut self.outgoing));
     }
 

@@ -4,6 +4,7 @@
 //! - `dialling` keeps a connection open while it has users.
 //! - `heartbeats` detects failures.
 //! - `leases` says what a process may rely on.
+//! - `local_reads` says the same by a gateway's clock.
 //! - `path_test` finds paths that carry heartbeats but no data.
 //! - `peer` is the state that all these keep of one peer.
 
@@ -11,6 +12,7 @@ mod backlog;
 mod dialling;
 mod heartbeats;
 mod leases;
+mod local_reads;
 mod path_test;
 mod peer;
 #[cfg(test)]

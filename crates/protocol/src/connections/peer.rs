@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::backlog::Backlog;
+use super::local_reads::DatedChecks;
 use crate::pace::PathPace;
 use crate::types::time::{Instant, LEASE};
 use crate::wire::heartbeat::{Heartbeat, LeaseCheck, PathVerdict};
@@ -29,6 +30,8 @@ pub(super) struct Connection {
     /// A number of messages, and a lease and a check that become valid once they have arrived.
     pub(super) lease_deferred: Option<(u64, Instant, LeaseCheck)>,
     pub(super) checks: Checks,
+    /// Set once a gateway has asked for a local read.
+    pub(super) dated: Option<DatedChecks>,
     pub(super) round_trip: Option<Duration>,
     pub(super) sent: u64,
     pub(super) barrier: u64,

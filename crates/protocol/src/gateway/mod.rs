@@ -138,6 +138,11 @@ impl Gateway {
         }
     }
 
+    /// See [`Router::set_local_reads`].
+    pub fn set_local_reads(&mut self, is_on: bool) {
+        self.router.set_local_reads(is_on);
+    }
+
     /// Whether the connection's announced request may be sent.
     pub fn is_admitted(&self, connection: ConnectionId) -> bool {
         self.hosts.is_admitted(connection)

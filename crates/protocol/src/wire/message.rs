@@ -225,6 +225,8 @@ pub enum Request {
     },
     /// Asks for a description whose index also follows every write that may have been acknowledged.
     Date(VolumeId),
+    /// A read that may do without a lease check of its own, with the gateway's clock as it is sent.
+    LocalRead(VolumeId, Extent, FencingToken, Instant),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -59,7 +59,11 @@ impl GroupMessage {
                 matches!(sender, Peer::Gateway(_))
             }
             GroupMessage::Request(_, request) => match request {
-                Request::Read(..) | Request::Map(..) | Request::Describe(_) | Request::Date(_) => {
+                Request::Read(..)
+                | Request::LocalRead(..)
+                | Request::Map(..)
+                | Request::Describe(_)
+                | Request::Date(_) => {
                     matches!(sender, Peer::Gateway(_))
                 }
                 Request::Write { write, .. } => {
@@ -110,6 +114,7 @@ impl Validate for GroupMessage {
             // an error. It validates the entry of a write before it queues it.
             GroupMessage::Request(_, request) => match request {
                 Request::Read(_, _, _)
+                | Request::LocalRead(_, _, _, _)
                 | Request::Map(_, _, _)
                 | Request::Describe(_)
                 | Request::Date(_)

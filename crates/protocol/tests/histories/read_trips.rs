@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use twinsite_protocol::gateway::Command;
 use twinsite_protocol::types::extent::Extent;
-use twinsite_protocol::types::ids::Site;
+use twinsite_protocol::types::ids::{Peer, Site, VolumeId};
+use twinsite_protocol::types::position::RequestId;
 use twinsite_protocol::types::time::TICK;
+use twinsite_protocol::wire::message::{GroupMessage, Reply, Request};
 
-use crate::cluster::{A, B, Cluster};
+use crate::cluster::{A, B, Cluster, WITNESS};
 
 /// Issues a read in each of `reads` steps, and returns the most steps that one takes.
 fn most_steps(reads: usize, query_time: Duration) -> usize {
@@ -53,5 +55,45 @@ fn neither_data_nor_an_error_is_given_without_the_check() {
             cluster.request(Site::A, Command::Read(Extent::of_blocks(blocks), <_>::default()));
         cluster.run_for(500);
         assert_eq!(cluster.outcome(tag), None);
+    }
+}
+
+/// Site a reads locally, and its first read has made its node begin dated checks.
+fn with_local_reads() -> Cluster {
+    let mut cluster = Cluster::in_sync();
+    cluster.read_locally(Site::A);
+    cluster.write(Site::A, 0..8, 1);
+    let tag = cluster.request(Site::A, Command::Read(Extent::of_blocks(0..1), <_>::default()));
+    cluster.await_answer(tag).unwrap();
+    cluster.run_for(500);
+    cluster
+}
+
+#[test]
+fn a_local_read_needs_no_peer_until_the_leases_run_out() {
+    for (cut_for, is_answered) in [(0, true), (900, false)] {
+        let mut cluster = with_local_reads();
+        cluster.cut(&[Peer::Node(A)], &[Peer::Node(B), WITNESS]);
+        cluster.run_for(cut_for);
+        let tag = cluster.request(Site::A, Command::Read(Extent::of_blocks(0..1), <_>::default()));
+        cluster.run_for(50);
+        assert_eq!(cluster.outcome(tag) == Some(true), is_answered);
+    }
+}
+
+/// [`A`] is removed while its clock stands still, and the block is rewritten. Only if the gateway's
+/// clock has stood still too does the read get the old data, which is what the setting gives up.
+#[test]
+fn a_local_read_is_stale_only_if_both_clocks_have_stood_still() {
+    for have_both_stopped in [false, true] {
+        let mut cluster = with_local_reads();
+        let clock = cluster.now;
+        cluster.stop(A);
+        cluster.await_members(&[B]);
+        cluster.write(Site::B, 0..8, 2);
+        let sent = if have_both_stopped { clock } else { cluster.now };
+        let read = Request::LocalRead(VolumeId(1), Extent::of_blocks(0..1), <_>::default(), sent);
+        let replies = cluster.replies_at(clock, GroupMessage::Request(RequestId(99), read));
+        assert_eq!(replies.iter().any(|it| matches!(it, Reply::Done(_))), have_both_stopped);
     }
 }

@@ -160,6 +160,9 @@ pub(crate) struct Up {
     /// Whether nodes and gateways poll between steady writes [default: true with 8 cores or more]
     #[arg(long, value_name = "BOOL")]
     pub(crate) poll: Option<bool>,
+    /// Whether reads skip the round trip between the sites, so that a failover can make them stale if clocks stop [default: false]
+    #[arg(long, value_name = "BOOL")]
+    pub(crate) local_reads: Option<bool>,
     /// What delays that wander add to the round trip between a and b, on average [default: 0s]
     #[arg(long, value_name = "DURATION", value_parser = round_trip)]
     pub(crate) jitter: Option<Duration>,

@@ -32,6 +32,7 @@ pub(crate) struct State {
     pub(crate) shape: Shape,
     pub(crate) compress: Option<bool>,
     pub(crate) poll: Option<bool>,
+    pub(crate) local_reads: Option<bool>,
     pub(crate) lanes: Option<u8>,
     pub(crate) repair_after: Option<Duration>,
     pub(crate) first_port: u16,
@@ -121,6 +122,7 @@ impl Lab {
             journal_bytes: topology.journal_bytes,
             compress: *compress,
             poll: *poll,
+            local_reads: self.state.local_reads,
             lanes: self.state.lanes.or_else(|| topology.fewer_lanes()),
             repair_after: *repair_after,
         };
@@ -179,6 +181,7 @@ impl State {
             shape: Shape::default(),
             compress: None,
             poll: None,
+            local_reads: None,
             lanes: None,
             repair_after: None,
             first_port: 0,

@@ -32,6 +32,8 @@ pub struct Options {
     /// Whether the known issues of stopped clocks and of aftershocks count as failures.
     pub strict: bool,
     pub record_at_sibling: bool,
+    /// The gateways' setting of that name. No gateway's clock then stands still.
+    pub local_reads: bool,
     /// It has an effect only in a build with debug assertions.
     pub bug: Option<Mutant>,
 }

@@ -55,6 +55,10 @@ struct Arguments {
     /// Give every node that setting. Two disks of a site that go back together may then lose writes.
     #[arg(long)]
     record_at_sibling: bool,
+    /// Give every gateway the setting local_reads, and never stop a gateway's clock.
+    // That setting says what it gains. It is off here because it is off there.
+    #[arg(long)]
+    local_reads: bool,
     /// Plant a deliberate bug, such as AckBeforeSync.
     #[arg(long, value_parser = parse_bug)]
     bug: Option<Mutant>,
@@ -70,10 +74,27 @@ fn parse_bug(name: &str) -> Result<Mutant, String> {
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
-    let Arguments { trace, heartbeats, scenario, lanes, strict, record_at_sibling, bug, .. } =
-        arguments;
-    let options =
-        Options { trace, heartbeats, family: scenario, lanes, strict, record_at_sibling, bug };
+    let Arguments {
+        trace,
+        heartbeats,
+        scenario,
+        lanes,
+        strict,
+        record_at_sibling,
+        local_reads,
+        bug,
+        ..
+    } = arguments;
+    let options = Options {
+        trace,
+        heartbeats,
+        family: scenario,
+        lanes,
+        strict,
+        record_at_sibling,
+        local_reads,
+        bug,
+    };
     let (text, passed) = match arguments.seed {
         Some(seed) if arguments.trace => {
             let run = twinsite_sim::run(seed, options);

@@ -66,6 +66,7 @@ impl Simulation {
             World::new(scenario.topology, scenario.medium, scenario.times_bulk(), rng, trace);
         world.witnesses_await_recall = scenario.recalls;
         world.records_at_siblings = options.record_at_sibling;
+        world.has_local_reads = options.local_reads;
         trace!(world, "seed", "{seed} {scenario:?}");
         Simulation {
             referee: Referee::default(),

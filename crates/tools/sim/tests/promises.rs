@@ -183,6 +183,18 @@ fn blocks_that_both_sites_rewrite_keep_their_order() {
 }
 
 #[test]
+fn local_reads_are_fresh_while_the_gateways_clocks_run() {
+    let options = |family| Options { local_reads: true, ..only(family) };
+    for family in [Family::Mixed, Family::StoppedClocks, Family::CrossedShards] {
+        let summary = sweep(0..SEEDS / 12, options(family), 20);
+        assert_eq!(summary.failed(), 0, "{family:?}: {summary}");
+    }
+    let bug = Some(twinsite_protocol::mutants::Mutant::IgnoreGatewaysClock);
+    let summary = sweep(0..SEEDS, Options { bug, ..options(Family::StoppedClocks) }, 1);
+    assert!(summary.failed() > 0 || !cfg!(debug_assertions), "{summary}");
+}
+
+#[test]
 fn a_stopped_clock_gives_no_stale_answer() {
     let summary = sweep(0..SEEDS / 6, only(Family::StoppedClocks), 20);
     assert_eq!(summary.failed(), 0, "{summary}");

@@ -199,6 +199,7 @@ impl Router {
             windows: BTreeMap::new(),
             removed: BTreeSet::new(),
             timelines: Timelines::default(),
+            reads_locally: false,
         };
         Router {
             context,
@@ -214,6 +215,12 @@ impl Router {
             ready: ReadyQueue::default(),
             blocked: BTreeMap::new(),
         }
+    }
+
+    /// Lets nodes answer its reads without a round trip to their peers. Such a read can be stale if this
+    /// process's clock and the node's both stand still. See `connections/local_reads.rs`.
+    pub fn set_local_reads(&mut self, is_on: bool) {
+        self.context.reads_locally = is_on;
     }
 
     pub(super) fn sharing(mut self, timelines: Timelines) -> Router {

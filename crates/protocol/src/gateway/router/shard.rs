@@ -82,6 +82,7 @@ pub(super) struct Context {
     pub(super) windows: BTreeMap<(NodeId, Class), Window>,
     pub(super) removed: BTreeSet<NodeId>,
     pub(super) timelines: Timelines,
+    pub(super) reads_locally: bool,
 }
 
 impl Context {
@@ -615,6 +616,9 @@ impl Shard {
             clock + life
         };
         let request = match pending.part.command.clone() {
+            Command::Read(extent, token) if context.reads_locally => {
+                Request::LocalRead(volume, extent, token, now)
+            }
             Command::Read(extent, token) => Request::Read(volume, extent, token),
             Command::Describe => Request::Describe(volume),
             Command::Date => Request::Date(volume),

@@ -9,7 +9,7 @@ use crate::node::durable_state::DurableReplica;
 use crate::node::shared::{Cx, Shared};
 use crate::node::view::OpenView;
 use crate::types::config::{Config, ExposedShard};
-use crate::types::ids::{Peer, ShardIndex, Site};
+use crate::types::ids::{GatewayId, Peer, ShardIndex, Site};
 use crate::types::layout::{Placement, Resume, WhenStale};
 use crate::types::status::{ReplicaState, ReplicaStatus, ScrubStatus, Wait};
 use crate::types::time::Instant;
@@ -33,6 +33,14 @@ impl Replica {
         let leased = |peer| cx.shared.connections.holds_lease(cx.now, peer) || ignore;
         cx.membership()
             .is_some_and(|config| self.is_backed(config, cx.durable.placement.shard, leased))
+    }
+
+    /// Whether the leases hold by this node's clock, and held when `gateway` read its `clock`.
+    pub(super) fn was_leased_at(&self, cx: &mut Cx, gateway: GatewayId, clock: Instant) -> bool {
+        let check = cx.shared.connections.check_for(gateway, clock);
+        let Some((check, config)) = check.zip(cx.membership()) else { return false };
+        let has_passed = |peer| cx.shared.connections.has_passed_check(peer, check);
+        self.may_serve(cx) && self.is_backed(config, cx.durable.placement.shard, has_passed)
     }
 
     /// Lets the requests go on whose lease check every needed peer has echoed, and sends the check of

@@ -129,6 +129,7 @@ impl OpenView {
         caller: Caller,
         volume: VolumeId,
         wanted: Wanted,
+        is_checked: bool,
     ) {
         let read = ClientQuery { caller, volume, wanted, check: None };
         let bytes = match wanted {
@@ -139,7 +140,7 @@ impl OpenView {
             Wanted::Map(..) => PART_MAX,
             Wanted::Description { .. } => 0,
         };
-        if mutants::active(Mutant::ReadOnLease) {
+        if is_checked || mutants::active(Mutant::ReadOnLease) {
             self.reads.begin(read, None);
         } else if Checks::may_read_ahead(cx) {
             let check = self.checks.begin(cx, Held::Nothing, bytes);

@@ -218,8 +218,15 @@ impl Service {
 }
 
 impl OpenView {
-    /// Queues a gateway's request, or rejects it if it is malformed or the queues are full.
-    pub(in crate::node) fn accept(&mut self, cx: &mut Cx, mut caller: Caller, request: Request) {
+    /// Queues a gateway's request, or rejects it if it is malformed or the queues are full. It `is_checked`
+    /// if the leases are known to have held since it was sent.
+    pub(in crate::node) fn accept(
+        &mut self,
+        cx: &mut Cx,
+        mut caller: Caller,
+        request: Request,
+        is_checked: bool,
+    ) {
         caller.next_stage(cx.now);
         self.drop_given_up(cx);
         let writes: usize = self.service.new_writes.iter().map(FairQueue::len).sum();
@@ -240,11 +247,15 @@ impl OpenView {
                     && !mutants::active(Mutant::WriteCrossedOnLease)
             }
             // These go on while they are checked.
-            Request::Read(..) | Request::Map(..) | Request::Describe(_) | Request::Date(_) => false,
+            Request::Read(..)
+            | Request::LocalRead(..)
+            | Request::Map(..)
+            | Request::Describe(_)
+            | Request::Date(_) => false,
         };
         match needs_check {
             true => _ = self.checks.begin(cx, Held::Write(caller, request), 0),
-            false => self.enqueue(cx, caller, request, false),
+            false => self.enqueue(cx, caller, request, is_checked),
         }
     }
 
@@ -295,15 +306,21 @@ impl OpenView {
                     Setbacks::default(),
                 );
             }
-            Request::Read(volume, extent, token) => {
-                self.accept_read(cx, caller, volume, Wanted::Data(extent, token))
+            Request::Read(volume, extent, token) | Request::LocalRead(volume, extent, token, _) => {
+                self.accept_read(cx, caller, volume, Wanted::Data(extent, token), is_checked)
             }
             Request::Map(volume, extent, token) => {
-                self.accept_read(cx, caller, volume, Wanted::Map(extent, token))
+                self.accept_read(cx, caller, volume, Wanted::Map(extent, token), is_checked)
             }
             Request::Describe(volume) | Request::Date(volume) => {
                 let follows_writes = matches!(request, Request::Date(_));
-                self.accept_read(cx, caller, volume, Wanted::Description { follows_writes })
+                self.accept_read(
+                    cx,
+                    caller,
+                    volume,
+                    Wanted::Description { follows_writes },
+                    is_checked,
+                )
             }
         }
     }

@@ -14,7 +14,7 @@ use twinsite_protocol::types::outcome::{Failure, Outcome};
 use twinsite_protocol::types::position::RequestId;
 use twinsite_protocol::types::summed::{Summed, Sums};
 use twinsite_protocol::types::time::{Instant, TICK};
-use twinsite_protocol::wire::message::{GroupMessage, Message, Request};
+use twinsite_protocol::wire::message::{GroupMessage, Message, Reply, Request};
 use twinsite_protocol::{Effect, Event, Machine};
 
 use super::{A, Cluster, VOLUME, WITH_SPARES, placement};
@@ -30,6 +30,10 @@ impl Cluster {
         let input = RouterInput::Placements(group, WITH_SPARES.map(placement).into());
         gateway.handle(self.now, Event::Local(input));
         self.gateways[site.index()] = gateway;
+    }
+
+    pub(crate) fn read_locally(&mut self, site: Site) {
+        self.gateways[site.index()].set_local_reads(true);
     }
 
     pub(crate) fn tell_gateway(&mut self, site: Site, input: RouterInput) {
@@ -149,6 +153,16 @@ impl Cluster {
         self.deliver_from_gateway([Message::Group(self.layout.group, message)].into());
         self.poll_node(A);
         self.now = now;
+    }
+
+    /// The same, and returns what it replies while its store answers and its clock goes on standing.
+    pub(crate) fn replies_at(&mut self, clock: Instant, message: GroupMessage) -> Vec<Reply> {
+        let gateways = std::mem::take(&mut self.gateways);
+        self.deliver_at(clock, message);
+        let now = std::mem::replace(&mut self.now, clock);
+        self.poll_node(A);
+        (self.now, self.gateways) = (now, gateways);
+        std::mem::take(&mut self.replies)
     }
 
     pub(crate) fn deliver_from_gateway(&mut self, messages: VecDeque<Message>) {

@@ -58,6 +58,7 @@ pub(super) async fn run(
         }));
     let (id, points) = (settings.id.with_lane(lane), saved.points.clone());
     let mut gateway = Gateway::new(id, settings.site, rand::random(), clock::now(), saved, commons);
+    gateway.set_local_reads(settings.local_reads == Some(true));
     if lane != Lane(0) && points.is_empty() {
         // It has no shard yet. The ticks only tell it that the process has not been paused.
         while timeout(LEASE * 3 / 4, orders.wait()).await.is_err() {

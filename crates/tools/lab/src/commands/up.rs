@@ -98,6 +98,7 @@ fn prepare(lab: &mut Lab, flags: &Up) -> anyhow::Result<()> {
     lab.state.compress = flags.compress.or(lab.state.compress);
     lab.state.lanes = flags.lanes.or(lab.state.lanes);
     lab.state.poll = flags.poll.or(lab.state.poll);
+    lab.state.local_reads = flags.local_reads.or(lab.state.local_reads);
     lab.state.repair_after = flags.repair_after.or(lab.state.repair_after);
     lab.begin_session()
 }

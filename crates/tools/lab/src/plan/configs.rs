@@ -22,6 +22,7 @@ pub(crate) struct Configs<'a> {
     pub(crate) lanes: Option<u8>,
     pub(crate) compress: Option<bool>,
     pub(crate) poll: Option<bool>,
+    pub(crate) local_reads: Option<bool>,
     pub(crate) repair_after: Option<Duration>,
 }
 
@@ -77,6 +78,7 @@ impl Configs<'_> {
             manager: self.managers(member),
             compress: self.compress,
             poll: self.poll,
+            local_reads: self.local_reads,
             cuts_file: Some(self.folder.cuts(member)),
             nodes: self.nodes(member),
         }

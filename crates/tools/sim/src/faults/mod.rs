@@ -423,6 +423,10 @@ impl Nemesis {
 /// Pauses a process and its clock.
 fn freeze(world: &mut World, evidence: &mut Evidence, peer: Peer) {
     let before_poll = world.rng.chance(0.5);
+    if world.has_local_reads && matches!(peer, Peer::Gateway(_)) {
+        trace!(world, "fault", "{} is paused, before a poll: {before_poll}", Name(peer));
+        return world.pause(peer, before_poll);
+    }
     trace!(world, "fault", "{} and its clock stop, before a poll: {before_poll}", Name(peer));
     world.freeze(peer, before_poll);
     if let Peer::Node(node) = peer

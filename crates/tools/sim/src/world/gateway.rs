@@ -61,7 +61,10 @@ impl World {
         }
         let run = self.run_of(id);
         let saved = run.parts.get(usize::from(id.lane().0)).cloned().unwrap_or_default();
-        Gateway::new(id, site_of_gateway(id), seed, now, saved, run.commons.clone())
+        let mut gateway =
+            Gateway::new(id, site_of_gateway(id), seed, now, saved, run.commons.clone());
+        gateway.set_local_reads(self.has_local_reads);
+        gateway
     }
 
     /// The lane that has a host's connection, or else the first.
