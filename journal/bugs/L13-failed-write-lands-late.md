@@ -1,5 +1,7 @@
 # L13: A write that had failed landed later, at a node whose clock stood still
 
+In 0.4 [questions to the gateways](../contended-writes.md) have replaced the refusals and reservations below.
+
 **How it showed.** In a staged history, and in one of 4,000 seeds of `stopped-clocks` when the simulator did not excuse it. A gateway reported an error for a write that lay in a paused node's socket or queue.
 The block was rewritten through another gateway, and the old write then landed on it.
 

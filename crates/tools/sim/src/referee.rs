@@ -77,7 +77,7 @@ impl Referee {
         p10_fences::on_success(world, evidence, &request, outcome)?;
         p3_fresh_reads::on_outcome(evidence, &request, outcome, now)?;
         p5_one_winner::on_success(evidence, &request)?;
-        self.split.on_success(evidence, &request)?;
+        self.split.on_success(world, evidence, &request)?;
         if let Some(server) = server {
             p8_humble_resync::on_success(evidence, &request, server)?;
         }

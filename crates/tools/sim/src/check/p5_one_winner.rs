@@ -6,11 +6,12 @@ use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::ids::{GroupId, Peer, Site};
 use twinsite_protocol::types::layout::{Placement, Resume, WhenStale};
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
+use twinsite_protocol::types::time::{LEASE, with_drift};
 
 use super::{Verdict, require};
 use crate::agenda::Time;
 use crate::evidence::may_be_set_aside;
-use crate::evidence::{Evidence, Request};
+use crate::evidence::{Evidence, Request, Verb};
 use crate::world::{Route, World};
 
 /// Follows the time in which nothing passes between the two sites.
@@ -42,14 +43,23 @@ impl Split {
     }
 
     /// A shard that needs both sites answers nothing that is issued in a split. It could do that only on
-    /// a lease from before the split, which lasts for as long as its clock stands still.
-    pub(crate) fn on_success(&self, evidence: &Evidence, request: &Request) -> Verdict {
+    /// a lease from before the split, which lasts for as long as its clock stands still. A local read may
+    /// rest on one, but only for the lease's true length.
+    pub(crate) fn on_success(
+        &self,
+        world: &World,
+        evidence: &Evidence,
+        request: &Request,
+    ) -> Verdict {
+        let is_leased = world.has_local_reads
+            && request.verb == Verb::Read
+            && self.since.is_some_and(|since| request.issued < since + with_drift(LEASE));
         let mut configs = evidence.membership(request.address.group).since(request.issued);
         let needs_one_site = |config: &Config| {
             config.exposure_of(request.address.shard).is_some() && !config.is_crossed()
         };
         require!(
-            !self.spans(request) || configs.any(needs_one_site),
+            !self.spans(request) || is_leased || configs.any(needs_one_site),
             "P5 an answer rested on a lease from before a split",
             "{request}"
         );
