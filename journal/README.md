@@ -183,6 +183,7 @@ The [known issues](../docs/known-issues.md) say which are open.
 - [New](bugs/new-cache-lacks-a-group.md): A gateway that restarted did not tell a saved point if its cached directory lacked the group.
 - [New](bugs/new-check-outlives-its-write.md): A check of a host outlives its write, and uses up bytes of the next reply.
 - [New](bugs/new-connections-start-in-turn.md): Connections that open and write one volume at once get `EIO`.
+- [New](bugs/new-early-reply-byte.md): The first byte of a reply hung a client that was still sending.
 - [New](bugs/new-dead-host-keeps-its-permits.md): A host that died during a failover gave other hosts `EIO`.
 - [New](bugs/new-growth-closes-a-connection.md): A growth closed a connection that was made during an outage.
 - [New](bugs/new-hung-disk-stops-the-gateways-sync.md): A gateway whose disk hung stopped hearing the manager.

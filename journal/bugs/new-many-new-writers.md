@@ -27,7 +27,7 @@ A client whose socket is full of replies now passes a check if it goes on taking
 | Let a volume's stamp change only every second or two | Every program that connects to write something short would wait that long, even with no other writer. |
 
 **Test.** `a_large_write_gets_through_a_stream_of_new_writers` in the end-to-end tests, `a_held_stamp_changes_only_for_a_new_writer_that_has_waited_and_that_change_serves_all` and `a_fenced_client_cannot_hold_the_stamp` for the log, and
-`a_write_that_is_refused_again_and_again_holds_the_stamp_for_longer_each_time` and `a_large_write_holds_the_stamp_from_its_first_refusal_until_it_is_answered` for the gateway. `a_hold_is_released_only_by_its_sole_holder` covers the release. `a_client_that_takes_no_replies_passes_a_check_until_it_closes` covers a full socket.
+`a_write_that_is_refused_again_and_again_holds_the_stamp_for_longer_each_time` and `a_large_write_holds_the_stamp_from_its_first_refusal_until_it_is_answered` for the gateway. `a_hold_ends_only_when_all_its_holders_have_released_it` covers the release. `a_client_that_takes_no_replies_passes_a_check_until_it_closes` covers a full socket.
 We also ran `nbdcopy` with requests of 16 MiB and `qemu-img bench` beside one and four such loops, at 10 Gb/s and at 100 Mb/s. Three of the twelve runs failed before the fix, and none after it. No new writer waited for more than 2.2 s.
 
 **Cost.** A connection's first write can wait for up to 4 s, which counts against its 10 s. Only a new writer ends a hold that several connections have asked for, so the first one after such a period waits too, however much later it comes.

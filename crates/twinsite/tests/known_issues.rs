@@ -75,7 +75,6 @@ expected_to_fail! {
     restore_revives_an_abandoned_promotion: ByTiming,
     new_authority_and_lost_catalog_forget_a_removal: ByTiming,
     overload_gives_eio: ByTiming,
-    connections_at_once_get_eio: ByTiming,
     rolling_restart_fails_a_long_write: ByTiming,
     rolling_restart_on_a_full_link: ByTiming,
     both_sites_dip_one_returns: Always,
