@@ -26,6 +26,7 @@ To treat the new process as one from 0.3 would have needed no entry from the man
 
 **Checked** by four scenarios of the log's model, with a planted bug, by the simulator, in which the manager answers 7 times of 10, and by `hosts/tests/outages.rs` and `fences/outages.rs`.
 
-**Cost.** Nothing while the shard serves. A late process takes one more entry of the log. The time of a handshake was not measured.
+**Cost.** Nothing while the shard serves. A late process takes one more entry of the log. Twelve handshakes at a fenced site took 11 to 33 ms, and the first 85, on a busy machine with the manager 10 ms away.
+The stampedes of the audit make thousands of those in turn, and `stampede_600_groups` took 378 s.
 
 **A group that serves only reads** was listed as refusing processes, with no test. It holds back only hosts' writes, and not changes of fences, so the entry was wrong. `end_to_end/crossed.rs` now shows that.
