@@ -281,6 +281,9 @@ impl Inbox {
             self.read(turn, stream, READ_MAX);
             turn.note_handled(self.window.len());
         }
+        if turn.is_used_up() {
+            self.backlog.end_stretch(turn.now);
+        }
     }
 
     fn mark(&mut self, turn: &mut Turn<'_>, stream: &Stream) {

@@ -26,8 +26,8 @@ const PAYLOAD_START: usize = 32 << 10;
 /// How long a hurried client has.
 const HURRIED_TIME: Duration = Duration::from_millis(1);
 
-/// Time spent receiving a payload beyond this is the client's delay, and does not count towards the
-/// request's deadline.
+/// Time spent waiting for a client's payload beyond this does not count towards the request's deadline.
+/// All other time does, however slowly a busy server has read.
 const PAYLOAD_GRACE: Duration = Duration::from_millis(500);
 
 /// A payload that was not all there when its write was admitted.
@@ -38,6 +38,9 @@ pub(super) struct Arrival {
     /// add up, so after one of them the others keep theirs only for what has arrived.
     is_hurried: bool,
     phase: Phase,
+    /// How long the server has waited for the client, and since when it does so now.
+    awaited: Duration,
+    awaiting_since: Option<Instant>,
 }
 
 #[derive(Clone, Copy)]
@@ -81,7 +84,8 @@ impl<V> Connection<V> {
             (_, true) => Phase::Rest { until: began },
             _ => Phase::Start { until: began + PAYLOAD_TIME / 4 },
         };
-        Ok(Gate::Payload(Arrival { began, is_hurried, phase }))
+        let awaited = if has_been_slow { free_for } else { Duration::ZERO };
+        Ok(Gate::Payload(Arrival { began, is_hurried, phase, awaited, awaiting_since: None }))
     }
 
     /// Returns whether it is whole.
@@ -95,20 +99,21 @@ impl<V> Connection<V> {
         turn: &mut Turn<'_>,
         backend: &mut impl Backend<Volume = V>,
         pending: &mut Pending,
-        Arrival { began, is_hurried, mut phase }: Arrival,
+        Arrival { began, is_hurried, mut phase, awaited, awaiting_since }: Arrival,
     ) -> Poll<Result<Gate, ConnectionError>> {
+        let awaited = awaited + awaiting_since.map_or(Duration::ZERO, |since| turn.now - since);
         let is_whole = self.read_payload(turn, pending)?;
         let (read, taken) = (pending.payload.len(), turn.now - began);
         let len = read + pending.unread();
-        let open = |pending: &mut Pending| {
-            pending.request.context.since += taken.saturating_sub(PAYLOAD_GRACE);
-            Poll::Ready(Ok(Gate::Open))
+        let go_on = |pending: &mut Pending, gate| {
+            pending.request.context.since += awaited.saturating_sub(PAYLOAD_GRACE);
+            Poll::Ready(Ok(gate))
         };
         loop {
             phase = match &mut phase {
                 Phase::Start { .. } | Phase::Rest { .. } if is_whole => {
                     if !self.checks_writers() || taken < RECENT {
-                        return open(pending);
+                        return go_on(pending, Gate::Open);
                     }
                     Phase::Sighting { until: turn.now + RECENT, since: None }
                 }
@@ -125,15 +130,12 @@ impl<V> Connection<V> {
                     self.make_way(turn, backend, pending, began)
                 }
                 Phase::Sighting { until, since } => match self.see_writer(turn, since)? {
-                    Poll::Ready(true) => return open(pending),
+                    Poll::Ready(true) => return go_on(pending, Gate::Open),
                     Poll::Pending if !turn.has_reached(*until) => break,
                     _ => self.make_way(turn, backend, pending, began),
                 },
                 Phase::Slow { .. } if is_whole => {
-                    if !is_hurried || taken > PAYLOAD_GRACE {
-                        pending.request.context.since = turn.now;
-                    }
-                    return Poll::Ready(Ok(self.way_to_admission(turn, true)));
+                    return go_on(pending, self.way_to_admission(turn, true));
                 }
                 Phase::Slow { transfer, counted } => {
                     if read >= *counted + len.div_ceil(4) {
@@ -145,7 +147,8 @@ impl<V> Connection<V> {
                 }
             };
         }
-        pending.gate = Gate::Payload(Arrival { began, is_hurried, phase });
+        let awaiting_since = (!turn.is_used_up()).then_some(turn.now);
+        pending.gate = Gate::Payload(Arrival { began, is_hurried, phase, awaited, awaiting_since });
         Poll::Pending
     }
 

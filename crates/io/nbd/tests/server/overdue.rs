@@ -204,6 +204,22 @@ fn the_time_that_a_client_takes_to_send_a_payload_does_not_count() {
     }
 }
 
+#[test]
+fn a_slow_payload_does_not_cancel_the_wait_before_it() {
+    run(async {
+        let (slow, mut client) = connect(Duration::ZERO, EXHAUSTED).await;
+        slow.next.set(Instant::now() + 7 * SECOND);
+        let (write, mut bytes) = (header(WRITE, 0, LEN), Vec::new());
+        write.encode(&mut bytes);
+        client.put(&bytes).await;
+        sleep(9 * SECOND).await;
+        client.put(&[0; LEN as usize]).await;
+        assert_eq!(client.receive(write).await.error, 0);
+        let waited = slow.served.take()[0];
+        assert!((7 * SECOND..8 * SECOND).contains(&waited), "{waited:?}");
+    });
+}
+
 /// Only a real socket says how much it holds.
 #[tokio::test]
 async fn a_request_that_cannot_be_read_ahead_is_as_old_as_its_wait_in_the_socket() {
