@@ -1,13 +1,8 @@
 //! How far a peer's messages lag behind its heartbeats, which take a channel of their own.
 
-use std::time::Duration;
-
 use super::Connections;
 use crate::types::ids::Peer;
 use crate::types::time::Instant;
-
-/// Messages are no longer arriving if none has come for this long.
-const GAP_MAX: Duration = Duration::from_millis(750);
 
 /// The messages that heartbeats have announced, and that have yet to arrive.
 #[derive(Default)]
@@ -37,12 +32,11 @@ impl Backlog {
 }
 
 impl Connections {
-    /// Whether messages that the peer may have sent before that `time` are still coming in.
-    pub(crate) fn is_arriving_from_before(&self, now: Instant, peer: Peer, time: Instant) -> bool {
-        self.connection(peer).is_some_and(|it| {
-            it.backlog.0.as_ref().is_some_and(|lag| lag.since < time)
-                && it.data_stalled_since.is_none_or(|since| now.since(since) < GAP_MAX)
-        })
+    /// Whether messages that the peer may have sent before that `time` are still on their way. One alone
+    /// can take seconds. If they stop coming, the connection closes.
+    pub(crate) fn is_arriving_from_before(&self, peer: Peer, time: Instant) -> bool {
+        let lag = self.connection(peer).and_then(|it| it.backlog.0.as_ref());
+        lag.is_some_and(|lag| lag.since < time)
     }
 }
 

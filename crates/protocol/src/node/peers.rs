@@ -206,7 +206,7 @@ impl PeerReplica {
 
     /// A status waits behind the peer's data. Whether that is too slow is for the path's pace to say.
     fn may_have_answered(&self, cx: &mut Cx, due: Instant) -> bool {
-        let is_arriving = cx.shared.connections.is_arriving_from_before(cx.now, self.id(), due);
+        let is_arriving = cx.shared.connections.is_arriving_from_before(self.id(), due);
         is_arriving && !cx.has_passed(cx.now + BACKLOG_POLL)
     }
 

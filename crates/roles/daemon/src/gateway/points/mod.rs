@@ -30,11 +30,14 @@ use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::Instant;
 use twinsite_protocol::gateway::{Acknowledged, PointChanges};
+use twinsite_protocol::types::config::LogPoint;
+use twinsite_protocol::types::ids::NodeId;
+use twinsite_protocol::util::tables::Map;
 
 pub(super) use self::device::create as create_ring;
 use self::patience::Patience;
 pub(super) use self::saves::{Ended, Saves};
-use self::table::Table;
+use self::table::{ShardId, Table};
 use crate::checksummed;
 
 const FILE: &str = "acknowledged-1";
@@ -54,10 +57,14 @@ trait Disk: Send + Sync + 'static {
     fn sync(&self) -> io::Result<()>;
 }
 
+/// The last change of each shard.
+type Changes = Map<ShardId, Option<(LogPoint, NodeId)>>;
+
 /// No thread holds its lock while it uses the disk.
 #[derive(Default)]
 struct State {
-    table: Table,
+    /// What the table has yet to be given. That takes longer than a lane may wait, so the writer does it.
+    changes: Changes,
     /// The number of the last save, and of the last that has been written since any error.
     asked: u64,
     written: Option<u64>,
@@ -66,6 +73,8 @@ struct State {
 
 struct Shared<D> {
     disk: D,
+    /// Only the writer uses it.
+    table: Mutex<Table>,
     state: Arc<Mutex<State>>,
     /// Each wakes a thread, and holds one signal at most.
     wake_writer: SyncSender<()>,
@@ -110,7 +119,7 @@ impl PointsFile {
 
     /// The threads run until the process ends.
     fn start(table: Table, disk: impl Disk) -> io::Result<PointsFile> {
-        let state = Arc::new(Mutex::new(State { table, ..State::default() }));
+        let state = Arc::new(Mutex::new(State::default()));
         let ((wake_writer, to_write), (wake_syncer, to_sync)) = (sync_channel(1), sync_channel(1));
         let (written, synced) = (watch::Sender::new(0), watch::Sender::new(0));
         let file = PointsFile {
@@ -119,7 +128,7 @@ impl PointsFile {
             written: Patience::new(written.subscribe(), UNWRITTEN),
             synced: Patience::new(synced.subscribe(), UNSYNCED),
         };
-        let writer = Arc::new(Shared { disk, state, wake_writer, wake_syncer });
+        let writer = Arc::new(Shared { disk, table: table.into(), state, wake_writer, wake_syncer });
         let syncer = writer.clone();
         let named = |name: &str| thread::Builder::new().name(name.into());
         named("points-write").spawn(move || writer.repeat(to_write, written, Shared::write))?;
@@ -146,7 +155,7 @@ impl PointsFile {
 
     fn begin_save(&self, changes: PointChanges) -> u64 {
         let mut state = lock(&self.state);
-        state.table.apply(changes);
+        state.changes.extend(changes);
         state.asked += 1;
         let _ = self.wake_writer.try_send(());
         state.asked
@@ -190,13 +199,14 @@ impl<D: Disk> Shared<D> {
         let (is_in_doubt, errors) = (state.written.is_none(), state.errors);
         drop(state);
         let is_reopened = self.disk.reopen(is_in_doubt)?;
-        let mut state = lock(&self.state);
-        if is_reopened {
-            state.table.mark_all_dirty();
-        }
-        let (save, pages) = (state.asked, state.table.take_dirty());
+        let (mut table, mut state) = (lock(&self.table), lock(&self.state));
+        let (save, changes) = (state.asked, std::mem::take(&mut state.changes));
         drop(state);
-        pages.iter().try_for_each(|(offset, page)| self.disk.write(*offset, page))?;
+        if is_reopened {
+            table.mark_all_dirty();
+        }
+        table.apply(changes.into_iter().collect());
+        table.take_dirty().iter().try_for_each(|(offset, page)| self.disk.write(*offset, page))?;
         let mut state = lock(&self.state);
         state.written = (state.errors == errors).then_some(save);
         drop(state);

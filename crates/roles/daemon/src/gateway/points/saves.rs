@@ -14,14 +14,10 @@ use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 use twinsite_protocol::gateway::PointChanges;
-use twinsite_protocol::types::config::LogPoint;
-use twinsite_protocol::types::ids::NodeId;
-use twinsite_protocol::util::tables::Map;
 
-use super::PointsFile;
 use super::device::Device;
 use super::ring::Cursor;
-use super::table::ShardId;
+use super::{Changes, PointsFile};
 
 const FOLD_PERIOD: Duration = Duration::from_secs(1);
 
@@ -43,7 +39,7 @@ pub(in crate::gateway) struct Ended {
 struct State {
     table: PointsFile,
     /// The changes that the table has yet to be given, and its save of those before them.
-    unfolded: Map<ShardId, Option<(LogPoint, NodeId)>>,
+    unfolded: Changes,
     last_fold: u64,
     ring: Option<Ring>,
     /// The state machine bounds their number.
