@@ -115,7 +115,9 @@ impl Window {
         } else if self.recovery_bytes > 0 {
             self.recovery_bytes = self.recovery_bytes.saturating_sub(bytes);
         } else if self.in_flight * 2 > self.limit {
-            self.limit += bytes;
+            // Doubling in each round would overshoot a target that is so near.
+            let has_queue = usual.is_some_and(|usual| took > usual * 5 / 4);
+            self.limit += if has_queue { bytes / 8 } else { bytes };
         }
         self.limit = self.limit.clamp(*self.bounds.start(), *self.bounds.end());
         self.release(bytes, Some(took));
