@@ -31,6 +31,7 @@ mod rollbacks;
 mod rolling_restart;
 mod rotation;
 mod scrub;
+mod sibling;
 mod siblings;
 mod space;
 mod splits;
