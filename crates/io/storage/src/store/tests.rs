@@ -6,8 +6,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use twinsite_protocol::types::extent::{BLOCK, Content, Extent, Piece};
 use twinsite_protocol::types::ids::{GroupId, NodeId, VolumeId};
-use twinsite_protocol::types::store::{Answer, Change, ImageId, Query};
+use twinsite_protocol::types::store::{Answer, Asker, Change, ImageId, Query};
 
+use super::steps::Map;
+use super::{SavedRoot, Sweep};
 use crate::disk::{Disk, DiskError, FileId, FileKind, ReadDisk, SimDisk};
 use crate::{Checkpoint, Geometry, Recovered, Shape, checksum, recover};
 
@@ -75,6 +77,13 @@ impl Disk for WithoutData {
     }
 }
 
+/// The whole of a map.
+pub(super) fn encoded(map: Map) -> Vec<u8> {
+    let mut steps = Vec::new();
+    assert!(map.sweep(Sweep::default(), &mut steps, usize::MAX).is_none());
+    steps
+}
+
 fn save(node: &mut Recovered, disk: &mut impl Disk) {
     let Recovered { journal, store, durable_state, last, .. } = node;
     let mut checkpoint = Checkpoint::begin(journal, store, *last, durable_state.encode());
@@ -131,19 +140,63 @@ fn a_write_to_a_store_that_is_far_larger_than_its_buffers_costs_less_than_a_page
     assert!(mean < BLOCK / 2 && worst < 2 * BLOCK);
 }
 
+#[test]
+fn folding_into_a_large_volume_and_dropping_it_write_little_of_the_map() {
+    let shape =
+        Shape { leaf_entries: 4, zone_blocks: 256, free_leaves: 64, ..Geometry::PRODUCTION.store };
+    let geometry = Geometry { store: shape, ..Geometry::PRODUCTION.with_journal_bytes(1 << 20) };
+    let disk = &mut WithoutData::default();
+    let mut node = recover(disk, geometry, NodeId(0), 0).unwrap();
+    let (volume, data) = (image(0), Bytes::from(vec![1; 256 * BLOCK as usize]));
+    let piece = |zone: u64| Piece {
+        offset: zone * data.len() as u64,
+        content: Content::Data(data.clone()),
+    };
+    (0..200).for_each(|at| node.store.apply(Change::Write { volume, piece: piece(at).into() }));
+    node.store.apply(Change::Stage { volume, pieces: vec![piece(7)] });
+    save(&mut node, disk);
+    let whole = node.store.chain.unwrap().len;
+    for change in [Change::AdmitStaged { group: GROUP }, Change::DropVolume { volume }] {
+        let before = node.store.chain.unwrap().len;
+        node.store.apply(change);
+        save(&mut node, disk);
+        assert!(node.store.chain.unwrap().len - before < whole / 10);
+        assert!(node.store.root.to_free.len() <= 128);
+    }
+    while node.store.has_cleanup_work() {
+        save(&mut node, disk);
+    }
+    assert_eq!(disk.0.bytes_used(FileKind::Index), 0);
+}
+
 const BLOCKS: u64 = 160;
 
 /// Reads a volume, with zeros as 0 and what is lost as `None`.
-fn read(node: &Recovered, disk: &mut SimDisk, volume: u64) -> Vec<Option<u8>> {
+fn read(node: &Recovered, disk: &mut SimDisk, volume: u64, asker: Asker) -> Vec<Option<u8>> {
     let (volume, extents) = (image(volume), vec![Extent::of_blocks(0..BLOCKS)]);
-    let answer = node.store.read(Query::Read { volume, extents, budget: u64::MAX }).answer(disk);
-    let Ok(Answer::Read(pieces)) = answer else { panic!("a read failed") };
+    let query = node.store.read(Query::Read { volume, extents, budget: u64::MAX });
+    let Ok(Answer::Read(pieces)) = query.asked_by(asker).answer(disk) else {
+        panic!("a read failed")
+    };
     let sectors = |piece: &Piece| match &piece.content {
         Content::Data(data) => data.iter().step_by(2048).map(|byte| Some(*byte)).collect(),
         Content::Zero(len) => vec![Some(0); *len as usize / 2048],
         Content::Lost(len) => vec![None; *len as usize / 2048],
     };
     pieces.iter().flat_map(sectors).collect()
+}
+
+#[test]
+fn a_host_reads_a_page_only_once_and_the_node_always_reads_the_disk() {
+    let (disk, geometry) = (&mut SimDisk::new(), Geometry::PRODUCTION.with_journal_bytes(1 << 20));
+    let mut node = recover(disk, geometry, NodeId(0), 0).unwrap();
+    let piece = Piece { offset: 0, content: Content::Data(vec![1; BLOCK as usize].into()) };
+    node.store.apply(Change::Write { volume: image(0), piece: piece.into() });
+    save(&mut node, disk);
+    assert_eq!(read(&node, disk, 0, Asker::Host)[0], Some(1));
+    [FileId::Index(0), FileId::IndexCopy(0)].into_iter().for_each(|it| disk.remove(it).unwrap());
+    assert_eq!(read(&node, disk, 0, Asker::Host)[0], Some(1));
+    assert_eq!(read(&node, disk, 0, Asker::Node)[0], None);
 }
 
 /// Half blocks are written, trimmed and staged, while pages fail in both copies and the node restarts.
@@ -156,7 +209,7 @@ fn no_tier_gives_stale_data_or_leaks_a_block_whichever_pages_fail() {
         ..Geometry::TINY.store
     };
     let geometry = Geometry { store, ..Geometry::TINY };
-    let (mut spills, mut overlays) = (0, 0);
+    let (mut spills, mut overlays, mut sweeps) = (0, 0, 0);
     for seed in 0..60 {
         let (disk, mut random) = (&mut SimDisk::new(), random(seed));
         let mut node = recover(disk, geometry, NodeId(0), 0).unwrap();
@@ -208,7 +261,8 @@ fn no_tier_gives_stale_data_or_leaks_a_block_whichever_pages_fail() {
                     .for_each(|(file, offset)| disk.set_unreadable(file, offset, false));
             }
             for (volume, expected) in (0..).zip(&images) {
-                let found = read(&node, disk, volume);
+                let found =
+                    read(&node, disk, volume, [Asker::Host, Asker::Node][round as usize % 2]);
                 let is_right = |(found, expected): (&Option<u8>, &u8)| {
                     found.map_or(!failing.is_empty(), |found| found == *expected)
                 };
@@ -216,6 +270,14 @@ fn no_tier_gives_stale_data_or_leaks_a_block_whichever_pages_fail() {
                 assert!(found.iter().zip(expected).all(is_right), "seed {seed}, round {round}");
             }
             let root = &node.store.root;
+            if let Some(mut chain) = node.store.chain {
+                let loaded = SavedRoot::without_map(root).open(&chain.load(disk).unwrap());
+                let (loaded, space) = loaded.unwrap();
+                let saved = Map { root, space: node.store.space.as_ref().unwrap() };
+                assert!(encoded(Map { root: &loaded, space: &space }) == encoded(saved), "{seed}");
+            }
+            let has_slot = |slot| disk.size(FileId::Map { slot, copy: 0 }).unwrap().is_some();
+            sweeps += usize::from([false, true].into_iter().all(has_slot));
             spills += root.zones().filter(|zone| !zone.spill.is_empty()).count();
             overlays += root.layers.values().map(|it| it.marks.overlays.len()).sum::<usize>();
         }
@@ -226,5 +288,5 @@ fn no_tier_gives_stale_data_or_leaks_a_block_whichever_pages_fail() {
         }
         assert_eq!([FileKind::Data, FileKind::Index].map(|kind| disk.bytes_used(kind)), [0, 0]);
     }
-    assert!(spills > 1000 && overlays > 1000, "{spills} spills, {overlays} overlays");
+    assert!(spills > 1000 && overlays > 1000 && sweeps > 50, "{spills}, {overlays}, {sweeps}");
 }
