@@ -229,6 +229,8 @@ pub(super) struct Shard {
     last_unvouched: RequestId,
     pending: Series<RequestId, Pending>,
     unsent: [BTreeSet<RequestId>; 2],
+    /// No part is overdue or has failed until then, so a backlog costs nothing at a tick.
+    next_scan: Instant,
 }
 
 impl Shard {
@@ -254,6 +256,7 @@ impl Shard {
             last_unvouched: RequestId(0),
             pending: Series::default(),
             unsent: Default::default(),
+            next_scan: now,
         }
     }
 
@@ -447,6 +450,7 @@ impl Shard {
 
     pub(super) fn enqueue(&mut self, arrived: Instant, volume: VolumeId, part: Part) {
         self.last_id.0 += 1;
+        self.next_scan = self.next_scan.min(arrived + DEADLINE);
         let (in_flight, failure, fingerprint, live_until) = (None, None, None, arrived);
         let pending = Pending {
             sums: sums_of(&part),
@@ -812,10 +816,17 @@ impl Shard {
         if now >= pending.live_until {
             jobs.finish_part(pending.part.tag, Err(failure));
             self.pending.remove(&id);
+        } else {
+            self.next_scan = now;
         }
     }
 
     pub(super) fn fail_overdue(&mut self, now: Instant, context: &mut Context, jobs: &mut Jobs) {
+        if now < self.next_scan {
+            return;
+        }
+        let oldest = self.pending.iter().map(|(_, pending)| pending.arrived).min();
+        self.next_scan = oldest.unwrap_or(now) + DEADLINE;
         let failure_of = |(id, pending): (&RequestId, &Pending)| {
             let overdue = now.since(pending.arrived) > DEADLINE;
             Some((*id, pending.failure.or(overdue.then_some(Failure::Unavailable))?))
