@@ -87,11 +87,7 @@ pub(super) struct Context {
 
 impl Context {
     fn window(&mut self, node: NodeId, class: Class) -> &mut Window {
-        self.windows.entry((node, class)).or_insert_with(|| match class {
-            Class::Small => Window::with_a_short_queue(),
-            // The node lets small requests pass these.
-            Class::Bulk => Window::for_requests(),
-        })
+        self.windows.entry((node, class)).or_insert_with(Window::for_requests)
     }
 }
 
