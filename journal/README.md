@@ -25,6 +25,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [fresh-memory](fresh-memory.md): the tail was page faults, not the disk.
 - [gateway-as-a-state-machine](gateway-as-a-state-machine.md): the simulator runs the whole gateway that ships.
 - [one-flow-control](one-flow-control.md): **An attempt that did not ship.** One flow control in place of 21 mechanisms.
+- [floods-and-storms](floods-and-storms.md): thousands of handshakes, overload, and a short window that did not ship.
 - [lanes-in-one-process](lanes-in-one-process.md): a node runs several whole state machines behind one port.
 - [gateway-lanes](gateway-lanes.md): a gateway's lanes own whole shards, and what a request costs there.
 - [the-gateways-ring](the-gateways-ring.md): the gateway's save as one direct append.
@@ -128,6 +129,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 ## Measuring
 - [the-first-version](the-first-version.md): the figures that later ones are compared with.
 - [link-timing](link-timing.md): an emulated link that keeps time to 0.1 ms.
+- [a-lab-that-polls](a-lab-that-polls.md): the link on threads that hand nothing over, and a faster floor.
 - [open-loop-pacing](open-loop-pacing.md): pacing the load, and what the floor is.
 - [verifying-every-read](verifying-every-read.md): checking answers at full speed.
 - [baseline-of-the-main-job](baseline-of-the-main-job.md): 0.3's data path under a large site's traffic.
@@ -268,7 +270,7 @@ The [known issues](../docs/known-issues.md) say which are open.
 - [New](bugs/new-faulty-node-wins-the-split.md): A node that dropped large packets on all its paths won the split, and served nobody.
 - [New](bugs/new-late-disk-hurried-out.md): A late disk that failed no request was removed after 7 s.
 - [New](bugs/new-path-busy-with-lists-fails.md): A path that was busy with a resync's lists was judged to have failed.
-- [New](bugs/new-rolling-restart-on-a-full-link.md): A quick rolling restart on a full link makes a group unavailable for some seconds.
+- [New](bugs/new-rolling-restart-on-a-full-link.md): A restart on a full link removed healthy copies.
 - [New](bugs/new-slow-to-read.md): A disk that was slow only to read failed its site's reads, beside a sound copy.
 - [New](bugs/new-whole-copy-left-for-being-slow.md): The only copy that had every block left its shard for being slow.
 - [New](bugs/new-slow-disk-rests-on-its-own-lulls.md): A slow disk was credited for the lulls that it caused.

@@ -1,5 +1,7 @@
 # How the emulated link keeps time
 
+*The threads described here have been [replaced](a-lab-that-polls.md). The timing, the queue and the cuts are as they were.*
+
 **Problem.** Every latency figure of the project is taken across this link, so it must add its delay to within
 0.1 ms and carry 10 Gb/s each way. It must need no root (which rules out netem) and must not burn a core, because
 tests run several labs on two cores.
