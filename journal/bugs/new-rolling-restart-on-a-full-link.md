@@ -6,7 +6,7 @@ Site b was removed although nothing was cut, and in a rolling restart reads got 
 **Cause.** After a change of members, each member is sent the uncommitted tail that it lacks, which can take seconds. The status that names the new configuration waits behind it.
 A member whose status was 1 s late was suspected, although its heartbeats and data were arriving. It had missed nothing, so it was admitted at once, and that was the next change.
 
-**Fix.** A member is not suspected until all has arrived that it had sent by the time its status was due (`connections/backlog.rs`). A path that is too slow or stalled is judged as before, by its pace and after 3 s.
+**Fix.** A member that has not named the present configuration is not suspected until all has arrived that it had sent by the time its status was due (`connections/backlog.rs`). A path that is too slow or stalled is judged as before, by its pace and after 3 s.
 
 A first version also wanted a message in every 0.75 s. It passed the scripted test and changed nothing on real processes, where the whole tail is one message.
 

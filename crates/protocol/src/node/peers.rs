@@ -201,10 +201,11 @@ impl PeerReplica {
         let due = since.max(connections.awake_since()) + grace;
         cx.has_passed(due)
             && (!self.may_be_a_blip(cx) || cx.has_passed(due + BLIP))
-            && !self.may_have_answered(cx, due)
+            && !(self.member_state(config).is_none() && self.may_have_answered(cx, due))
     }
 
-    /// A status waits behind the peer's data. Whether that is too slow is for the path's pace to say.
+    /// The status that names a new configuration waits behind the peer's data. Whether that is too slow
+    /// is for the path's pace to say.
     fn may_have_answered(&self, cx: &mut Cx, due: Instant) -> bool {
         let is_arriving = cx.shared.connections.is_arriving_from_before(self.id(), due);
         is_arriving && !cx.has_passed(cx.now + BACKLOG_POLL)
