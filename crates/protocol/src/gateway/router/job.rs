@@ -53,6 +53,12 @@ struct Job {
     timeline: Option<Timeline>,
 }
 
+impl Job {
+    fn is_wanted(&self) -> bool {
+        !self.abandoned && !matches!(self.result, Some(Err(_)))
+    }
+}
+
 /// The requests that are not yet answered, and the answers that the driver has yet to take.
 #[derive(Default)]
 pub(super) struct Jobs {
@@ -163,8 +169,9 @@ impl Jobs {
         });
     }
 
-    pub(super) fn host_seen(&self, tag: Tag) -> Instant {
-        self.get(tag).expect("a part without a job").host_seen
+    /// When the host was last seen, if the request is still wanted.
+    pub(super) fn host_seen(&self, tag: Tag) -> Option<Instant> {
+        self.get(tag).filter(|job| job.is_wanted()).map(|job| job.host_seen)
     }
 
     pub(super) fn has_checks_for_rivals(&self, tag: Tag) -> bool {
@@ -196,7 +203,7 @@ impl Jobs {
 
     /// Whether parts of the request should still be sent: it has neither failed nor been abandoned.
     pub(super) fn is_wanted(&self, tag: Tag) -> bool {
-        self.get(tag).is_some_and(|job| !job.abandoned && !matches!(job.result, Some(Err(_))))
+        self.get(tag).is_some_and(Job::is_wanted)
     }
 
     pub(super) fn note_peer_wait(&mut self, tag: Tag, wait: Duration) {

@@ -48,5 +48,5 @@ impl Shard {
 }
 
 pub(super) fn is_awaited(now: Instant, jobs: &Jobs, tag: Tag) -> bool {
-    jobs.is_wanted(tag) && now.since(jobs.host_seen(tag)) <= UNCHECKED_WAIT_MAX
+    jobs.host_seen(tag).is_some_and(|seen| now.since(seen) <= UNCHECKED_WAIT_MAX)
 }
