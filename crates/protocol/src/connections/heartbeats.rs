@@ -4,6 +4,10 @@
 //! row make TCP stall a stream for most of a lease. So while echoes are late, each heartbeat is
 //! also sent on the data channel.
 //!
+//! A heartbeat between rounds carries a lease check or its echo, and there may be one in every turn. On
+//! a busy connection it takes only the data channel, where it shares a packet and a system call. If
+//! that channel is stuck, the next round repeats the check.
+//!
 //! A process sends heartbeats to all its peers in one round. It starts a round early if it receives
 //! a heartbeat when the round is nearly due. Processes thus synchronise their rounds, and an idle
 //! one wakes for a few batches of heartbeats instead of for each.
@@ -17,13 +21,17 @@ use super::{Connections, Outgoing};
 use crate::types::ids::Peer;
 use crate::types::time::{Instant, LEASE, with_drift};
 use crate::wire::heartbeat::Heartbeat;
-use crate::wire::message::Message;
+use crate::wire::message::{Channel, Message};
 
 const HEARTBEAT_PERIOD: Duration = Duration::from_millis(100);
 
 /// How early a round may start. With less than half a period, two sets of processes could stay out
 /// of phase.
 const ROUND_EARLY_MAX: Duration = Duration::from_millis(50);
+
+/// A connection is busy if it has sent so many messages between the last two rounds. It then has
+/// something to send in most turns.
+pub(super) const BUSY_MESSAGES: u64 = 500;
 
 /// An echo older than this is late. Without loss, one returns within two periods and a round trip.
 pub(super) const ECHO_LATE: Duration = Duration::from_millis(250);
@@ -55,7 +63,7 @@ impl Connections {
         if now + ROUND_EARLY_MAX >= self.next_round {
             self.heartbeat_round(now);
         } else if is_urgent {
-            state.heartbeat(now, peer, &mut self.outgoing);
+            state.extra_heartbeat(now, peer, &mut self.outgoing);
         }
         if heartbeat.echo.is_some() {
             self.mark_up(peer);
@@ -83,6 +91,36 @@ impl Connections {
 impl PeerState {
     pub(super) fn heartbeat(&mut self, now: Instant, peer: Peer, outgoing: &mut Vec<Outgoing>) {
         let Some(connection) = &mut self.connection else { return };
+        let since =
+            connection.sent - std::mem::replace(&mut connection.sent_by_round, connection.sent);
+        connection.is_busy = since >= BUSY_MESSAGES;
+        self.heartbeat_on(Channel::Heartbeat, now, peer, outgoing);
+    }
+
+    /// Sends a heartbeat between two rounds.
+    pub(super) fn extra_heartbeat(
+        &mut self,
+        now: Instant,
+        peer: Peer,
+        outgoing: &mut Vec<Outgoing>,
+    ) {
+        let is_busy = self.connection.as_ref().is_some_and(|it| it.is_busy);
+        self.heartbeat_on(
+            if is_busy { Channel::Data } else { Channel::Heartbeat },
+            now,
+            peer,
+            outgoing,
+        );
+    }
+
+    fn heartbeat_on(
+        &mut self,
+        channel: Channel,
+        now: Instant,
+        peer: Peer,
+        outgoing: &mut Vec<Outgoing>,
+    ) {
+        let Some(connection) = &mut self.connection else { return };
         if std::mem::take(&mut connection.owes_padding) && self.pace.joins_nodes() {
             connection.sent += 1;
             outgoing.push(Outgoing::Send(peer, Message::Padding(padding(now))));
@@ -104,8 +142,11 @@ impl PeerState {
             verdict: own_verdict(&self.pace, now),
             wants_padding: self.pace.wants_padding() && connection.received >= connection.announced,
         };
-        outgoing.push(Outgoing::Send(peer, Message::Heartbeat(heartbeat)));
-        if now.since(connection.echoed) > ECHO_LATE {
+        let is_late = now.since(connection.echoed) > ECHO_LATE;
+        if channel == Channel::Heartbeat || is_late {
+            outgoing.push(Outgoing::Send(peer, Message::Heartbeat(heartbeat)));
+        }
+        if channel == Channel::Data || is_late {
             outgoing.push(Outgoing::Send(peer, Message::RedundantHeartbeat(heartbeat)));
         }
     }

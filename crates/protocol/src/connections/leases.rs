@@ -55,7 +55,7 @@ impl Connections {
         }
         checks.wanted = self.last_check;
         if checks.take_turn() {
-            state.heartbeat(now, peer, &mut self.outgoing);
+            state.extra_heartbeat(now, peer, &mut self.outgoing);
         }
     }
 

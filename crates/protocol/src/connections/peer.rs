@@ -30,6 +30,9 @@ pub(super) struct Connection {
     pub(super) checks: Checks,
     pub(super) round_trip: Option<Duration>,
     pub(super) sent: u64,
+    /// What `sent` was at the last round of heartbeats, and whether it had grown fast.
+    pub(super) sent_by_round: u64,
+    pub(super) is_busy: bool,
     pub(super) barrier: u64,
     pub(super) received: u64,
     /// Since when messages have been outstanding on the data channel without any arriving.

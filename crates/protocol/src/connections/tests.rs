@@ -5,7 +5,7 @@ use crate::types::ids::{Incarnation, NodeId, VolumeId};
 use crate::types::resync::{Attempt, ChunkId};
 use crate::types::time::TICK;
 use crate::wire::heartbeat::{Heartbeat, PathVerdict};
-use crate::wire::message::ResyncMessage;
+use crate::wire::message::{Channel, ResyncMessage};
 
 fn heartbeat(now: Instant, sent: u64) -> Heartbeat {
     let (echo_held, barrier, check, check_echo) = Default::default();
@@ -104,4 +104,30 @@ fn unanswered_checks_are_bounded_and_an_echo_wakes_only_its_own_groups() {
     echo(connections, 2);
     assert_eq!(sent(connections), [100]);
     assert_eq!(connections.woken, [GroupId(1), GroupId(2)]);
+}
+
+#[test]
+fn a_busy_connection_sends_checks_with_its_data_and_each_round_repeats_them() {
+    let (mut now, peer) = (Instant(0), Peer::Node(NodeId(1)));
+    let connections = &mut Connections::new(now);
+    let sent = |connections: &mut Connections| {
+        Vec::from_iter(connections.outgoing.drain(..).filter_map(|it| match it {
+            Outgoing::Send(_, Message::Heartbeat(it)) => Some((Channel::Heartbeat, it.check)),
+            Outgoing::Send(_, Message::RedundantHeartbeat(it)) => Some((Channel::Data, it.check)),
+            _ => None,
+        }))
+    };
+    connections.handle::<()>(now, Event::Connected(peer));
+    let mut check = LeaseCheck(0);
+    let busy = (heartbeats::BUSY_MESSAGES, Channel::Data);
+    for (messages, channel) in [(0, Channel::Heartbeat), busy, busy, (9, Channel::Heartbeat)] {
+        sent(connections);
+        (0..messages).for_each(|_| connections.send(peer, GroupId(0), GroupMessage::Probe));
+        now = now + Duration::from_millis(100);
+        connections.handle::<()>(now, Event::Message(peer, Message::Heartbeat(heartbeat(now, 0))));
+        assert_eq!(sent(connections), [(Channel::Heartbeat, check)]);
+        check = connections.begin_check();
+        connections.send_check(now, peer, check);
+        assert_eq!(sent(connections), [(channel, check)]);
+    }
 }

@@ -44,7 +44,8 @@ pub enum Channel {
 pub enum Message {
     Heartbeat(Heartbeat),
     Group(GroupId, GroupMessage),
-    /// A copy of a heartbeat, for when the heartbeats' own channel may be stuck.
+    /// A heartbeat on the data channel: a copy for when the other channel may be stuck, or a lease
+    /// check on a busy connection.
     RedundantHeartbeat(Heartbeat),
     /// Bytes with no meaning, which test a path that has failed.
     Padding(Bytes),
