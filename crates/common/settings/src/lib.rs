@@ -25,6 +25,12 @@ pub fn lanes_for_cores(cores: usize) -> u8 {
     (cores / 2).clamp(1, 4) as u8
 }
 
+/// Whether a folder is on tmpfs, where no read, write or sync waits for a disk.
+pub fn is_in_memory(dir: &Path) -> bool {
+    const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
+    rustix::fs::statfs(dir).is_ok_and(|it| it.f_type == TMPFS_MAGIC)
+}
+
 /// The configuration file of `twinsite node`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

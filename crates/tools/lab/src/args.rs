@@ -142,7 +142,7 @@ pub(crate) struct Up {
     /// The size of each node's journal, such as 64MiB
     #[arg(long, value_name = "SIZE")]
     pub(crate) journal_size: Option<ByteSize>,
-    /// Lanes in each node; it keeps those that it has [default: up to 4, as the cores allow]
+    /// Lanes in each node; it keeps those that it has [default: up to 4 in memory and 2 on a disk, as the cores allow]
     #[arg(long, value_name = "N", value_parser = value_parser!(u8).range(1..=i64::from(LANES_MAX)))]
     pub(crate) lanes: Option<u8>,
     /// How long a node may be away before it is rebuilt elsewhere [default: 10m]

@@ -121,7 +121,7 @@ impl Lab {
             journal_bytes: topology.journal_bytes,
             compress: *compress,
             poll: *poll,
-            lanes: self.state.lanes.or_else(|| topology.fewer_lanes()),
+            lanes: self.state.lanes.or_else(|| topology.fewer_lanes(folder.path())),
             repair_after: *repair_after,
         };
         folder.make_subfolders()?;

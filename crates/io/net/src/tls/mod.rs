@@ -30,6 +30,8 @@ const INITIAL_READ_SIZE: usize = 1 << 10;
 /// A buffer that has grown beyond this is freed once it is empty.
 const BUFFER_KEPT_MAX: usize = 4 << 20;
 
+const PAGE: usize = 4 << 10;
+
 /// One channel's stream, after its handshake. After an error it is useless.
 pub(crate) struct Socket {
     tcp: TcpStream,
@@ -41,8 +43,9 @@ pub(crate) struct Socket {
     unopened: Range<usize>,
     /// The most bytes that one read asks for. It doubles whenever a read returns that many.
     read_size: usize,
-    /// Sealed records, of which the kernel has taken `written` bytes.
+    /// Sealed records after a `gap`. The kernel has taken those before `written`.
     outgoing: Vec<u8>,
+    gap: usize,
     written: usize,
 }
 
@@ -57,6 +60,7 @@ impl Socket {
             incoming: unopened,
             read_size: INITIAL_READ_SIZE,
             outgoing: Vec::new(),
+            gap: 0,
             written: 0,
         }
     }
@@ -128,12 +132,21 @@ impl Socket {
 
     /// Queues `data` in records of its own.
     pub(crate) fn seal(&mut self, data: &[u8]) -> Result<(), Error> {
+        if self.outgoing.is_empty() && data.len() >= PAGE {
+            // Some processors copy several times slower to just after the same place in another
+            // page. Both buffers begin with a page, so only a record's header would lie between.
+            self.outgoing.reserve(data.len() + 2 * PAGE);
+            let distance = data.as_ptr().addr().wrapping_sub(self.outgoing.as_ptr().addr());
+            self.gap = distance.wrapping_add(PAGE / 2) % PAGE;
+            self.outgoing.resize(self.gap, 0);
+            self.written = self.gap;
+        }
         Ok(self.keys.seal(data, &mut self.outgoing)?)
     }
 
     /// The bytes of records that have been sealed since all were last written.
     pub(crate) fn sealed(&self) -> usize {
-        self.outgoing.len()
+        self.outgoing.len() - self.gap
     }
 
     pub(crate) fn poll_flush(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Error>> {
@@ -145,7 +158,7 @@ impl Socket {
             }
         }
         self.outgoing.clear();
-        self.written = 0;
+        (self.gap, self.written) = (0, 0);
         Poll::Ready(Ok(()))
     }
 

@@ -6,12 +6,13 @@ mod cuts;
 mod member;
 
 use std::net::{Ipv4Addr, SocketAddr};
+use std::path::Path;
 
 use anyhow::bail;
 use serde::{Deserialize, Serialize};
 use twinsite_link::{End, Place, Route};
 use twinsite_protocol::types::ids::{GatewayId, NodeId, Peer, Site, WitnessId};
-use twinsite_settings::lanes_for_cores;
+use twinsite_settings::{is_in_memory, lanes_for_cores};
 
 pub(crate) use catalog::{Catalog, PEER_HOST};
 pub(crate) use configs::Configs;
@@ -48,12 +49,17 @@ impl Default for Topology {
     }
 }
 
+/// Every lane of every node and gateway waits for the same disk, which syncs for one at a time. See
+/// `journal/how-many-lanes.md`.
+const LANES_ON_A_SHARED_DISK: u8 = 2;
+
 impl Topology {
-    /// The lanes of each node if the nodes share half of this machine, where that is fewer than a
-    /// node would choose by itself.
-    pub(crate) fn fewer_lanes(self) -> Option<u8> {
+    /// The lanes of each node if the nodes share half of this machine's cores and the disk under `dir`,
+    /// where that is fewer than a node would choose by itself.
+    pub(crate) fn fewer_lanes(self, dir: &Path) -> Option<u8> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let lanes = lanes_for_cores(cores / 2 / usize::from(2 * self.nodes_per_site));
+        let lanes = if is_in_memory(dir) { lanes } else { lanes.min(LANES_ON_A_SHARED_DISK) };
         (lanes < lanes_for_cores(cores)).then_some(lanes)
     }
 
