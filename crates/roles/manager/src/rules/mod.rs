@@ -1,5 +1,6 @@
 //! The manager's decisions, as functions of its state. None of them does I/O.
 
+pub(crate) mod attachments;
 pub(crate) mod balancing;
 pub(crate) mod diverged;
 pub(crate) mod faults;
@@ -15,4 +16,5 @@ pub(crate) mod revisions;
 pub(crate) mod spare;
 pub(crate) mod unlisted;
 mod volumes;
+pub(crate) mod vouchers;
 pub(crate) mod warnings;
