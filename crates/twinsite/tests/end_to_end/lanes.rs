@@ -94,3 +94,10 @@ fn a_node_that_returns_empty_with_fewer_lanes_is_filled_again() {
     finish_at_site_a(&lab, hosts);
     assert_eq!(lab.lanes("a-node-0").len(), 4);
 }
+
+#[test]
+fn a_lab_on_a_disk_has_at_most_two_lanes_a_node() {
+    let lab = Lab::up("");
+    let lanes = lab.lanes("a-node-0");
+    assert!(lanes.len() <= if twinsite_settings::is_in_memory(&lanes[0]) { 4 } else { 2 });
+}

@@ -20,8 +20,6 @@ use super::ring;
 /// The rest of a ring's name is random.
 pub(super) const PREFIX: &str = "acknowledged-ring-";
 
-const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
-
 const PAGE_LEN: usize = 4096;
 
 /// More than the state machine has saves under way.
@@ -39,7 +37,7 @@ pub(in crate::gateway) trait Device: Send {
 
 /// Writes a new ring in full, so that no append has to allocate. This waits for the disk.
 pub(in crate::gateway) fn create(dir: &Path) -> io::Result<Box<dyn Device>> {
-    let is_in_memory = rustix::fs::statfs(dir)?.f_type == TMPFS_MAGIC;
+    let is_in_memory = twinsite_settings::is_in_memory(dir);
     let queue = (!is_in_memory).then(Queue::new).transpose()?;
     let ring = NamedTempFile::with_prefix_in(PREFIX, dir)?;
     let file = ring.as_file();
