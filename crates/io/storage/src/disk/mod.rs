@@ -3,6 +3,7 @@
 mod batch;
 mod file;
 mod health;
+mod queue;
 mod retry;
 mod shared_wait;
 mod sim;
@@ -59,7 +60,8 @@ pub struct Wanted {
 /// A change to a file is durable after [`sync`](Disk::sync). A file's name, whether it came from a
 /// first write or from a rename, is durable after [`sync_folder`](Disk::sync_folder).
 pub trait Disk: ReadDisk {
-    /// Writes `data`, and creates the file if it is missing.
+    /// Writes `data`, and creates the file if it is missing. Until the next sync, only this user of
+    /// the disk may see it, and a later call may return its error.
     fn write_at(&mut self, file: FileId, offset: u64, data: &[u8]) -> Result<(), DiskError>;
 
     /// Frees the disk space of a range that will not be read until it has been written again.
@@ -133,6 +135,11 @@ pub enum FileKind {
 }
 
 impl FileId {
+    /// Whether it holds blocks of the store.
+    pub(crate) fn is_heap(self) -> bool {
+        matches!(self.kind(), FileKind::Data | FileKind::Index)
+    }
+
     /// The file that holds second copies of this one's pages, if there may be one.
     pub(crate) fn copy(self) -> Option<FileId> {
         match self {

@@ -32,6 +32,10 @@ const REST_BETWEEN_SAVES: u32 = 4;
 /// therefore pauses this many times as long as each punch took.
 const REST_BESIDE_WRITES: u32 = 9;
 
+/// A checkpoint with little data says little about the next. If that is expected to write too much,
+/// the journal is held back for nothing.
+const OVERHEAD_MAX: f64 = 0.5;
+
 pub(super) struct Checkpointer {
     pub(super) store: Arc<Mutex<Store>>,
     pub(super) frozen: Receiver<(FrozenStore, Unencoded)>,
@@ -44,11 +48,12 @@ impl Checkpointer {
     pub(super) fn run(self, mut context: Context) -> Result<(), DiskError> {
         let (mut saved_at, mut changed_at) = (Instant::now(), Instant::now());
         let (mut unsaved, mut rest, mut took) = (0, POLL_INTERVAL, Duration::ZERO);
+        let mut overhead = 0.0;
         while !context.is_stopped() {
             match self.frozen.recv_timeout(rest) {
                 Ok((frozen, state)) => {
                     let began = Instant::now();
-                    self.save(&mut context, frozen, state)?;
+                    self.save(&mut context, frozen, state, &mut overhead)?;
                     (saved_at, took) = (Instant::now(), began.elapsed());
                     self.ballast.restore();
                 }
@@ -78,11 +83,13 @@ impl Checkpointer {
         Ok(())
     }
 
+    /// `overhead` is what the last checkpoint wrote besides data, for each byte of data.
     fn save(
         &self,
         context: &mut Context,
         frozen: FrozenStore,
         state: Unencoded,
+        overhead: &mut f64,
     ) -> Result<(), DiskError> {
         // Until the state is dropped, the node must copy each replica that it changes.
         let encoded = state.encode();
@@ -90,7 +97,8 @@ impl Checkpointer {
         let Ok(point) = self.points.recv() else { return Ok(()) };
         let flushed = lock(&self.store).take_flushed();
         drop(flushed);
-        context.backpressure.start(frozen.data_bytes());
+        let data_bytes = frozen.data_bytes() as f64;
+        context.backpressure.start((data_bytes * (1.0 + *overhead)) as u64);
         while lock(&self.store).has_stale_reads() {
             if context.is_stopped() {
                 return Ok(());
@@ -99,6 +107,8 @@ impl Checkpointer {
         }
         let mut checkpoint = Checkpoint::new(point, frozen, encoded);
         checkpoint.save(&mut PacedWriter::new(&mut context.disk, &context.backpressure))?;
+        let written = context.backpressure.written() as f64 / data_bytes.max(1.0);
+        *overhead = (written - 1.0).clamp(0.0, OVERHEAD_MAX);
         context.backpressure.finish();
         context.report_losses(checkpoint.losses());
         // Update the store first, because the journal may request the next checkpoint at once.

@@ -139,6 +139,7 @@ impl Engine {
         threads
             .spawn("watchdog", move |context| watchdog::run(&context, &to_release, faults_file))?;
 
+        threads.context().disk.await_earlier_writes()?;
         let seed = RandomState::new().hash_one(options.node);
         let Recovered { durable_state, last, damaged, losses, journal, store } =
             recover(&mut threads.context().disk, geometry, options.node, seed)?;
