@@ -7,7 +7,10 @@
 //! See `journal/bugs/L13-failed-write-lands-late.md`.
 
 use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
 use std::ops::Range;
+
+use rustc_hash::FxHashMap;
 
 use crate::log::Write;
 use crate::mutants::{self, Mutant};
@@ -15,7 +18,6 @@ use crate::types::extent::Extent;
 use crate::types::ids::{GatewayId, Incarnation, VolumeId};
 use crate::types::position::{Index, Origin, RequestId};
 use crate::types::time::{Instant, REQUEST_LIFE};
-use crate::util::tables::Map;
 
 /// The most blocks that one view remembers. The gateway of a write with an older mark is asked.
 const BLOCKS_MAX: usize = 1 << 17;
@@ -70,7 +72,8 @@ type Block = (VolumeId, u64);
 
 /// The blocks that a view has lately seen writes of.
 pub(super) struct RecentWrites {
-    blocks: Map<Block, Writers>,
+    /// Nothing iterates over it, and a map that keeps an order would miss the cache twice as often.
+    blocks: FxHashMap<Block, Writers>,
     /// The oldest first.
     order: VecDeque<(Logged, Block)>,
     /// Nothing is known of the writes up to this one.
@@ -135,8 +138,10 @@ impl RecentWrites {
         {
             self.order.pop_front();
             self.forgotten = logged;
-            if self.blocks.get(&block).is_some_and(|it| it.last == logged) {
-                self.blocks.swap_remove(&block);
+            if let Entry::Occupied(writers) = self.blocks.entry(block)
+                && writers.get().last == logged
+            {
+                writers.remove();
             }
         }
         // A burst must not keep its memory for as long as a trickle follows it.
