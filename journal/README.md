@@ -22,6 +22,9 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [keeping-vigil](keeping-vigil.md): polling between steady writes, without robbing other threads.
 - [slabs](slabs.md): why the data of small writes lies end to end.
 - [the-nodes-turn](the-nodes-turn.md): no hand-overs in memory, and no long step on a node's thread.
+- [who-goes-first](who-goes-first.md): with lanes, the tail was threads waiting for a core.
+- [records-in-place](records-in-place.md): TLS without its own buffers, and where a lane's time goes.
+- [how-many-lanes](how-many-lanes.md): four lanes in memory, and two on a shared disk.
 - [fresh-memory](fresh-memory.md): the tail was page faults, not the disk.
 - [gateway-as-a-state-machine](gateway-as-a-state-machine.md): the simulator runs the whole gateway that ships.
 - [one-flow-control](one-flow-control.md): **An attempt that did not ship.** One flow control in place of 21 mechanisms.

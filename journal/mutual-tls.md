@@ -9,7 +9,7 @@ certificate is valid for one made-up name, and the caller checks the role afterw
   for each caller, and a machine that moves would need a new certificate.
 - *One shared secret* would let a gateway, which runs beside other people's virtual machines, claim a group.
 
-**Where records are sealed.** On the thread that owns the sockets, with rustls's buffered interface. Only
+**Where records are sealed.** On the thread that owns the sockets, at first with rustls's buffered interface and now [in place](records-in-place.md). Only
 handshakes run elsewhere, so that hundreds of peers that reconnect at once do not keep the beats waiting.
 A thread for encryption would add two wake-ups to each hop. Kernel TLS needs a module that not every host
 has. Neither was built.

@@ -1,0 +1,38 @@
+# TLS records are opened in place
+
+**The problem.** At 200,000 writes a second a node's lanes are full, at 39 µs a write over both nodes. `perf`, with frame pointers on an idle machine, found 16% of that in `memmove`.
+A received byte went from the kernel to a read buffer, to rustls's, to a new vector, to the frames' buffer, and then to its slab. A sent one went through a new vector for each record.
+
+| Option | |
+|---|---|
+| rustls's unbuffered interface | In 0.23 it still copies each record to a new vector, and copies twice to send. Read, and not built. |
+| Kernel TLS | It needs a module that not every host has. Not built. |
+| **rustls's interface for kernel TLS, with ring's cipher** | Chosen. rustls runs the handshake and derives every key, and 150 lines of ours frame the records. |
+
+Those lines are cryptographic code of our own, which is the price. Their tests have rustls's own record layer at the other end, through changes of key from both sides. A key seals 2^23 records.
+
+| Share of a lane's time at 200,000, one profile each | Before | After |
+|---|---|---|
+| Receiving, with decoding and the system call | 16.0% | 10.2% |
+| Of that, copies in TLS and into the frames' buffer | 3.7% | 0.5% |
+| The copy before sealing | 2.9% | **5.1%** |
+
+The profiles are of different commits and machines, and the lanes' total did not fall: the protocol grew meanwhile, and a full lane takes smaller batches when it can.
+
+**The copy before sealing got dearer,** though it no longer allocates. Both buffers begin with a page, so the copy went to five bytes after its source's place in a page.
+Some of AMD's processors are known to be slow at exactly that. The records now begin half a page away. Sealing in the frames' own buffer would save the copy altogether,
+but needs a vectored write with three parts for each record, and was not built.
+
+## What is left of a lane's time
+From the second profile. Nothing in it is large, so the 19 µs of the prototype are not one change away.
+
+| Part | Share |
+|---|---|
+| The state machine, with applying commits | 30% |
+| Sealing and sending | 19% |
+| Receiving, opening and decoding | 15% |
+| The journal, of which half is the kernel's copy to tmpfs | 12% |
+| The store: applying writes, and reads | 10% |
+| Encoding, the event loop, and the timing of turns | 14% |
+
+Within the state machine the largest item, at 4%, was cache misses in a view's map of recent writes. That map no longer keeps an order. The gain was not measured by itself.
