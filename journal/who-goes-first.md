@@ -37,7 +37,7 @@ On a connection that sends over 500 messages between two rounds of heartbeats, a
 | With the data | 2.06 / 2.84 | 2.03 / 2.79 | 2.11 | 3.3 |
 
 That is a small gain. Its price is that a read on a busy connection waits behind the data, as a small write does, though for no longer than until the next round.
-The simulator seldom sends so many messages, so 840 seeds of five scenarios were run with a threshold of 2. None failed.
+The simulator is unlikely to send so many messages, so 840 seeds of five scenarios were run with a threshold of 2. None failed.
 
 ## Memory that the virtual machine has never touched
 The first run on a fresh machine had 2.19 / 8.4, and its floor 1.59 / 3.5. The checkpoints' threads took 3.7 cores for the store's new pages of tmpfs, where they later took 1.0,
