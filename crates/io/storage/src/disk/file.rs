@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
-use rustix::fs::{Advice, FallocateFlags, FlockOperation, FsWord, Mode, OFlags};
+use rustix::fs::{Advice, FallocateFlags, FlockOperation, Mode, OFlags};
 use rustix::io::Errno;
 use twinsite_protocol::types::extent::BLOCK;
 
@@ -29,8 +29,6 @@ const JOURNAL_STEP: usize = 4 << 20;
 
 /// How many writes to the store are in flight at once.
 const WRITES_AT_ONCE: usize = 64;
-
-const TMPFS_MAGIC: FsWord = 0x0102_1994;
 
 /// A folder on a real file system. Clones share their open files, so each thread may have its own.
 ///
@@ -54,7 +52,7 @@ impl FileDisk {
     }
 
     pub(crate) fn watched(dir: &Path, health: Arc<Health>) -> FileDisk {
-        let is_in_memory = rustix::fs::statfs(dir).is_ok_and(|it| it.f_type == TMPFS_MAGIC);
+        let is_in_memory = twinsite_settings::is_in_memory(dir);
         let (dir, health) = (Arc::new(dir.into()), Some(health));
         let (open, bounce, queue) = Default::default();
         FileDisk { dir, open, health, is_in_memory, bounce, queue }
