@@ -8,7 +8,8 @@ of every turn by the wall and the thread's clock, which cost about 3%. `/proc/*/
 48 GiB of tmpfs had been written and deleted first: see the last section.
 
 **The guess was wrong.** In 4 s the eight node lanes had 285,000 turns. Of those 265 took over 0.5 ms and 8 over 1 ms, and they were simply large batches of 50 to 60 events.
-No phase stood out at a checkpoint, a report or a tick. With 150 groups those steps are short. Thousands of groups on a lane were not measured.
+No phase stood out at a checkpoint, a report or a tick. That was with 150 groups. With 600, at 10,000 writes a second in the dev profile on a busy machine,
+68 of 56,000 turns had few events and yet a phase of over 0.2 ms of CPU. The longest was a step of a report, at 0.47 ms. Thousands of groups on a lane were not measured.
 
 The stage `peer` had a p99 of 4.2 ms, and no other stage had over 0.7. The link's threads waited for a core for 0.85 s in each second, **while ten cores were idle.**
 The likely cause is that the kernel will not wake a thread on a virtual core that has halted, so it queues the thread behind a checkpoint's, until the next tick of 4 ms.
