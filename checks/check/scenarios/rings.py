@@ -1,7 +1,9 @@
-"""The rings in which a gateway's lanes save how far their writes have been acknowledged."""
+"""The rings in which gateways and witnesses save how far writes have been acknowledged."""
 
+import shutil
 from asyncio import gather, sleep
 from contextlib import suppress
+from itertools import product
 
 from recorder.load import SCRIPTED
 from recorder.nbd import Host
@@ -11,7 +13,7 @@ from recorder.stage import Stage
 from . import scenario
 from .disks import harm_any_file
 from .lanes import LANES, harm_lane, set_lanes
-from .mishaps import recover_or_promote
+from .mishaps import recover_or_promote, rounds
 from .returns import restore, save_together
 
 NODES, GATEWAY = ["a-node-0", "b-node-0"], "a-gateway-0"
@@ -96,3 +98,48 @@ async def rings_harmed(s: Stage) -> None:
             await s.lab.crash(name)
         await s.lab.start(name)
         await gather(s.must_serve("ab"), s.command("wait", "in-sync"))
+
+
+@scenario(lab=LANES, shim=True)
+async def rings_of_witness_catch_survivor(s: Stage) -> None:
+    """A busy survivor loses its last writes in one lane or all. Its gateway loses its folder, and the witness its power."""
+    s.lab.make_volatile(s.rng)
+    for _ in rounds(s):
+        await s.lab.power_loss("b")
+        await s.must_serve("a", hold=s.rng.uniform(0, 5))
+        saved = await s.lab.save_disk("a-node-0")
+        await sleep(s.rng.choice([0.02, 0.05, 0.3]))
+        if s.rng.random() < 0.5:
+            await s.lab.lose_power_in_call("witness-0", "", s.rng.randint(1, 6), patience=1)
+        await s.lab.crash(*filter(s.lab.faults.runs, ["a-node-0", GATEWAY, "witness-0"]))
+        await s.lab.power_loss("a", "witness")
+        await s.lab.wipe(GATEWAY)
+        changed = [path for path in s.lab.files_in_use("a-node-0", "journal") if not s.lab.is_unchanged("a-node-0", path, saved)]
+        for journal in s.rng.sample(changed, min(len(changed), s.rng.choice([1, 3]))):
+            harm_lane(s, "a-node-0", journal.parent.relative_to(s.lab.folder("a-node-0")), "old", saved)
+        shutil.rmtree(saved)
+        await s.lab.undo_all()
+        await s.promote_if_unavailable("b")
+        if not await s.recover():
+            return
+        await s.read_everything(s.rng.choice("ab"), "final")
+        await s.command("group", "diverged", "g", "--discard", "--accept-data-loss", expect=None)
+
+
+@scenario(lab=LANES)
+async def rings_of_witness_harmed(s: Stage) -> None:
+    """In a split the witness's ring or its database is harmed, and only the stale site then reaches it."""
+    for file, how in s.rng.sample(list(product(["group-changes", "group-records*"], ["old", "missing", "truncated"])), 3):
+        saved = await s.lab.save_disk("witness-0")
+        await s.lab.power_loss("b")
+        await s.must_serve("a", hold=6)  # Until the ring has been folded into the database.
+        await s.lab.kill("witness-0")
+        harm_any_file(s, "witness-0", how, saved, file)
+        for site in ("b", "witness"):
+            await s.lab.cut("a", site)
+        await s.lab.start("witness-0", "b")
+        await s.must_refuse("b", 4)
+        await s.lab.heal("a", "witness")
+        await s.must_serve("a")
+        if not await s.recover():
+            return
