@@ -53,9 +53,9 @@ pub enum Failure {
     /// Only `FenceChange::StartWriting` is answered so.
     #[error("another connection holds the volume's stamp")]
     StampHeld(WriterStamp, StampHold),
-    /// A host's write never fails so, because it reserves again.
-    #[error("the log has dropped the write's reservation")]
-    NotReserved,
+    /// A host's write never fails so, because it is sent again to be logged whole.
+    #[error("the write has left out sectors for another, which may not have taken effect")]
+    Uncovered,
     /// Only `FenceChange::Take` is answered so, and the gateway asks again.
     #[error("the volume's holder is still connected")]
     Held,
@@ -69,6 +69,9 @@ pub enum Failure {
     /// Only a gateway says so.
     #[error("the gateway cannot record this process's grant in its runtime folder")]
     Unrecorded,
+    /// Only a gateway says so.
+    #[error("the volume is larger than this connection was told during an outage")]
+    Outgrown,
 }
 
 impl Outcome {

@@ -116,7 +116,7 @@ impl Lab {
         self.try_connect(site, volume).unwrap()
     }
 
-    /// A site that does not serve refuses the handshake.
+    /// A site that neither serves nor reaches the manager refuses the handshake.
     pub(crate) fn try_connect(&self, site: &str, volume: &str) -> Result<Connection, Failure> {
         Connection::open(&self.gateway(site), volume)
     }
@@ -124,7 +124,10 @@ impl Lab {
     #[track_caller]
     pub(crate) fn await_connection(&self, site: &str, volume: &str) -> Connection {
         let mut connection = None;
-        eventually("a handshake succeeds", || {
+        eventually("the site serves, and a handshake succeeds", || {
+            if Connection::is_unserved(&self.gateway(site), volume) {
+                return false;
+            }
             connection = self.try_connect(site, volume).ok();
             connection.is_some()
         });
