@@ -1,4 +1,4 @@
-//! Answers queries. A small read that is cached is answered on the caller's thread, and every other
+//! Answers queries. A small read of what is in memory is answered on the caller's thread, and every other
 //! query goes to a thread that may block.
 //!
 //! A query that meets a bad sector shares its wait with those that are queued behind it. With a wait
@@ -25,7 +25,7 @@ use crate::store::PendingRead;
 const HOST_READERS: usize = 8;
 
 /// The longest read, in bytes, that is tried on the caller's thread. A longer one would delay
-/// writes even if it were cached.
+/// writes even if it were in memory.
 const AT_ONCE_MAX: u64 = 32 << 10;
 
 /// How many reads of the disk the node's own queries keep in flight. They keep fewer until hosts have
