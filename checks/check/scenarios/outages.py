@@ -10,7 +10,16 @@ from recorder.sectors import KIB
 from recorder.stage import Stage
 
 from . import TWO_NODES, guest_scenario, scenario
-from .hosts import TWO_GATEWAYS, begin_writing, blocks, cut_off, read_back, take_over, write, write_though_fenced
+from .hosts import (
+    TWO_GATEWAYS,
+    begin_writing,
+    blocks,
+    cut_off,
+    read_back,
+    take_over,
+    write,
+    write_though_fenced,
+)
 from .mishaps import rounds
 
 CROWDED = SCRIPTED[: 24 * KIB]
