@@ -99,6 +99,12 @@ impl Plan<'_> {
 
 fn join(blocks: BTreeSet<(FileId, u64)>) -> Vec<Wanted> {
     let mut runs: Vec<Wanted> = Vec::new();
+    static SCATTER: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("SCATTER").is_some());
+    if *SCATTER {
+        runs.extend(blocks.into_iter().map(|(file, offset)| Wanted { file, offset, len: BLOCK as usize }));
+        runs.sort_by_key(|it| (it.offset / BLOCK).wrapping_mul(0x9e37_79b9_7f4a_7c15));
+        return runs;
+    }
     for (file, offset) in blocks {
         let adjoins = |run: &Wanted| (run.file, run.offset + run.len as u64) == (file, offset);
         match runs.last_mut().filter(|run| adjoins(run) && run.len < RUN_MAX) {

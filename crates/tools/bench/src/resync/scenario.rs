@@ -21,7 +21,7 @@ const BLOCKS_PER_WRITE: u64 = 72;
 
 const STALE_GROUPS_PER_PAIR: u32 = 2;
 const BYSTANDER_BLOCKS: u64 = 16 << 10;
-const BACKLOG_DEPTH: usize = 128;
+const BACKLOG_DEPTH: usize = 1024;
 
 /// The bytes that a mirrored write of one block takes on the link, as measured.
 const WRITE_ON_LINK: f64 = 4150.0;
