@@ -83,8 +83,8 @@ impl Geometry {
         unit * (3 * partial + u64::from(write.payload() == 0))
     }
 
-    /// The most index entries that wait in memory: an eighth of a page for each block of the ring.
-    /// That also bounds what a checkpoint copies of them for each write.
+    /// The most index entries that wait in memory, besides the last checkpoint's: an eighth of a page
+    /// for each block of the ring. That also bounds what a checkpoint copies of them for each write.
     pub(crate) fn buffered_entries(&self) -> usize {
         (self.journal_bytes / BLOCK) as usize * self.store.leaf_entries / 8
     }

@@ -20,6 +20,7 @@ use super::lookup::Lookup;
 use super::overlay::{Overlays, Room};
 use super::patches::{Patch, Patches};
 use super::root::{Layers, Root};
+use super::schedule::Due;
 use super::stacks::{LayerId, Stacks};
 use super::{FrozenStore, schedule};
 use crate::checksum;
@@ -87,8 +88,11 @@ impl NewRoot {
         let (mut layers, mut losses) = (old.layers.clone(), BTreeSet::new());
 
         context.take_apart_dropped(stacks, &mut layers);
+        let (shape, blocks) = (context.shape(), (frozen.data_bytes() / BLOCK) as usize);
+        let due = schedule::before_data(&layers, shape, blocks, buffered_max);
+        context.write_out(due, stacks, &mut layers, &mut losses)?;
         // The budget grows with the writes to upper layers, so that folding always outpaces them.
-        let mut fold_budget = context.shape().fold_entries;
+        let mut fold_budget = shape.fold_entries;
         for (volume, stack) in stacks.images() {
             context.begin_volume(stack, &layers);
             for depth in 1..=stack.len() {
@@ -114,7 +118,8 @@ impl NewRoot {
                 folded_away.push((volume, *layer));
             }
         }
-        context.write_out(&stacks, &mut layers, buffered_max, &mut losses)?;
+        let due = schedule::after_data(&layers, shape, context.added);
+        context.write_out(due, &stacks, &mut layers, &mut losses)?;
         layers.retain(|_, layer| !layer.is_empty());
         context.free_dropped_leaves()?;
 
@@ -137,8 +142,19 @@ impl NewRoot {
         index.finish(disk)?;
         let (data, index, cache) = (old.data.clone(), old.index.clone(), old.cache.clone());
         origins.retain(|to, from| *from < *to && layers.contains_key(to));
-        let root =
-            Arc::new(Root { stacks, layers, origins, to_free, data, index, cache, leaks, kept });
+        let has_ripe_zone = schedule::has_ripe_zone(&layers, shape);
+        let root = Arc::new(Root {
+            stacks,
+            layers,
+            origins,
+            has_ripe_zone,
+            to_free,
+            data,
+            index,
+            cache,
+            leaks,
+            kept,
+        });
         Ok(NewRoot { root, folded_away, losses, omits_unreadable })
     }
 }
@@ -316,15 +332,14 @@ impl<D: Disk> CheckpointContext<'_, D> {
         Ok(bottom)
     }
 
-    /// Writes the buffers that the [`schedule`] chooses to pages.
+    /// Writes the buffers that are due to pages.
     fn write_out(
         &mut self,
+        mut due: Due,
         stacks: &Stacks,
         layers: &mut Layers,
-        buffered_max: usize,
         losses: &mut BTreeSet<GroupId>,
     ) -> Result<(), DiskError> {
-        let mut due = schedule::choose(layers, self.shape(), self.added, buffered_max);
         let images =
             stacks.images().flat_map(|(volume, all)| all.iter().map(move |id| (volume, *id)));
         for (volume, id) in images.chain(stacks.all_staged()) {

@@ -193,7 +193,7 @@ impl Store {
         self.unsaved_drop
     }
 
-    /// Whether a checkpoint would fold a layer, mend a page or give space back, even with nothing unsaved.
+    /// Whether a checkpoint would fold a layer, merge a zone, mend a page or give space back, even with nothing unsaved.
     pub fn has_cleanup_work(&self) -> bool {
         self.root.has_cleanup_work()
     }

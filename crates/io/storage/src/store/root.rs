@@ -29,6 +29,8 @@ pub(crate) struct Root {
     /// For each layer that has taken over another's contents in a fold, the id under which the
     /// previous root has those. That id is the lower of the two, and is no longer in use.
     pub(super) origins: BTreeMap<LayerId, LayerId>,
+    /// Whether a checkpoint has left a zone for the next, whose entries hide many blocks.
+    pub(super) has_ripe_zone: bool,
     /// Leaves that have been dropped from their layers. Each page must still be read to free its
     /// data blocks.
     pub(super) to_free: Vec<Leaf>,
@@ -95,6 +97,7 @@ impl Root {
     pub(super) fn has_cleanup_work(&self) -> bool {
         let kept = LazyCell::new(|| self.kept.pages());
         self.to_free.iter().any(|leaf| !kept.contains(&leaf.page))
+            || self.has_ripe_zone
             || !self.index.worn.is_empty()
             || self.leaks.is_search_due()
             || self.stacks.folding().any(|(_, stack)| stack.len() > 1)

@@ -114,6 +114,7 @@ impl SavedRoot {
             stacks,
             layers,
             origins: BTreeMap::new(),
+            has_ripe_zone: false,
             to_free,
             data,
             index,

@@ -18,82 +18,108 @@ const RIPE_ENTRIES: usize = 16;
 /// For each layer, the positions of the zones to write out, and the tier for each.
 pub(super) type Due = BTreeMap<LayerId, BTreeMap<usize, Tier>>;
 
+/// A zone's layer, and its position there.
+type Place = (LayerId, usize);
+
 /// The better of two is the greater.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Candidate {
     /// The entries that it moves for every 256 pages that it writes.
     gain: usize,
-    layer: LayerId,
-    position: usize,
+    place: Place,
     tier: Tier,
     pages: usize,
     buffered: usize,
 }
 
-/// `added` entries have been buffered by this checkpoint, and at most `buffered_max` may stay.
-pub(super) fn choose(layers: &Layers, shape: Shape, added: usize, buffered_max: usize) -> Due {
-    let unmerged = || {
-        layers.iter().flat_map(|(id, layer)| {
-            let zones = layer.zones.iter().enumerate().filter(|(_, zone)| !zone.is_merged());
-            zones.map(|(position, zone)| (*id, position, zone))
-        })
-    };
-    let (mut due, few) = (Due::new(), shape.small_map_leaves());
-    // With no entry waiting, the map of a small store stays in the checkpoint file.
-    let take = |left: usize, (_, _, zone)| left.checked_sub(pages_for(zone, Tier::Base, shape));
-    if unmerged().try_fold(few, take).is_some() {
-        unmerged().for_each(|(id, at, _)| _ = due.entry(id).or_default().insert(at, Tier::Base));
+/// What a checkpoint writes out before its `blocks` of data, so that its pace can make up for the time
+/// that this takes. At most `buffered_max` entries stay in the buffers.
+pub(super) fn before_data(
+    layers: &Layers,
+    shape: Shape,
+    blocks: usize,
+    buffered_max: usize,
+) -> Due {
+    let mut due = Due::new();
+    let merged = choose_ripe(layers, shape, ripe_entries(shape), blocks, &mut due);
+    let buffered: usize = unmerged(layers).map(|(_, zone)| zone.buffer.len()).sum();
+    let mut excess = (buffered - merged).saturating_sub(buffered_max);
+    if excess == 0 {
         return due;
     }
-    let buffered: usize = unmerged().map(|(_, _, zone)| zone.buffer.len()).sum();
-    let mut excess = buffered.saturating_sub(buffered_max);
-
-    // Twice the pages that keep up with the writes. Zones that ripen together take turns.
-    let mut pages = few + 2 * added / ripe_entries(shape);
-    let ripe = unmerged().filter(|(_, _, zone)| is_ripe(zone, shape));
-    let mut candidates =
-        BinaryHeap::from_iter(ripe.map(|(layer, position, zone)| {
-            Candidate::new(layer, position, zone, Tier::Base, shape)
-        }));
-    while pages > 0
-        && let Some(best) = candidates.pop()
-    {
-        (excess, pages) = (excess.saturating_sub(best.buffered), pages.saturating_sub(best.pages));
-        due.entry(best.layer).or_default().insert(best.position, best.tier);
-    }
-
-    if excess > 0 {
-        let is_due = |layer, at| due.get(&layer).is_some_and(|it| it.contains_key(&at));
-        let others = unmerged().filter(|it| it.2.buffer.len() > 0);
-        candidates = BinaryHeap::from_iter(others.filter(|it| !is_due(it.0, it.1)).map(
-            |(layer, position, zone)| {
-                Candidate::new(layer, position, zone, cheaper_tier(zone, shape), shape)
-            },
-        ));
-    }
-    while excess > 0
-        && let Some(best) = candidates.pop()
-    {
+    let is_due = |(layer, at): Place| due.get(&layer).is_some_and(|it| it.contains_key(&at));
+    let others = unmerged(layers).filter(|(place, zone)| zone.buffer.len() > 0 && !is_due(*place));
+    let candidate = |(place, zone)| Candidate::new(place, zone, cheaper_tier(zone, shape), shape);
+    let mut candidates = BinaryHeap::from_iter(others.map(candidate));
+    while let Some(best) = candidates.pop().filter(|_| excess > 0) {
         excess = excess.saturating_sub(best.buffered);
-        due.entry(best.layer).or_default().insert(best.position, best.tier);
+        add(&mut due, best.place, best.tier);
     }
     due
 }
 
+/// What it writes out once it has buffered `added` entries: the zones that would gain nothing by
+/// waiting, or all if that takes few pages. The map of a small store then stays in the checkpoint file.
+pub(super) fn after_data(layers: &Layers, shape: Shape, added: usize) -> Due {
+    let mut due = Due::new();
+    let take = |left: usize, (_, zone)| left.checked_sub(pages_for(zone, Tier::Base, shape));
+    match unmerged(layers).try_fold(shape.small_map_leaves(), take) {
+        Some(_) => unmerged(layers).for_each(|(place, _)| add(&mut due, place, Tier::Base)),
+        None => _ = choose_ripe(layers, shape, shape.leaf_entries, added, &mut due),
+    }
+    due
+}
+
+pub(super) fn has_ripe_zone(layers: &Layers, shape: Shape) -> bool {
+    unmerged(layers).any(|(_, zone)| has_for_each_page(zone, ripe_entries(shape), shape))
+}
+
+/// Chooses among the zones with `per_page` entries for each page. It allows half as many pages again as
+/// keep up with `added` entries, so zones that ripen together take turns. Returns how many buffered
+/// entries they have.
+fn choose_ripe(
+    layers: &Layers,
+    shape: Shape,
+    per_page: usize,
+    added: usize,
+    due: &mut Due,
+) -> usize {
+    let (mut pages, mut buffered) = (shape.small_map_leaves() + 3 * added / (2 * per_page), 0);
+    let ripe = unmerged(layers).filter(|(_, zone)| has_for_each_page(zone, per_page, shape));
+    let candidate = |(place, zone)| Candidate::new(place, zone, Tier::Base, shape);
+    let mut candidates = BinaryHeap::from_iter(ripe.map(candidate));
+    while let Some(best) = candidates.pop().filter(|_| pages > 0) {
+        (buffered, pages) = (buffered + best.buffered, pages.saturating_sub(best.pages));
+        add(due, best.place, best.tier);
+    }
+    buffered
+}
+
 impl Candidate {
-    fn new(layer: LayerId, position: usize, zone: &Zone, tier: Tier, shape: Shape) -> Candidate {
+    fn new(place: Place, zone: &Zone, tier: Tier, shape: Shape) -> Candidate {
         let (pages, buffered) = (pages_for(zone, tier, shape), zone.buffer.len());
         let moved = if tier == Tier::Base { zone.waiting() } else { buffered };
-        Candidate { gain: 256 * moved / pages, layer, position, tier, pages, buffered }
+        Candidate { gain: 256 * moved / pages, place, tier, pages, buffered }
     }
+}
+
+fn add(due: &mut Due, (layer, position): Place, tier: Tier) {
+    due.entry(layer).or_default().insert(position, tier);
+}
+
+fn unmerged(layers: &Layers) -> impl Iterator<Item = (Place, &Zone)> {
+    layers.iter().flat_map(|(id, layer)| {
+        let zones = layer.zones.iter().enumerate().filter(|(_, zone)| !zone.is_merged());
+        zones.map(|(position, zone)| ((*id, position), zone))
+    })
 }
 
 fn ripe_entries(shape: Shape) -> usize {
     RIPE_ENTRIES.min(shape.leaf_entries)
 }
 
-fn is_ripe(zone: &Zone, shape: Shape) -> bool {
-    zone.waiting() >= shape.leaf_entries.max(ripe_entries(shape) * zone.base.len())
+fn has_for_each_page(zone: &Zone, entries: usize, shape: Shape) -> bool {
+    zone.waiting() >= shape.leaf_entries.max(entries * zone.base.len())
 }
 
 /// Spilled entries are written again later, and cost a read a second page.

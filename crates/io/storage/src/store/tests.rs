@@ -119,7 +119,7 @@ fn overhead(volumes: u64, zones: u64, full: bool, buffered_max: usize, rounds: u
         (0..WRITES).for_each(|_| write(&mut node, random(volumes), random(blocks), 1));
         save(&mut node, disk);
         let buffered: usize = node.store.root.zones().map(|zone| zone.buffer.len()).sum();
-        assert!(buffered <= buffered_max);
+        assert!(buffered <= buffered_max + WRITES as usize);
         (disk.0.bytes_written() - before) / WRITES
     }));
     let found = (costs.iter().sum::<u64>() / rounds, costs.into_iter().max().unwrap());
@@ -133,11 +133,37 @@ fn a_write_to_one_of_many_thin_volumes_costs_a_few_bytes_of_index() {
     assert!(mean < BLOCK / 8 && worst < BLOCK / 2);
 }
 
-/// Each zone's share of the buffers is what it is in a lane of 4 TiB with the default ring.
+/// A zone has as many buffered entries as in a lane of 2 to 4 TiB with the default ring.
 #[test]
 fn a_write_to_a_store_that_is_far_larger_than_its_buffers_costs_less_than_a_page() {
     let (mean, worst) = overhead(8, 1, true, 2048, 150);
     assert!(mean < BLOCK / 2 && worst < 2 * BLOCK);
+}
+
+#[test]
+fn an_idle_store_gives_up_the_blocks_that_many_waiting_entries_hide() {
+    let shape = Shape { leaf_entries: 64, zone_blocks: 1 << 13, ..Geometry::PRODUCTION.store };
+    let (disk, geometry) = (
+        &mut WithoutData::default(),
+        Geometry { store: shape, ..Geometry::PRODUCTION.with_journal_bytes(32 << 20) },
+    );
+    let mut node = recover(disk, geometry, NodeId(0), 0).unwrap();
+    let data = Bytes::from(vec![1; BLOCK as usize]);
+    for step in [1, 3] {
+        for block in (0..4 * shape.zone_blocks).step_by(step) {
+            let piece = Piece { offset: block * BLOCK, content: Content::Data(data.clone()) };
+            node.store.apply(Change::Write { volume: image(0), piece: piece.into() });
+        }
+        save(&mut node, disk);
+    }
+    let used = |node: &Recovered| {
+        node.store.space.as_ref().unwrap().data.bitmap().addresses().count() as u64
+    };
+    assert!(used(&node) > 5 * shape.zone_blocks);
+    while node.store.has_cleanup_work() {
+        save(&mut node, disk);
+    }
+    assert_eq!(used(&node), 4 * shape.zone_blocks);
 }
 
 #[test]
