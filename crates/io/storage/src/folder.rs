@@ -61,6 +61,11 @@ impl Folder {
         claim().map_err(|reason| ClaimError { path: path.into(), reason })
     }
 
+    /// Whether the folder is known to be `owner`'s, and needs no upgrade. It takes no lock.
+    pub fn is_marked_for(path: &Path, owner: Owner) -> bool {
+        marker::is_current(&mut FileDisk::new(path), owner).unwrap_or(false)
+    }
+
     pub fn path(&self) -> &Path {
         &self.path
     }

@@ -47,6 +47,11 @@ pub(crate) fn check_or_format<D: Disk>(
     Ok(Format::CURRENT)
 }
 
+/// Whether the marker names `owner` and the current format. It changes nothing.
+pub(crate) fn is_current(disk: &mut impl Disk, owner: Owner) -> Result<bool, DiskError> {
+    Ok(read(disk, FileId::Marker)?.and_then(|it| format_of(&it, owner)) == Some(Format::CURRENT))
+}
+
 /// Whether the marker is missing, unreadable or garbled, so that it names no other owner or format.
 pub(crate) fn is_lost(disk: &mut impl Disk, owner: Owner) -> Result<bool, DiskError> {
     let found = read(disk, FileId::Marker)?.unwrap_or_default();

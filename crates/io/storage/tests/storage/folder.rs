@@ -9,7 +9,9 @@ const WITNESS: Owner = Owner::Witness(WitnessId(0));
 fn a_folder_has_one_holder_at_a_time_and_one_owner_for_good() {
     let dir = tempfile::tempdir().unwrap();
     let path = dir.path().join("not/yet/there");
+    assert!(!Folder::is_marked_for(&path, WITNESS));
     let held = Folder::claim(&path, WITNESS).unwrap();
+    assert!(Folder::is_marked_for(&path, WITNESS) && !Folder::is_marked_for(&path, Owner::Manager));
     assert!(matches!(Folder::claim(&path, WITNESS).unwrap_err().reason, OpenError::InUse));
     std::fs::write(path.join("state"), "its own file").unwrap();
     drop(held);

@@ -10,7 +10,7 @@ use tokio::sync::mpsc;
 use twinsite_protocol::node::{DurableState, NodeInput};
 use twinsite_protocol::types::ids::{Lane, Lsn};
 use twinsite_settings::{LANES_MAX, NodeEntry, NodeSettings, lanes_for_cores};
-use twinsite_storage::{DiskError, Engine, EngineOptions, Geometry, lane_folder};
+use twinsite_storage::{DiskError, Engine, EngineOptions, Folder, Geometry, Owner, lane_folder};
 
 use crate::process;
 
@@ -64,11 +64,15 @@ impl Engines {
         let count = settings.lanes.unwrap_or_else(default).max(present);
         let open = |lane| self.open(settings, Lane(lane), count);
         // The first lane shows that the folder is this node's, and frees the space for new journals.
-        let first = open(0)?;
+        // If neither is needed, the others do not wait while it loads its map.
+        let owner = Owner::Node(settings.id.with_lane(Lane(0)));
+        let is_ready = count == present && Folder::is_marked_for(&settings.dir, owner);
+        let first = (!is_ready).then(|| open(0)).transpose()?;
         std::thread::scope(|scope| {
             let others = Vec::from_iter((1..count).map(|lane| scope.spawn(move || open(lane))));
+            let first = first.map_or_else(|| open(0), Ok);
             let others = others.into_iter().map(|it| it.join().expect("a panic ends the process"));
-            [Ok(first)].into_iter().chain(others).collect()
+            [first].into_iter().chain(others).collect()
         })
     }
 
