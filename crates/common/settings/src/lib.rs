@@ -25,6 +25,12 @@ pub fn lanes_for_cores(cores: usize) -> u8 {
     (cores / 2).clamp(1, 4) as u8
 }
 
+/// Whether a folder is on tmpfs, where no read, write or sync waits for a disk.
+pub fn is_in_memory(dir: &Path) -> bool {
+    const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
+    rustix::fs::statfs(dir).is_ok_and(|it| it.f_type == TMPFS_MAGIC)
+}
+
 /// The configuration file of `twinsite node`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -114,6 +120,11 @@ pub struct GatewaySettings {
     pub compress: Option<bool>,
     /// Off with fewer than eight cores, as [for a node](NodeSettings::poll).
     pub poll: Option<bool>,
+    /// Spares this gateway's reads the round trip to the other site, or to the witness. It is off
+    /// because reads can then be stale for up to 0.8 s after a failover, if the gateway's clock and its
+    /// node's both stand still, or another node's or the witness's runs fast. Turn it on if no
+    /// hypervisor can pause the gateway together with a node. See `journal/contended-writes.md`.
+    pub local_reads: Option<bool>,
     /// Only for a lab, as [for a node](NodeSettings::cuts_file).
     pub cuts_file: Option<PathBuf>,
     pub nodes: Vec<NodeEntry>,

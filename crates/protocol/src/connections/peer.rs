@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::backlog::Backlog;
+use super::local_reads::DatedChecks;
 use crate::pace::PathPace;
 use crate::types::time::{Instant, LEASE};
 use crate::wire::heartbeat::{Heartbeat, LeaseCheck, PathVerdict};
@@ -29,8 +30,13 @@ pub(super) struct Connection {
     /// A number of messages, and a lease and a check that become valid once they have arrived.
     pub(super) lease_deferred: Option<(u64, Instant, LeaseCheck)>,
     pub(super) checks: Checks,
+    /// Set once a gateway has asked for a local read.
+    pub(super) dated: Option<DatedChecks>,
     pub(super) round_trip: Option<Duration>,
     pub(super) sent: u64,
+    /// What `sent` was at the last round of heartbeats, and whether it had grown fast.
+    pub(super) sent_by_round: u64,
+    pub(super) is_busy: bool,
     pub(super) barrier: u64,
     pub(super) received: u64,
     /// Since when messages have been outstanding on the data channel without any arriving.
