@@ -6,7 +6,7 @@ A read with `RWF_NOWAIT` on the node's own thread could wait for ext4's extent t
 
 ## The design
 Data and index files are opened with `O_DIRECT`, unless they are on tmpfs or the file system refuses.
-- Each user of the disk queues its writes in one aligned buffer, joins adjacent ones, and sends a burst through the ring of the [deep reads](deep-reads.md). The queue is in `FileDisk`, so recovery has it too.
+- Each user of the disk queues its writes in one aligned buffer, joins adjacent ones, and sends a burst through the ring of the deep reads (`disk/batch.rs`). The queue is in `FileDisk`, so recovery has it too.
   A write that fails there is repeated by itself, so errors and waits for space have one path.
 - The pages that a checkpoint announces are read 32 at a time. That replaces `fadvise`.
 - The node's thread reads no file on a disk. Hosts' reads keep 2,048 pages of the index a lane, found by their checksums, so nothing has to be invalidated. The cache's gain was not measured by itself.
