@@ -43,7 +43,8 @@ pub enum Channel {
 pub enum Message {
     Heartbeat(Heartbeat),
     Group(GroupId, GroupMessage),
-    /// A copy of a heartbeat, for when the heartbeats' own channel may be stuck.
+    /// A heartbeat on the data channel: a copy for when the other channel may be stuck, or a lease
+    /// check on a busy connection.
     RedundantHeartbeat(Heartbeat),
     /// Bytes with no meaning, which test a path that has failed.
     Padding(Bytes),
@@ -225,6 +226,8 @@ pub enum Request {
     },
     /// Asks for a description whose index also follows every write that may have been acknowledged.
     Date(VolumeId),
+    /// A read that may do without a lease check of its own, with the gateway's clock as it is sent.
+    LocalRead(VolumeId, Extent, FencingToken, Instant),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

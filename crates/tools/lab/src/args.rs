@@ -142,7 +142,7 @@ pub(crate) struct Up {
     /// The size of each node's journal, such as 64MiB
     #[arg(long, value_name = "SIZE")]
     pub(crate) journal_size: Option<ByteSize>,
-    /// Lanes in each node; it keeps those that it has [default: up to 4, as the cores allow]
+    /// Lanes in each node; it keeps those that it has [default: up to 4 in memory and 2 on a disk, as the cores allow]
     #[arg(long, value_name = "N", value_parser = value_parser!(u8).range(1..=i64::from(LANES_MAX)))]
     pub(crate) lanes: Option<u8>,
     /// How long a node may be away before it is rebuilt elsewhere [default: 10m]
@@ -160,6 +160,9 @@ pub(crate) struct Up {
     /// Whether nodes and gateways poll between steady writes [default: true with 8 cores or more]
     #[arg(long, value_name = "BOOL")]
     pub(crate) poll: Option<bool>,
+    /// Whether reads skip the round trip between the sites, so that a failover can make them stale if clocks stop [default: false]
+    #[arg(long, value_name = "BOOL")]
+    pub(crate) local_reads: Option<bool>,
     /// What delays that wander add to the round trip between a and b, on average [default: 0s]
     #[arg(long, value_name = "DURATION", value_parser = round_trip)]
     pub(crate) jitter: Option<Duration>,
