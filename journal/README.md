@@ -84,6 +84,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [shards-in-convoy](shards-in-convoy.md): keeping a group's shards together, so that none copies in vain.
 - [lulls](lulls.md): telling a queue from delays that wander.
 - [sharing-the-resync-cap](sharing-the-resync-cap.md): one cap among many nodes.
+- [deep-reads](deep-reads.md): many reads in flight, a joiner with no data, and the long cut as a whole.
 - [rot-and-resync](rot-and-resync.md): not passing a rotten block on.
 - [given-up-extents](given-up-extents.md): where an ex-survivor's writes go after a promotion.
 
