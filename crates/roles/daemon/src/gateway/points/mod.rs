@@ -128,7 +128,8 @@ impl PointsFile {
             written: Patience::new(written.subscribe(), UNWRITTEN),
             synced: Patience::new(synced.subscribe(), UNSYNCED),
         };
-        let writer = Arc::new(Shared { disk, table: table.into(), state, wake_writer, wake_syncer });
+        let writer =
+            Arc::new(Shared { disk, table: table.into(), state, wake_writer, wake_syncer });
         let syncer = writer.clone();
         let named = |name: &str| thread::Builder::new().name(name.into());
         named("points-write").spawn(move || writer.repeat(to_write, written, Shared::write))?;
