@@ -10,7 +10,9 @@ A member whose status was 1 s late was suspected, although its heartbeats and da
 
 A first version also wanted a message in every 0.75 s. It passed the scripted test and changed nothing on real processes, where the whole tail is one message.
 
-**Test.** `a_member_whose_status_waits_behind_its_data_is_not_removed` fails without the fix. On real processes, three restarts then caused no arbitration, in one run.
-The script of the rolling restart, which had shown the bug in one run of three, had no error in six, and has been deleted.
+**Test.** `a_member_whose_status_waits_behind_its_data_is_not_removed` fails without the fix. `rolling_restart_on_a_full_link` had no error in nine runs, and stays as the test of what remains.
 
-**What remains.** Reads still stall for about 5 s while such a link carries the tail. A data channel that stalls just as the members change is noticed after 3 s, where it was 1.
+**What remains.** There is a second cause. If the one message takes over 3 s, its connection counts as stalled and is closed, which removes the copy all the same. A restart of a node of site b caused no arbitration in three runs.
+A restart of the second node of site a caused one or two in four runs of five, with up to nine failed reads. The cure is to send the tail in parts, or to count a message's bytes as they arrive. Neither was built.
+
+A data channel that stalls just as the members change is now noticed after 3 s, where it was 1.

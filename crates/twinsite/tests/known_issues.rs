@@ -77,6 +77,7 @@ expected_to_fail! {
     overload_gives_eio: ByTiming,
     connections_at_once_get_eio: ByTiming,
     rolling_restart_fails_a_long_write: ByTiming,
+    rolling_restart_on_a_full_link: ByTiming,
     both_sites_dip_one_returns: Always,
     site_returns_while_witness_down: ByTiming,
     survivor_loses_witness_then_site_returns: Always,
