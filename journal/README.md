@@ -22,9 +22,13 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [keeping-vigil](keeping-vigil.md): polling between steady writes, without robbing other threads.
 - [slabs](slabs.md): why the data of small writes lies end to end.
 - [the-nodes-turn](the-nodes-turn.md): no hand-overs in memory, and no long step on a node's thread.
+- [who-goes-first](who-goes-first.md): with lanes, the tail was threads waiting for a core.
+- [records-in-place](records-in-place.md): TLS without its own buffers, and where a lane's time goes.
+- [how-many-lanes](how-many-lanes.md): four lanes in memory, and two on a shared disk.
 - [fresh-memory](fresh-memory.md): the tail was page faults, not the disk.
 - [gateway-as-a-state-machine](gateway-as-a-state-machine.md): the simulator runs the whole gateway that ships.
 - [one-flow-control](one-flow-control.md): **An attempt that did not ship.** One flow control in place of 21 mechanisms.
+- [floods-and-storms](floods-and-storms.md): thousands of handshakes, overload, and a short window that did not ship.
 - [lanes-in-one-process](lanes-in-one-process.md): a node runs several whole state machines behind one port.
 - [gateway-lanes](gateway-lanes.md): a gateway's lanes own whole shards, and what a request costs there.
 - [the-gateways-ring](the-gateways-ring.md): the gateway's save as one direct append.
@@ -82,6 +86,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [shards-in-convoy](shards-in-convoy.md): keeping a group's shards together, so that none copies in vain.
 - [lulls](lulls.md): telling a queue from delays that wander.
 - [sharing-the-resync-cap](sharing-the-resync-cap.md): one cap among many nodes.
+- [deep-reads](deep-reads.md): many reads in flight, a joiner with no data, and the long cut as a whole.
 - [rot-and-resync](rot-and-resync.md): not passing a rotten block on.
 - [given-up-extents](given-up-extents.md): where an ex-survivor's writes go after a promotion.
 
@@ -129,6 +134,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 ## Measuring
 - [the-first-version](the-first-version.md): the figures that later ones are compared with.
 - [link-timing](link-timing.md): an emulated link that keeps time to 0.1 ms.
+- [a-lab-that-polls](a-lab-that-polls.md): the link on threads that hand nothing over, and a faster floor.
 - [open-loop-pacing](open-loop-pacing.md): pacing the load, and what the floor is.
 - [verifying-every-read](verifying-every-read.md): checking answers at full speed.
 - [baseline-of-the-main-job](baseline-of-the-main-job.md): 0.3's data path under a large site's traffic.
@@ -270,7 +276,7 @@ The [known issues](../docs/known-issues.md) say which are open.
 - [New](bugs/new-faulty-node-wins-the-split.md): A node that dropped large packets on all its paths won the split, and served nobody.
 - [New](bugs/new-late-disk-hurried-out.md): A late disk that failed no request was removed after 7 s.
 - [New](bugs/new-path-busy-with-lists-fails.md): A path that was busy with a resync's lists was judged to have failed.
-- [New](bugs/new-rolling-restart-on-a-full-link.md): A quick rolling restart on a full link makes a group unavailable for some seconds.
+- [New](bugs/new-rolling-restart-on-a-full-link.md): A restart on a full link removed healthy copies.
 - [New](bugs/new-slow-to-read.md): A disk that was slow only to read failed its site's reads, beside a sound copy.
 - [New](bugs/new-whole-copy-left-for-being-slow.md): The only copy that had every block left its shard for being slow.
 - [New](bugs/new-slow-disk-rests-on-its-own-lulls.md): A slow disk was credited for the lulls that it caused.

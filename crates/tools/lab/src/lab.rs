@@ -123,7 +123,7 @@ impl Lab {
             compress: *compress,
             poll: *poll,
             local_reads: self.state.local_reads,
-            lanes: self.state.lanes.or_else(|| topology.fewer_lanes()),
+            lanes: self.state.lanes.or_else(|| topology.fewer_lanes(folder.path())),
             repair_after: *repair_after,
         };
         folder.make_subfolders()?;
