@@ -40,7 +40,7 @@ sharing with one comparison, and the log need not know which volumes are exclusi
 
 ### How it is checked
 `node/view/order/model.rs` drives the real order and the real log, with grants and stamps, through random histories with two or four members. Clocks stand still, and gateways fail writes, resend them anywhere and restart.
-It is not exhaustive. The simulator's `hot-blocks` adds volleys on a few sectors, and hosts that close among them.
+It is not exhaustive, and found nothing in 3 million histories. The simulator's `hot-blocks` adds volleys on a few sectors, and hosts that close among them.
 
 | Planted bug | The model | `hot-blocks` |
 |---|---|---|
@@ -56,6 +56,9 @@ At first the simulator missed even `EchoIsYes` in 1,000 seeds. A gateway reports
 and the simulator did not check that. Now a write may land on none that is issued after its gateway has seen the close, in every scenario.
 
 The model's first volume was shared by mistake, so a planted bug was "caught" by a check that the sound code failed too. The test now requires that the same history passes without the bug.
+
+A hostile sequencer could log a forged change of fences under an honest one's id. The honest one then got a verdict of the wrong kind, and its gateway closed the connection to an honest node.
+That fault was older, and showed because the new messages changed the hostile runs. Such a change now fails.
 
 ### What remains
 - A yes rests on the gateway having seen the host within 0.1 s. In 0.3 so did sending a write again. But a write that was logged first could never end up on top, and now it can, if the host's close is still on its way.
@@ -75,3 +78,8 @@ The simulator's `--local-reads` never stops a gateway's clock, and lets a read b
 
 ## Figures
 On real processes, with 10,000 requests a second to a shared journal of 8 blocks and 2,000 to other volumes, the link carried 1.046 bytes for each byte, and no answer was wrong. That machine was too busy to time anything.
+
+**The uncontended write.** Callgrind counted the instructions of 20,000 writes of distinct blocks, half from each site, through the state machines of the test build. The nodes took 481.0 million before and 486.1 after, which is
+1% more, and the gateways' routers 225.7 and 225.2. The first version cost 4% more, because `Forward` had made every message 16 bytes longer and so dearer to move. Its serial now has 32 bits.
+
+**Hops.** In the staged cluster, with links of three lengths, a contended write takes at most two hops more than a lone one at the sequencer's site, and four at the other. A read takes one round trip, whatever else is being checked.
