@@ -13,6 +13,7 @@ from recorder.shim import CALLS
 from recorder.stage import other
 
 from . import TWO_NODES, scenario
+from .disks import harm_any_file
 from .mishaps import STANDBY, recover_or_promote, return_in_any_order, rounds
 from .rot import must_keep, rot_write, write_old_blocks
 from .soaks import harm_one_disk
@@ -408,21 +409,24 @@ async def mix_with_damage(s, options, files=("data*", "index*")):
     s.images_may_be_damaged = True
     operator = await set_up(s, options, second_group=False)
     for _ in rounds(s):
-        name, how = s.rng.choice(s.lab.names(role="node")), s.rng.choice(["rot", "rot", "old", "old", "missing", "truncated"])
+        holders = sorted({copy["node"] for copy in (await s.groups())["g"]["copies"]})
+        name, how = s.rng.choice(holders), s.rng.choice(["rot", "rot", "old", "old", "missing", "truncated"])
         saved = await s.lab.save_disk(name)
 
         async def damage():
             await sleep(s.rng.uniform(0, 6))
             with contextlib.suppress(StagingError):  # It may have no such file.
-                path = s.rng.choice(s.lab.files_in_use(name, s.rng.choice(files)))
+                pattern = s.rng.choice(files)
                 if how == "rot":
+                    path = s.rng.choice(s.lab.files_in_use(name, pattern))
                     size = path.stat().st_size
                     s.lab.rot(name, path, [s.rng.randrange(size) for _ in range(s.rng.choice([3, 30, 300]))])
                     return
                 while not mix.take(name):
                     await sleep(0.05)
                 await s.lab.power_loss(name)
-                s.lab.harm_file(name, path, how, saved)
+                with contextlib.suppress(StagingError):  # The file may be as it was.
+                    harm_any_file(s, name, how, saved, pattern)
                 await s.lab.start(name)
 
         mix = Mix(s)
