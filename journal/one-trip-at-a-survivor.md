@@ -26,6 +26,24 @@ The rules are as they were. The recorder gets the same requests, and more of the
 
 A request that changes the list of stale copies waits until its series has been answered. An older answer would otherwise allow a copy that the witness no longer lists.
 
+## Results
+These are single runs of 4 to 7 s on a quiet machine of 32 cores, with the disks in memory, 3,000 volumes and the witness 10 ms away. No read was wrong, and no request failed.
+0.3 had a p99 of 24 ms at 20,000, and on a disk carried 10,000. The changes were not measured one by one, nor with the witness on a real disk.
+
+| Load | Carried | p50 and p99, ms | Cores: node, gateway, witness |
+|---|---|---|---|
+| `survivor` at 100,000 | All | 11.0, 15.5 | 4.5, 3.3, 1.1 |
+| At 250,000, with the default four lanes | 179,000 | A backlog of 6 s | 4.7, 3.8, 0.9 |
+| At 250,000, with `--lanes 8` | 248,000 | 13.4, 55 | 9.2, 7.0, 1.0 |
+| 12,000 groups, evenly, at 60,000 | All | 11.0, 26.7 | |
+
+**The aim of 250,000 with a p99 of 13 ms is missed.** The median shows one trip. The rate is limited by the four lanes of the one gateway and node that now take every write, and not by the witness.
+At 100,000 the wait for the recorder has a p99 of 14.2 ms, and every other stage one under 1 ms. We have not found those 4 ms. They are one tick of this machine's scheduler, and the witness's two threads sleep between batches.
+
+With 12,000 groups the witness gathered all their statuses for the manager in one turn. It now does so in steps, as a node does. That is the likely cause of the last row's tail, but the gain was not measured.
+
+When a node was killed under `peak` at 150,000, the stall was 1.3 s and no request failed. But the survivor has little to spare at that rate, so the p99 reached 2.8 s, and was still 0.46 s five seconds later. The aim was a steady p99 after three.
+
 ## Options
 These were reasoned, and only the chosen ones were built.
 

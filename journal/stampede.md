@@ -93,3 +93,7 @@ taking reports in (10%), the proposer's rules (11%) and much else. A node's lane
 
 But 12,000 volumes need only 12,000 shards. The other 36,000 were empty ones, which `group create` took in advance. It now takes them only while the catalog has fewer than 2,000 to spare,
 and later groups gain a shard with each volume, as imported ones do. Halden's 600 groups are created as before, and no way of creating its 12,000 volumes gives it more than about 14,000 shards.
+
+`scripts/bench-stampede` cuts the link under 12,000 groups of one shard, which take 12,000 writes a second at site a. On a quiet machine the p99.9 of the whole run was 1.51 s, in one run, with no errors.
+The dev profile on a machine with twice as many runnable threads as cores gave 1.84 s, and the witness's thread was flat out for 0.85 s of that. The audit's `stampede_12000_groups` passed there with 2.68 s,
+before the witness had its [ring](one-trip-at-a-survivor.md). 12,000 groups that really have four volumes each were not run on processes, and by the example still stall for about 3.7 s.

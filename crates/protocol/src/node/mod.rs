@@ -17,7 +17,6 @@ mod peers;
 mod proposer_client;
 mod record_check;
 mod replica;
-mod report;
 mod resync;
 mod shared;
 mod shutdown;
@@ -30,7 +29,6 @@ use std::time::Duration;
 pub use self::durable_state::{DurableState, Record, Step};
 pub use self::interface::{GiveUpId, NodeInput, NodeOptions, NodeOutput, OrderRefused};
 use self::replica::Replica;
-use self::report::Report;
 pub use self::resync::{Diverged, KeptStep, ResyncBid, StagingStep};
 use self::shared::{Cx, Shared};
 use self::shutdown::Shutdown;
@@ -40,6 +38,7 @@ use crate::machine::{GROUPS_PER_POLL, Rejection};
 use crate::mutants::{self, Mutant};
 use crate::types::ids::{GroupId, Lsn, Peer, VolumeId};
 use crate::types::layout::{Layout, ResyncLimit};
+use crate::types::report::Report;
 use crate::types::status::{Changes, ReplicaState, ReplicaStatus, ResyncState};
 use crate::types::time::{Instant, LEASE};
 use crate::types::traffic::TrafficSample;
@@ -61,7 +60,7 @@ pub struct Node {
     /// The groups whose status may have changed.
     changed: Set<GroupId>,
     traffic: TrafficCounter,
-    report: Option<Report>,
+    report: Option<Report<ReplicaStatus>>,
     /// Set once the node is shutting down.
     shutdown: Option<Shutdown>,
     last_tick: Instant,

@@ -10,6 +10,7 @@ pub mod ids;
 pub mod layout;
 pub mod outcome;
 pub mod position;
+pub(crate) mod report;
 pub mod resync;
 pub mod scrub;
 pub(crate) mod slab;

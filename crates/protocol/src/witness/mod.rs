@@ -38,6 +38,7 @@ use crate::timers::Timers;
 use crate::types::config::{Config, TailLimit, Timeline};
 use crate::types::ids::{GroupId, GroupKey, NodeId, Peer, ShardIndex, WitnessId, newtype};
 use crate::types::position::Index;
+use crate::types::report::Report;
 use crate::types::status::{Arbitration, Changes, GroupStatus, Rule, Slowness};
 use crate::types::time::{DISK_TIMEOUT, Instant, WallTime};
 use crate::types::validate::{self, Validate};
@@ -129,6 +130,7 @@ pub struct Witness {
     quotas: Quotas,
     /// The groups whose status may have changed.
     changed: Set<GroupId>,
+    report: Option<Report<GroupStatus>>,
     pending: ReadyQueue<GroupId>,
     timers: Timers,
     /// The groups whose progress has not been saved yet.
@@ -168,6 +170,7 @@ impl Witness {
             connections: Connections::new(now),
             changed: group_records.iter().map(|(group, _)| *group).collect(),
             groups: group_records.into_iter().map(reopen).collect(),
+            report: None,
             quotas: Quotas::default(),
             pending: ReadyQueue::default(),
             timers: Timers::default(),
@@ -202,13 +205,16 @@ impl Witness {
         unsure.map(|(group, state)| describe(*group, state.proposer.active_config())).collect()
     }
 
-    /// The statuses that may have changed since the last call, so that idle groups cost nothing.
-    pub fn take_changes(&mut self) -> Changes<GroupStatus> {
-        let mut changes = Changes::default();
-        for group in std::mem::take(&mut self.changed) {
-            changes.note(group, self.status_of(group));
+    /// The statuses that may have changed since the last report, so that idle groups cost nothing.
+    /// A report of many takes several calls, of which only the last returns it.
+    pub fn take_changes(&mut self) -> Option<Changes<GroupStatus>> {
+        let begun = self.report.take();
+        let mut report = begun.unwrap_or_else(|| Report::of(std::mem::take(&mut self.changed)));
+        for group in report.next_step() {
+            report.changes.note(group, self.status_of(group));
         }
-        changes
+        self.report = Some(report);
+        self.report.take_if(|it| it.is_complete()).map(|it| it.changes)
     }
 
     fn status_of(&self, group: GroupId) -> Option<GroupStatus> {

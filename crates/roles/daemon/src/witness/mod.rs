@@ -123,7 +123,7 @@ impl Environment<Witness> for WitnessEnvironment {
                 inputs.push(WitnessInput::Vouch(group));
             }
         }
-        self.mailbox.poll(cx, inputs, || Some(Update::Since(witness.take_changes())));
+        self.mailbox.poll(cx, inputs, || witness.take_changes().map(Update::Since));
         Ok(())
     }
 
