@@ -440,7 +440,8 @@ fn a_gateway_that_starts_with_fewer_lanes_remembers_what_only_a_ring_of_another_
     control(&lab, "start", &["witness-0"]);
     lab.expect_status_says(&["DOWN", "No copy of group g is current"]);
     for site in SITES {
-        assert!(Connection::open(&lab.gateway(site), "v3").is_err(), "site {site} serves");
+        let read = Connection::open(&lab.gateway(site), "v3").and_then(|mut it| it.read(0, BLOCK));
+        assert!(read.is_err(), "site {site} serves");
     }
 }
 
