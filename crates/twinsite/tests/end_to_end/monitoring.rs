@@ -128,7 +128,7 @@ fn metrics_count_what_happened_and_name_no_group_or_volume() {
     lab.add_volume("needle-volume", "needle-group", "a", "1GiB");
     lab.wait_in_sync();
     let data = lab.fill("a", "needle-volume", 0, 8 * MIB);
-    lab.expect_contents("b", "needle-volume", &data);
+    assert!(lab.connect("b", "needle-volume").read(0, 8 * MIB).unwrap() == data);
     let writes = r#"{site="a",op="write"}"#;
     lab.wait_for_metric("a-gateway-0", &format!("twinsite_request_bytes_total{writes}"), 8 * MIB);
     let reads = r#"twinsite_request_bytes_total{site="b",op="read"}"#;
