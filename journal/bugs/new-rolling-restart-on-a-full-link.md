@@ -10,9 +10,12 @@ A member whose status was 1 s late was suspected, although its heartbeats and da
 
 A first version also wanted a message in every 0.75 s. It passed the scripted test and changed nothing on real processes, where the whole tail is one message.
 
-**Test.** `a_member_whose_status_waits_behind_its_data_is_not_removed` fails without the fix. `rolling_restart_on_a_full_link` had no error in nine runs, and stays as the test of what remains.
+There was a second cause, which a restart in site a showed in four runs of five. If that one message took over 3 s, its connection counted as stalled and was closed.
+The driver now says at each tick how much of a long message has arrived, and those bytes count for the path. The simulator does not send that event.
 
-**What remains.** There is a second cause. If the one message takes over 3 s, its connection counts as stalled and is closed, which removes the copy all the same. A restart of a node of site b caused no arbitration in three runs.
-A restart of the second node of site a caused one or two in four runs of five, with up to nine failed reads. The cure is to send the tail in parts, or to count a message's bytes as they arrive. Neither was built.
+**Test.** `a_member_whose_status_waits_behind_its_data_is_not_removed` and `one_long_message_is_no_stall_while_its_bytes_keep_coming`. On real processes, seven restarts in three runs then caused no arbitration.
+
+**What remains.** The group still waits for the tail to cross the link, which took about 6 s. In the two runs that restarted both nodes of site a, 9 and 11 reads failed meanwhile. `rolling_restart_on_a_full_link` stays as the test of that.
+The cure is a shorter tail, since the bulk window's least rate is 42 Mb/s.
 
 A data channel that stalls just as the members change is now noticed after 3 s, where it was 1.

@@ -54,6 +54,8 @@ pub enum Event<Input> {
     Connected(Peer),
     Disconnected(Peer),
     Message(Peer, Message),
+    /// So many bytes of a long message have arrived, and the rest has not. A driver says so before a tick.
+    Receiving(Peer, u64),
     /// About [`crate::types::time::TICK`] has passed.
     Tick,
     Local(Input),

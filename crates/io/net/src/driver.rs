@@ -114,6 +114,8 @@ impl<M: Machine, H: Environment<M>> Driver<M, H> {
         let ticked = self.ticks.poll_tick(cx).is_ready();
         if ticked {
             self.environment.tick(&mut self.inputs);
+            let receiving = self.network.receiving();
+            self.events.extend(receiving.map(|(peer, bytes)| Event::Receiving(peer, bytes)));
         }
         self.events.extend(self.inputs.drain(..).map(Event::Local));
         // The tick comes last, so that no peer is judged silent while its heartbeat is in the batch.

@@ -34,6 +34,9 @@ const READ_BUDGET: usize = 256 << 10;
 /// The least that each ready peer may read, in bytes.
 const READ_SHARE_MIN: usize = 32 << 10;
 
+/// A shorter message arrives well within a second, on any path that counts as working.
+const LONG_MESSAGE: u64 = 64 << 10;
+
 /// How often some of the peers' certificates are checked against the authorities that are trusted
 /// now, and how many of them. A check is slow after a change, so they are spread over many turns.
 const TRUST_CHECK_PERIOD: Duration = Duration::from_millis(250);
@@ -219,6 +222,12 @@ impl<P: Payload> Network<P> {
         }
         self.receive_on(Channel::Heartbeat, &mut deliver);
         self.receive_on(Channel::Data, &mut deliver);
+    }
+
+    /// The peers of whom a long message has arrived in part, each with its bytes so far.
+    pub(crate) fn receiving(&self) -> impl Iterator<Item = (Peer, u64)> {
+        let all = self.connections.iter().map(|(peer, it)| (*peer, it.data.undelivered() as u64));
+        all.filter(|(_, bytes)| *bytes >= LONG_MESSAGE)
     }
 
     /// Queues a message. It is dropped if there is no connection.

@@ -80,6 +80,11 @@ impl Stream {
         Ok(())
     }
 
+    /// The bytes that have arrived, and whose messages have not been delivered.
+    pub(crate) fn undelivered(&self) -> usize {
+        self.socket.data().len()
+    }
+
     /// Delivers one frame's messages. If one fails [`check_claims`], it and the later ones are
     /// dropped, and the error is returned.
     fn deliver_frame<P: Payload>(

@@ -122,7 +122,9 @@ impl Connections {
                     self.reject(peer, group, invalid);
                     return None;
                 }
-                self.peers.get_mut(&peer)?.pace.note_arrival(bytes_of(&message));
+                let counted = std::mem::take(&mut self.connection_mut(peer)?.partly_received);
+                let bytes = bytes_of(&message).saturating_sub(counted);
+                self.peers.get_mut(&peer)?.pace.note_arrival(bytes);
                 // The peer sends messages only once it has heard us.
                 self.mark_up(peer);
                 return Some(Heard::Group(peer, group, message));
@@ -145,6 +147,12 @@ impl Connections {
                     connection.sent += 1;
                     self.outgoing.push(Outgoing::Send(peer, Message::Padding(bytes)));
                 }
+            }
+            Event::Receiving(peer, bytes) => {
+                let state = self.peers.get_mut(&peer)?;
+                let it = state.connection.as_mut().filter(|it| it.partly_received < bytes)?;
+                state.pace.note_arrival(bytes - std::mem::replace(&mut it.partly_received, bytes));
+                it.data_stalled_since = None;
             }
             Event::Tick => {
                 self.tick(now);

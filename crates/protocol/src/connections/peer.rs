@@ -39,6 +39,8 @@ pub(super) struct Connection {
     pub(super) is_busy: bool,
     pub(super) barrier: u64,
     pub(super) received: u64,
+    /// The bytes of the next message that have arrived, if it is long.
+    pub(super) partly_received: u64,
     /// Since when messages have been outstanding on the data channel without any arriving.
     pub(super) data_stalled_since: Option<Instant>,
     /// How many messages the peer had sent by its last heartbeat.

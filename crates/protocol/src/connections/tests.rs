@@ -49,6 +49,22 @@ fn a_path_that_is_busy_with_lists_of_ranges_has_not_failed() {
 }
 
 #[test]
+fn one_long_message_is_no_stall_while_its_bytes_keep_coming() {
+    for (bytes_per_tick, is_sound) in [(20_000, true), (1000, false), (0, false)] {
+        let (peer, mut connections) = (Peer::Node(NodeId(1)), Connections::new(Instant(0)));
+        connections.handle::<()>(Instant(0), Event::Connected(peer));
+        for ticks in 1..400 {
+            let (now, bytes) = (Instant(0) + TICK * ticks, u64::from(ticks) * bytes_per_tick);
+            let heartbeat = Event::Message(peer, Message::Heartbeat(heartbeat(now, 1)));
+            for event in [heartbeat, Event::Receiving(peer, (1 << 16) + bytes), Event::Tick] {
+                connections.handle::<()>(now, event);
+            }
+        }
+        assert_eq!(connections.is_up(peer) && !connections.verdict(peer).has_failed, is_sound);
+    }
+}
+
+#[test]
 fn the_connection_after_a_stall_is_tested_until_padding_has_arrived() {
     let (peer, mut connections) = (Peer::Node(NodeId(1)), Connections::new(Instant(0)));
     let mut now = Instant(0);

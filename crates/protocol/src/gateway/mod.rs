@@ -224,6 +224,7 @@ impl Machine for Gateway {
             Event::Local(GatewayInput::PointsSaved) => RouterInput::PointsSaved,
             Event::Connected(peer) => return self.route(now, Event::Connected(peer)),
             Event::Disconnected(peer) => return self.route(now, Event::Disconnected(peer)),
+            Event::Receiving(peer, bytes) => return self.route(now, Event::Receiving(peer, bytes)),
             Event::Message(peer, message) => return self.route(now, Event::Message(peer, message)),
             Event::Tick => {
                 self.hosts.tick(now);

@@ -376,6 +376,7 @@ impl Batch {
             Event::Tick => false,
             Event::Message(_, message) => message.channel() == Channel::Data,
             Event::Connected(_) | Event::Disconnected(_) | Event::Local(_) => true,
+            Event::Receiving(..) => false,
         };
         self.last_sender = match event {
             Event::Message(Peer::Node(node), message) if message.channel() == Channel::Data => {

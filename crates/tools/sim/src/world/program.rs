@@ -62,6 +62,7 @@ pub(super) fn common<From, To>(event: Event<From>) -> Event<To> {
     match event {
         Event::Connected(peer) => Event::Connected(peer),
         Event::Disconnected(peer) => Event::Disconnected(peer),
+        Event::Receiving(peer, bytes) => Event::Receiving(peer, bytes),
         Event::Message(peer, message) => Event::Message(peer, message),
         Event::Tick => Event::Tick,
         Event::Local(_) => unreachable!("an input went to a process of another role"),

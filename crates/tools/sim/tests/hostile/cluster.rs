@@ -296,6 +296,7 @@ impl Cluster {
             match event {
                 Event::Connected(peer) => Event::Connected(peer),
                 Event::Disconnected(peer) => Event::Disconnected(peer),
+                Event::Receiving(peer, bytes) => Event::Receiving(peer, bytes),
                 Event::Message(peer, message) => Event::Message(peer, message),
                 Event::Tick | Event::Local(()) => Event::Tick,
             }
