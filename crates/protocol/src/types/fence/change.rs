@@ -44,7 +44,9 @@ pub enum FenceChange {
     /// [`ProcessRecord::born`](super::ProcessRecord::born).
     Issue { applicant: Applicant, born: Option<GrantId> },
     /// Issues a grant for a host to show. It takes the seat at once or, for a handover, when it asks to.
-    Claim { applicant: Applicant, is_handover: bool },
+    /// If it `locks`, only another claim takes the seat while its guest is connected. That guest shows the
+    /// grant, or else is the first process to take the seat.
+    Claim { applicant: Applicant, is_handover: bool, locks: bool },
     /// Gives a process a new path, and ends its earlier ones. One that has been replaced may still read.
     Reopen { applicant: Applicant, grant: GrantId },
     /// Gives a claimed grant a new path, which ends the earlier ones only when it asks for the seat.
@@ -62,15 +64,16 @@ pub enum FenceChange {
     ///
     /// If the stamp is held, the answer is `StampHeld`. The gateway then waits, and names that
     /// answer in `waited`. If another new writer has changed the stamp by then, that serves both.
+    /// It names no hold if it asks early, in case that has been released.
     StartWriting {
         token: FencingToken,
         known: Option<WriterStamp>,
         stamp: WriterStamp,
-        waited: Option<(WriterStamp, StampHold)>,
+        waited: Option<(WriterStamp, Option<StampHold>)>,
     },
     /// Holds the current stamp, unless `token` is fenced. The answer `OldStamp` names that stamp.
     HoldStamp { token: FencingToken, connection: ConnectionNonce, hold: StampHold },
-    /// Ends the hold on the stamp, if no other connection has asked for it too.
+    /// Ends the hold on the stamp, once every connection that has asked for it has released it.
     ReleaseStamp { connection: ConnectionNonce },
 }
 
