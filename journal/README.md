@@ -38,6 +38,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 ## Who may write
 - [fencing-writers](fencing-writers.md): how the log refuses the writes of a host that was detached or replaced. Grants have replaced this design.
 - [grants](grants.md): the log knows a writer by a name that outlives its connections.
+- [grants-remainders](grants-remainders.md): locks, a fenced guest's flush, and the losses that stay.
 - [connecting-during-an-outage](connecting-during-an-outage.md): the manager names the size, and a grant that is issued late keeps its age.
 - [knowing-local-processes](knowing-local-processes.md): how a gateway knows a process, and how a hypervisor claims.
 - [grants-for-operators](grants-for-operators.md): showing holders, and refusing to delete a volume that is in use.
@@ -188,6 +189,7 @@ The [known issues](../docs/known-issues.md) say which are open.
 - [New](bugs/new-cache-lacks-a-group.md): A gateway that restarted did not tell a saved point if its cached directory lacked the group.
 - [New](bugs/new-check-outlives-its-write.md): A check of a host outlives its write, and uses up bytes of the next reply.
 - [New](bugs/new-connections-start-in-turn.md): Connections that open and write one volume at once get `EIO`.
+- [New](bugs/new-early-reply-byte.md): The first byte of a reply hung a client that was still sending.
 - [New](bugs/new-dead-host-keeps-its-permits.md): A host that died during a failover gave other hosts `EIO`.
 - [New](bugs/new-growth-closes-a-connection.md): A growth closed a connection that was made during an outage.
 - [New](bugs/new-hung-disk-stops-the-gateways-sync.md): A gateway whose disk hung stopped hearing the manager.

@@ -38,8 +38,14 @@ pub(super) struct Outbox {
     blocked: Option<Box<(Batch, Transfer)>>,
     posted: Batch,
     has_last_write_failed: bool,
+    /// The last [`Failure::Fenced`], unless a write has succeeded since.
+    fence: Option<Failure>,
     /// How many bytes of the next reply have been queued ahead of it.
     sent_ahead: usize,
+    /// How many bytes of the next request have yet to be read, and until when they are waited for.
+    lacking: Option<(usize, Instant)>,
+    /// Whether a check has had to wait for those.
+    pub(super) awaits_payload: bool,
     /// When the last write that took longer than [`SLOW_CLIENT_AFTER`] ended.
     slow_until: Option<Instant>,
 }
@@ -87,15 +93,30 @@ impl Outbox {
             blocked: None,
             posted: Batch::default(),
             has_last_write_failed: false,
+            fence: None,
             sent_ahead: 0,
+            lacking: None,
+            awaits_payload: false,
             slow_until: None,
         }
     }
 
+    pub(super) fn note_lacking(&mut self, bytes: usize, until: Instant) {
+        self.lacking = (bytes > 0).then_some((bytes, until));
+        self.awaits_payload &= bytes > 0;
+    }
+
     /// Sees to it that the client is sent at least one more byte. Returns false if that has to wait
-    /// for a reply, because all that is known of the next one has been sent.
+    /// for a reply, because all that is known of the next one has been sent. It also waits for a whole
+    /// request, since a client may stop sending to read the reply that has begun.
     pub(super) fn send_something(&mut self, stream: &mut Stream) -> io::Result<bool> {
         if self.posted.load.requests == 0 {
+            let is_awaited =
+                |(bytes, until)| Instant::now() < until && stream.socket.unread() < bytes as u64;
+            self.awaits_payload = self.unanswered == 0 && self.lacking.is_some_and(is_awaited);
+            if self.awaits_payload {
+                return Ok(false);
+            }
             let Some(byte) = encode::common_start(self.structured).nth(self.sent_ahead) else {
                 return Ok(false);
             };
@@ -139,6 +160,10 @@ impl Outbox {
         if [command::WRITE, command::WRITE_ZEROES, command::TRIM].contains(&context.header.command)
         {
             self.has_last_write_failed = result.is_err();
+            self.fence = self.fence.filter(|_| result.is_err());
+        }
+        if let Err(failure @ Failure::Fenced(_)) = result {
+            self.fence = Some(failure);
         }
         let Batch { frames, load, buffered } = &mut self.posted;
         *buffered += result.as_ref().map_or(0, |answer| encode::data_len(context, answer));
@@ -202,6 +227,10 @@ impl Outbox {
 
     pub(super) fn in_flight(&self) -> usize {
         self.in_flight.requests
+    }
+
+    pub(super) fn fence(&self) -> Option<Failure> {
+        self.fence
     }
 
     pub(super) fn has_last_write_failed(&self) -> bool {

@@ -61,6 +61,18 @@ fn only_the_first_write_waits_for_a_connection_whose_close_never_arrived() {
 }
 
 #[test]
+fn a_first_write_whose_host_the_driver_has_not_seen_is_admitted_only_after_a_probe() {
+    let mut fixture = Fixture::new(Access::Shared);
+    let id = fixture.connect(Identity::Anonymous);
+    let demand = Demand { is_unseen: true, ..write_of(SECTOR).demand(fixture.now) };
+    fixture.socket(id).announced = Some((Tag(1), write_of(SECTOR)));
+    fixture.tell(id, HostEvent::Announced { demand, checks: 1 });
+    assert!(fixture.sent.is_empty() && !fixture.hosts.is_admitted(id));
+    fixture.answer_check(id, true, 2);
+    assert_eq!(fixture.deliver(Tag(1)), Some(Ok(())));
+}
+
+#[test]
 fn an_abandoned_request_counts_as_unserved_only_if_its_host_had_waited() {
     for (patience, unserved) in [(0, 0), (3, 1)] {
         let (mut fixture, id, tag) = writing(SECTOR);
@@ -139,6 +151,26 @@ fn a_large_write_holds_the_stamp_from_its_first_refusal_until_it_is_answered() {
     assert_eq!(refuse(&mut fixture, (id, write), 2), [StampHold::Long; 2]);
     fixture.finish(write, Ok(Outcome::Written));
     assert!(matches!(fixture.changes.last(), Some(FenceChange::ReleaseStamp { .. })));
+}
+
+#[test]
+fn a_new_writer_waits_for_a_hold_until_that_is_released_or_has_ended() {
+    for is_released in [true, false] {
+        let mut fixture = Fixture::new(Access::Shared);
+        let (token, connection, hold) =
+            (FencingToken::default(), Default::default(), StampHold::Short);
+        fixture.judge(FenceChange::HoldStamp { token, connection, hold }.into()).unwrap_err();
+        let id = fixture.connect(Identity::Anonymous);
+        fixture.start_write(id);
+        if is_released {
+            fixture.judge(FenceChange::ReleaseStamp { connection }.into()).unwrap();
+        } else {
+            fixture.wait(hold.duration() - TICK);
+        }
+        assert_eq!(fixture.socket(id).check, None);
+        fixture.wait(TICK);
+        assert!(fixture.socket(id).check.is_some() && fixture.changes.len() < 8);
+    }
 }
 
 #[test]
