@@ -83,3 +83,7 @@ On real processes, with 10,000 requests a second to a shared journal of 8 blocks
 1% more, and the gateways' routers 225.7 and 225.2. The first version cost 4% more, because `Forward` had made every message 16 bytes longer and so dearer to move. Its serial now has 32 bits.
 
 **Hops.** In the staged cluster, with links of three lengths, a contended write takes at most two hops more than a lone one at the sequencer's site, and four at the other. A read takes one round trip, whatever else is being checked.
+
+**Not measured:** any latency on a quiet machine. So it is not known whether the shared journal's p99 is within 1.2 times that of other blocks, or whether a local read takes 0.3 ms. This gives both:
+
+    scripts/bench-profile /dev/shm --local-reads true -- --rate 5000 --reads 20% --journal-rate 20000 --no-floor
