@@ -89,6 +89,29 @@ fn a_guest_that_was_frozen_and_replaced_is_paused_when_it_wakes() {
 }
 
 #[test]
+fn a_guest_that_has_been_fenced_cannot_be_migrated_or_saved() {
+    let lab = Lab::with_volume("64MiB");
+    let mut old = Guest::boot(&lab, "a", &["v"]);
+    commit(&mut old, "old");
+    old.monitor.call("migrate-set-parameters", json!({"max-bandwidth": 1u64 << 40}));
+    let save = |guest: &mut Guest| {
+        guest.monitor.call("migrate", json!({"uri": "exec:cat >/dev/null"}));
+        let mut status = json!(null);
+        eventually("the migration has ended", || {
+            status = guest.monitor.call("query-migrate", json!({}))["status"].take();
+            status == "failed" || status == "completed"
+        });
+        status
+    };
+    assert_eq!(save(&mut old), "completed");
+    eventually("QEMU is done with it", || old.monitor.state() == "postmigrate");
+    old.monitor.call("cont", json!({}));
+    lab.claim("b", "v").succeeds();
+    expect_paused_by(&mut old, &format!("printf late | dd {JOURNAL}"));
+    assert_eq!(save(&mut old), "failed");
+}
+
+#[test]
 fn a_guest_whose_volume_was_deleted_does_not_reach_the_next_of_that_name() {
     let lab = Lab::with_volume("64MiB");
     let mut old = Guest::boot(&lab, "a", &["v"]);
