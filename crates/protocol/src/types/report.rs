@@ -33,7 +33,8 @@ impl<Status> Report<Status> {
 #[test]
 fn every_group_is_in_one_of_a_few_steps() {
     for (groups, steps) in [(16, 1), (17, 2), (10_001, STEPS_MAX)] {
-        let (mut report, mut taken) = (Report::<()>::of((0..groups).map(GroupId).collect()), Vec::new());
+        let (mut report, mut taken) =
+            (Report::<()>::of((0..groups).map(GroupId).collect()), Vec::new());
         while !report.is_complete() {
             taken.push(report.next_step());
         }
