@@ -270,9 +270,12 @@ async def life_of_disks(s, options):
     """In each round several nodes, and perhaps the manager, return on old or empty disks. The witnesses and gateways remember."""
     operator = await set_up(s, options, second_group=False)
     for _ in rounds(s):
-        saved = {}
+        saved, copies = {}, (await s.groups())["g"]["copies"]
         for name in s.rng.sample(s.lab.names(role="node"), s.rng.choice([2, len(s.lab.names(role="node"))])) + ["manager-0"] * s.rng.randint(0, 1):
-            saved[name] = await s.lab.save_disk(name) if len(saved) < 2 or name == "manager-0" or s.rng.random() < 0.7 else None
+            left = {copy["shard"] for copy in copies if copy["node"] != name and saved.get(copy["node"], True)}
+            has_last_image = left != {copy["shard"] for copy in copies}  # `shard_lost_at_both_sites` stages the loss of that.
+            is_kept = len(saved) < 2 or name == "manager-0" or s.rng.random() < 0.7 or has_last_image
+            saved[name] = await s.lab.save_disk(name) if is_kept else None
             if s.rng.random() < 0.5:
                 await change_members(s)
             else:
