@@ -24,3 +24,16 @@ Each lane of each node and gateway keeps one sync in flight, and this disk serve
 
 **The choice.** A node's default stays at four, since it is meant to have a disk to itself. A lab on a disk puts four processes on one, so it gives its nodes two lanes.
 Having a node time its disk was rejected: it never loses a lane, and one measurement at its first start would decide for good.
+
+## Remedies for full lanes
+These came last, without the timing of turns, and with the gap before [sealed records](records-in-place.md). Each is one run of 5 s after a warm-up of 2, first at 200,000 and then at 300,000 on the same lab.
+
+| | 200,000: p50 / p99 / p99.9 | Carried of 300,000 | CPU a write there, µs |
+|---|---|---|---|
+| **Four lanes, as shipped** | 2.31 / 4.8 / 7.0 | 266,000 | 66 |
+| Five lanes | 2.49 / 6.2 / 9.8 | 268,000 | 77 |
+| In memory too, batches over 40 KiB go to the journal's thread | 2.81 / 6.5 / 9.8 | 243,000 | 77 |
+| Polling that never yields, and `SCHED_IDLE` for checkpoints | 2.62 / 8.1 / 17 | 246,000 | 71 |
+
+None helped. Another lab took three rates in turn with the floor. Its p99 was 2.66 ms at 100,000 (1.30 times the floor's), 3.37 at 150,000 (1.68 times), and **57 at 200,000**, where the floor had 2.2.
+That run had the oldest store, but why it was so much worse than 4.8 was not found.
