@@ -440,8 +440,9 @@ fn a_gateway_that_starts_with_fewer_lanes_remembers_what_only_a_ring_of_another_
     control(&lab, "start", &["witness-0"]);
     lab.expect_status_says(&["DOWN", "No copy of group g is current"]);
     for site in SITES {
-        let read = Connection::open(&lab.gateway(site), "v3").and_then(|mut it| it.read(0, BLOCK));
-        assert!(read.is_err(), "site {site} serves");
+        let Ok(mut host) = Connection::open(&lab.gateway(site), "v3") else { continue };
+        assert!(host.read(0, BLOCK).is_err(), "site {site} serves a read");
+        assert!(host.write(0, &[7; BLOCK as usize]).is_err(), "site {site} takes a write");
     }
 }
 
