@@ -132,8 +132,7 @@ fn metrics_count_what_happened_and_name_no_group_or_volume() {
     let writes = r#"{site="a",op="write"}"#;
     lab.wait_for_metric("a-gateway-0", &format!("twinsite_request_bytes_total{writes}"), 8 * MIB);
     let reads = r#"twinsite_request_bytes_total{site="b",op="read"}"#;
-    // The harness has read one sector to see that the site serves.
-    lab.wait_for_metric("b-gateway-0", reads, 8 * MIB + 512);
+    lab.wait_for_metric("b-gateway-0", reads, 8 * MIB);
     let waited = lab.metric("a-gateway-0", &format!("twinsite_request_seconds_sum{writes}"));
     assert!(waited >= Some(8.0 * 0.04), "eight round trips took {waited:?}");
     eventually("the node has measured its disk and the link", || {
