@@ -511,6 +511,48 @@ mod tests {
         assert!((0..).zip(expected).all(|(block, byte)| block_at(other, block) == [byte; _]));
     }
 
+    /// Queues two blocks at each of three places in two files, of which the second is `faulty`.
+    fn with_queued_writes(dir: &Path, faulty: File) -> FileDisk {
+        let mut disk = FileDisk { is_in_memory: false, ..FileDisk::new(dir) };
+        disk.open_files().insert(DATA, Arc::new(faulty));
+        for block in [0, 4, 8] {
+            for file in [FileId::Data(1), DATA] {
+                disk.write_at(file, block * BLOCK, &[1 + block as u8; 2 * BLOCK as usize]).unwrap();
+            }
+        }
+        disk
+    }
+
+    #[test]
+    fn a_write_that_is_cut_short_among_others_fails_the_sync() {
+        use rustix::fs::{MemfdFlags, SealFlags};
+        let dir = folder();
+        let short = File::from(rustix::fs::memfd_create("", MemfdFlags::ALLOW_SEALING).unwrap());
+        short.set_len(9 * BLOCK).unwrap();
+        rustix::fs::fcntl_add_seals(&short, SealFlags::GROW).unwrap();
+        let synced = with_queued_writes(dir.path(), short).sync(FileId::Data(1));
+        assert!(matches!(synced, Err(DiskError::Failed { action: "write", .. })));
+    }
+
+    #[test]
+    fn writes_that_find_the_disk_full_among_others_wait_for_space() {
+        let (dir, full) = (folder(), File::options().write(true).open("/dev/full").unwrap());
+        let mut disk = with_queued_writes(dir.path(), full);
+        let mut other = disk.clone();
+        std::thread::scope(|scope| {
+            let sync = scope.spawn(|| disk.sync(DATA));
+            while !other.health.as_ref().unwrap().is_waiting_for_space() {
+                assert!(!sync.is_finished());
+                std::thread::sleep(Duration::from_millis(1));
+            }
+            other.open_files().remove(&DATA);
+            sync.join().unwrap().unwrap();
+        });
+        for block in [0, 1, 4, 5, 8, 9] {
+            assert!(block_at(&mut other, block) == [1 + block as u8 / 4 * 4; _]);
+        }
+    }
+
     #[test]
     fn the_store_bypasses_the_page_cache_and_reads_zeros_beyond_an_uneven_end() {
         let dir = folder();

@@ -22,6 +22,8 @@ mod allocator;
 mod bitmap;
 mod block_writer;
 mod buffer;
+#[cfg(test)]
+mod crash_tests;
 mod edit;
 mod flushed;
 mod heap;

@@ -13,13 +13,13 @@ use super::{SavedRoot, Sweep};
 use crate::disk::{Disk, DiskError, FileId, FileKind, ReadDisk, SimDisk};
 use crate::{Checkpoint, Geometry, Recovered, Shape, checksum, recover};
 
-const GROUP: GroupId = GroupId(0);
+pub(super) const GROUP: GroupId = GroupId(0);
 
-fn image(volume: u64) -> ImageId {
+pub(super) fn image(volume: u64) -> ImageId {
     ImageId { group: GROUP, volume: VolumeId(volume) }
 }
 
-fn random(mut seed: u64) -> impl FnMut(u64) -> u64 {
+pub(super) fn random(mut seed: u64) -> impl FnMut(u64) -> u64 {
     seed <<= 32;
     move |bound| {
         seed += 1;
@@ -84,7 +84,7 @@ pub(super) fn encoded(map: Map) -> Vec<u8> {
     steps
 }
 
-fn save(node: &mut Recovered, disk: &mut impl Disk) {
+pub(super) fn save(node: &mut Recovered, disk: &mut impl Disk) {
     let Recovered { journal, store, durable_state, last, .. } = node;
     let mut checkpoint = Checkpoint::begin(journal, store, *last, durable_state.encode());
     checkpoint.save(disk).unwrap();
