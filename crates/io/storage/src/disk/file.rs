@@ -528,9 +528,12 @@ mod tests {
         use rustix::fs::{MemfdFlags, SealFlags};
         let dir = folder();
         let short = File::from(rustix::fs::memfd_create("", MemfdFlags::ALLOW_SEALING).unwrap());
-        short.set_len(9 * BLOCK).unwrap();
+        short.set_len(3 << 20).unwrap();
         rustix::fs::fcntl_add_seals(&short, SealFlags::GROW).unwrap();
-        let synced = with_queued_writes(dir.path(), short).sync(FileId::Data(1));
+        let mut disk = with_queued_writes(dir.path(), short);
+        // The kernel takes up to 2 MiB at a time, so it writes some of this before it meets the seal.
+        disk.write_at(DATA, 1 << 20, &vec![1; 5 << 19]).unwrap();
+        let synced = disk.sync(FileId::Data(1));
         assert!(matches!(synced, Err(DiskError::Failed { action: "write", .. })));
     }
 
