@@ -82,7 +82,11 @@ impl Configs {
 fn advance(end: &mut impl End, records: &mut [u8], answer: &mut Vec<u8>) -> Result<usize, Error> {
     let (mut done, mut failure) = (0, None);
     loop {
-        // After a failure it is asked only for its alert.
+        // After a failure it is asked only for its alert. Without one it would look for the records
+        // that it has begun, and panic.
+        if let Some(failure) = failure.take_if(|_| !end.state().wants_write()) {
+            return Err(failure);
+        }
         let rest = if failure.is_some() { &mut [][..] } else { &mut records[done..] };
         let UnbufferedStatus { discard, state } = end.process(rest);
         done += discard;

@@ -109,3 +109,35 @@ async fn an_end_that_refuses_a_certificate_says_why() {
     assert!(matches!(dialled, Err(Error::Tls(rustls::Error::InvalidCertificate(_)))));
     assert!(matches!(accepted, Err(Error::Tls(rustls::Error::AlertReceived(_)))));
 }
+
+/// How one of our ends fares with a peer that sends `bytes` and no more.
+async fn shake_hands_with(configs: &Configs, we_dial: bool, bytes: &[u8]) -> Result<(), Error> {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut theirs = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let (ours, configs) = (listener.accept().await.unwrap().0, configs.clone());
+    theirs.write_all(bytes).await.unwrap();
+    theirs.shutdown().await.unwrap();
+    if we_dial { configs.connect(ours).await } else { configs.accept(ours).await }.map(drop)
+}
+
+#[tokio::test]
+async fn a_handshake_of_misplaced_records_ends_in_an_error() {
+    let configs = Configs::new(&credential(&Authority::generate().unwrap()));
+    let records: [&[u8]; 9] = [
+        // The start of a message, a message that is too long, and two in one record.
+        &[22, 3, 3, 0, 5, 1, 0, 0, 9, 3],
+        &[22, 3, 3, 0, 4, 1, 255, 255, 255],
+        &[22, 3, 3, 0, 8, 14, 0, 0, 0, 14, 0, 0, 0],
+        &[22, 3, 3, 0, 0],
+        &[22, 9, 9, 0, 1, 0],
+        &[21, 3, 3, 0, 2, 2, 40],
+        &[21, 3, 3, 0, 2, 1, 90],
+        &[20, 3, 3, 0, 1, 1],
+        &[23, 3, 3, 0, 1, 0],
+    ];
+    for (first, second) in records.iter().flat_map(|first| records.map(|it| (*first, it))) {
+        for we_dial in [true, false] {
+            assert!(shake_hands_with(&configs, we_dial, &[first, second].concat()).await.is_err());
+        }
+    }
+}
