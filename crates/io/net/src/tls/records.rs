@@ -89,7 +89,7 @@ impl Keys {
         // The content is followed by its kind, and then by any number of zeros.
         let len = padded.iter().rposition(|byte| *byte != 0).unwrap_or(0);
         match (padded.get(len).filter(|_| header[0] == DATA), &padded[..len]) {
-            _ if len > CONTENT_MAX => Err(Error::PeerSentOversizedRecord),
+            _ if padded.len() > CONTENT_MAX + 1 => Err(Error::PeerSentOversizedRecord),
             (Some(&DATA), _) => Ok(len),
             (Some(&HANDSHAKE), message)
                 if message == KEY_UPDATE || message == KEY_UPDATE_OF_BOTH =>

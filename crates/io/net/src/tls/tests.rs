@@ -1,5 +1,8 @@
-//! Every test has rustls's own record layer at the other end.
+//! The other end is rustls's own record layer, or bytes that break its rules.
 
+use std::sync::Arc;
+
+use rustls::crypto::cipher;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
@@ -139,5 +142,35 @@ async fn a_handshake_of_misplaced_records_ends_in_an_error() {
         for we_dial in [true, false] {
             assert!(shake_hands_with(&configs, we_dial, &[first, second].concat()).await.is_err());
         }
+    }
+}
+
+#[tokio::test]
+async fn padding_counts_towards_the_length_of_a_record() {
+    use ring::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+    use rustls::ConnectionTrafficSecrets::Aes128Gcm;
+
+    let credential = credential(&Authority::generate().unwrap());
+    let mut client = Arc::unwrap_or_clone(credential.client());
+    client.enable_secret_extraction = true;
+    let connector = TlsConnector::from(Arc::new(client));
+    for (len, is_allowed) in [(16_385, true), (16_386, false)] {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let theirs = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let ours = Configs::new(&credential).accept(listener.accept().await.unwrap().0);
+        let (ours, theirs) = tokio::join!(ours, connector.connect(server_name(), theirs));
+        let (mut tcp, theirs) = theirs.unwrap().into_inner();
+        let (sequence, Aes128Gcm { key, iv }) = theirs.dangerous_extract_secrets().unwrap().tx
+        else {
+            panic!("both ends prefer AES-128");
+        };
+        let key = LessSafeKey::new(UnboundKey::new(&AES_128_GCM, key.as_ref()).unwrap());
+        let nonce = Nonce::assume_unique_for_key(cipher::Nonce::new(&iv, sequence).0);
+        let [high, low] = (len as u16 + 16).to_be_bytes();
+        let (header, mut body) = ([23, 3, 3, high, low], b"data\x17".to_vec());
+        body.resize(len, 0);
+        key.seal_in_place_append_tag(nonce, Aad::from(header), &mut body).unwrap();
+        tcp.write_all(&[&header[..], &body].concat()).await.unwrap();
+        assert_eq!(ours.unwrap().0.receive().await.ok(), is_allowed.then_some(*b"data"));
     }
 }
