@@ -1,5 +1,8 @@
-//! Every test has rustls's own record layer at the other end.
+//! The other end is rustls's own record layer, or bytes that break its rules.
 
+use std::sync::Arc;
+
+use rustls::crypto::cipher;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
@@ -108,4 +111,66 @@ async fn an_end_that_refuses_a_certificate_says_why() {
     let (dialled, accepted) = tokio::join!(Configs::new(&dialler).connect(tcp), accepted);
     assert!(matches!(dialled, Err(Error::Tls(rustls::Error::InvalidCertificate(_)))));
     assert!(matches!(accepted, Err(Error::Tls(rustls::Error::AlertReceived(_)))));
+}
+
+/// How one of our ends fares with a peer that sends `bytes` and no more.
+async fn shake_hands_with(configs: &Configs, we_dial: bool, bytes: &[u8]) -> Result<(), Error> {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut theirs = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let (ours, configs) = (listener.accept().await.unwrap().0, configs.clone());
+    theirs.write_all(bytes).await.unwrap();
+    theirs.shutdown().await.unwrap();
+    if we_dial { configs.connect(ours).await } else { configs.accept(ours).await }.map(drop)
+}
+
+#[tokio::test]
+async fn a_handshake_of_misplaced_records_ends_in_an_error() {
+    let configs = Configs::new(&credential(&Authority::generate().unwrap()));
+    let records: [&[u8]; 9] = [
+        // The start of a message, a message that is too long, and two in one record.
+        &[22, 3, 3, 0, 5, 1, 0, 0, 9, 3],
+        &[22, 3, 3, 0, 4, 1, 255, 255, 255],
+        &[22, 3, 3, 0, 8, 14, 0, 0, 0, 14, 0, 0, 0],
+        &[22, 3, 3, 0, 0],
+        &[22, 9, 9, 0, 1, 0],
+        &[21, 3, 3, 0, 2, 2, 40],
+        &[21, 3, 3, 0, 2, 1, 90],
+        &[20, 3, 3, 0, 1, 1],
+        &[23, 3, 3, 0, 1, 0],
+    ];
+    for (first, second) in records.iter().flat_map(|first| records.map(|it| (*first, it))) {
+        for we_dial in [true, false] {
+            assert!(shake_hands_with(&configs, we_dial, &[first, second].concat()).await.is_err());
+        }
+    }
+}
+
+#[tokio::test]
+async fn padding_counts_towards_the_length_of_a_record() {
+    use ring::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+    use rustls::ConnectionTrafficSecrets::Aes128Gcm;
+
+    let credential = credential(&Authority::generate().unwrap());
+    let mut client = Arc::unwrap_or_clone(credential.client());
+    client.enable_secret_extraction = true;
+    let connector = TlsConnector::from(Arc::new(client));
+    for (len, is_allowed) in [(16_385, true), (16_386, false)] {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let theirs = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let ours = Configs::new(&credential).accept(listener.accept().await.unwrap().0);
+        let (ours, theirs) = tokio::join!(ours, connector.connect(server_name(), theirs));
+        let (mut tcp, theirs) = theirs.unwrap().into_inner();
+        let (sequence, Aes128Gcm { key, iv }) = theirs.dangerous_extract_secrets().unwrap().tx
+        else {
+            panic!("both ends prefer AES-128");
+        };
+        let key = LessSafeKey::new(UnboundKey::new(&AES_128_GCM, key.as_ref()).unwrap());
+        let nonce = Nonce::assume_unique_for_key(cipher::Nonce::new(&iv, sequence).0);
+        let [high, low] = (len as u16 + 16).to_be_bytes();
+        let (header, mut body) = ([23, 3, 3, high, low], b"data\x17".to_vec());
+        body.resize(len, 0);
+        key.seal_in_place_append_tag(nonce, Aad::from(header), &mut body).unwrap();
+        tcp.write_all(&[&header[..], &body].concat()).await.unwrap();
+        assert_eq!(ours.unwrap().0.receive().await.ok(), is_allowed.then_some(*b"data"));
+    }
 }
