@@ -136,11 +136,12 @@ impl Seat {
         let is_held = self.holder.as_ref().is_some_and(|it| it.tenant.is_connected)
             || self.last_write.is_some_and(|it| it.grant.is_none());
         let must_wait = is_held && !has_waited && !mutants::active(Mutant::TakeWithoutWaiting);
-        match &self.holder {
-            _ if must_wait => Err(Failure::Held),
-            Some(it) if it.locks && it.tenant.is_connected => Err(Fenced::Locked.into()),
-            _ => Ok(()),
+        if must_wait {
+            return Err(Failure::Held);
         }
+        // A migrated guest is the heir until its first write.
+        let is_locked = self.occupants().any(|it| it.locks && it.tenant.is_connected);
+        if is_locked { Err(Fenced::Locked.into()) } else { Ok(()) }
     }
 
     pub(super) fn give_to(&mut self, holder: Occupant) {

@@ -43,6 +43,34 @@ fn a_lock_keeps_processes_out_while_its_guest_is_connected_and_ends_with_that_gu
 }
 
 #[test]
+fn a_lock_holds_for_a_migrated_guest_that_has_yet_to_write() {
+    for has_ended in [false, true] {
+        let mut shard = Shard::new(Access::Auto);
+        let ((_, source), heir) = (writer(&mut shard), lock(&mut shard, true));
+        let token = shard.open(&local(), heir, false).unwrap();
+        shard.change(FenceChange::Leave { token: source, was_answered: true }).unwrap();
+        assert_eq!(take_as_stray(&mut shard), Err(Fenced::Locked.into()));
+        if has_ended {
+            shard.change(FenceChange::Leave { token, was_answered: true }).unwrap();
+            take_as_stray(&mut shard).unwrap();
+        } else {
+            take_by_claim(&mut shard, token).unwrap();
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the stray writer has taken over")]
+fn known_issue_a_claimed_name_that_is_shown_again_has_no_lock_until_it_writes() {
+    let mut shard = Shard::new(Access::Auto);
+    let grant = lock(&mut shard, false);
+    let token = shard.open(&local(), grant, false).unwrap();
+    shard.change(FenceChange::Leave { token, was_answered: true }).unwrap();
+    shard.open(&local(), grant, false).unwrap();
+    assert!(take_as_stray(&mut shard).is_err(), "the stray writer has taken over");
+}
+
+#[test]
 #[should_panic(expected = "the stray writer has taken over")]
 fn known_issue_a_stray_writer_takes_the_disk_of_an_idle_guest_that_has_no_lock() {
     let mut shard = Shard::new(Access::Auto);
