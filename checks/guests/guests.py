@@ -11,9 +11,11 @@ sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "known-issues"))
 from harness import Lab, main, until
 from hosts import FIRST, NEW, OLD, Qemu, Relay, block, connect, strict
 
-__all__ = ["FIRST", "KIND", "NEW", "OLD", "Guest", "Lab", "Relay", "block", "connect", "run", "strict", "until"]
+__all__ = ["FIRST", "KIND", "NEW", "OLD", "REFUSAL", "Guest", "Lab", "Relay", "block", "connect", "run", "strict", "until"]
 
 KIND = os.environ.get("GUESTS", "socket")
+# Seconds within which a request fails. QEMU holds it for 60 while its handshakes are refused.
+REFUSAL = 75
 _STARTED: list["Guest"] = []
 
 

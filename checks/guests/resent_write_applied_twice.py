@@ -23,7 +23,7 @@ def stage():
     os.kill(node, signal.SIGCONT)
     time.sleep(0.5)
     assert other.reads(0, OLD) and other.write(NEW) and other.reads(0, NEW)
-    time.sleep(5)
+    assert first.result(5) is None
     lab.lab("start", "a-gateway-0")
     answer = first.result(40)
     assert answer is not None

@@ -5,7 +5,7 @@ is restarted and attached again, and its guest wakes and resends. The volume is 
 import signal
 import time
 
-from guests import FIRST, NEW, OLD, Guest, Lab, block, run, strict
+from guests import FIRST, NEW, OLD, REFUSAL, Guest, Lab, block, run, strict
 
 
 def stage():
@@ -32,7 +32,8 @@ def stage():
     lab.ts("volume", "attach", "v", "--host", "a-gateway-0")
     assert block(lab, "a") == NEW
     old.p.send_signal(signal.SIGCONT)
-    answer, is_kept = old.result(15), block(lab, "b") == NEW
+    answer, is_kept = old.result(REFUSAL), block(lab, "b") == NEW
+    assert answer is not None
     return answer or not is_kept, f"the write from before the detachment was acknowledged: {answer}; the new one is kept: {is_kept}"
 
 
