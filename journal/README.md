@@ -137,6 +137,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [a-lab-that-polls](a-lab-that-polls.md): the link on threads that hand nothing over, and a faster floor.
 - [open-loop-pacing](open-loop-pacing.md): pacing the load, and what the floor is.
 - [verifying-every-read](verifying-every-read.md): checking answers at full speed.
+- [the-main-job-on-lanes](the-main-job-on-lanes.md): every profile on lanes, with the cores that the hypervisor took.
 - [baseline-of-the-main-job](baseline-of-the-main-job.md): 0.3's data path under a large site's traffic.
 - [benchmark-profiles](benchmark-profiles.md): **An attempt that did not ship.** A benchmark with a large site's traffic. Its profiles came back in 0.4.
 - [time-by-stage](time-by-stage.md): A write's time by stage.
