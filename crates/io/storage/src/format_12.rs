@@ -13,6 +13,8 @@ use twinsite_protocol::types::fence::{Era, FencePolicy, FencingToken};
 use twinsite_protocol::types::position::Index;
 use twinsite_protocol::types::status::Exposure;
 
+use crate::store::Pins;
+
 /// Every change since to a type that a node or a witness stores.
 pub const CONVERSIONS: &[Conversion] = &[
     Conversion::new_field::<Era>("ConfigInner"),
@@ -28,6 +30,6 @@ pub const CONVERSIONS: &[Conversion] = &[
     Conversion::of::<old::FencePolicy, FencePolicy>("WantedFences > FencePolicy"),
 ];
 
-pub(crate) static CHECKPOINT: Upgrade = Upgrade::new(v0_3::NODE_CHECKPOINT, &[]);
+pub(crate) static CHECKPOINT: Upgrade = Upgrade::new(v0_3::NODE_CHECKPOINT, &[Conversion::new_field::<Pins>("Stacks")]);
 pub(crate) static STATE: Upgrade = Upgrade::new(v0_3::NODE_STATE, CONVERSIONS);
 pub(crate) static RECORD: Upgrade = Upgrade::new(v0_3::NODE_RECORD, CONVERSIONS);

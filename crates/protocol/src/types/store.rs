@@ -4,6 +4,9 @@
 //! each group a **staged** layer that no host's read sees until it is admitted. Operations take effect
 //! in the order given. They need not be durable until the next checkpoint, because recovery
 //! replays the journal and so repeats every [`Change`] made since the last one.
+//!
+//! A snapshot of a volume is an image too, which shares its blocks with the volume. Any query can name
+//! it. A write to it is a repair, and also reaches the later images that have not replaced those blocks.
 
 use std::any::Any;
 use std::sync::Arc;
@@ -106,7 +109,7 @@ impl std::fmt::Debug for Unencoded {
 pub enum Change {
     /// Writes whole sectors of the image. Zeros may cover terabytes.
     Write { volume: ImageId, piece: Summed },
-    /// Frees a volume's image and whatever is staged for it.
+    /// Frees a volume's image and whatever is staged for it. Its snapshots must have been unpinned.
     DropVolume { volume: ImageId },
     /// Writes whole sectors to the staged layer. The rest of a block keeps what the layer has, or
     /// else what the image has.
@@ -125,6 +128,17 @@ pub enum Change {
     Keep { volume: ImageId, id: KeptId, staged: bool, extents: Vec<Extent> },
     /// Frees what has been kept under this name.
     Release { volume: ImageId, id: KeptId },
+    /// Makes `snapshot` an image of what the volume has now.
+    Pin { volume: ImageId, snapshot: VolumeId },
+    /// Frees what only this snapshot has.
+    Unpin { snapshot: ImageId },
+    /// Ends the volume's staged layer and begins another above it. Once admitted, `snapshot` is the
+    /// image with all that has been staged up to here.
+    PinStaged { volume: ImageId, snapshot: VolumeId },
+    /// What has been staged for `snapshot` stays, but only for the images after it.
+    UnpinStaged { volume: ImageId, snapshot: VolumeId },
+    /// Like [`Change::Stage`], but to the layer that `snapshot` has ended.
+    StageSnapshot { volume: ImageId, snapshot: VolumeId, pieces: Vec<Piece> },
 }
 
 /// A replica names a volume by its [`VolumeId`], and the node adds the replica's group.
@@ -146,6 +160,11 @@ pub enum Query<Volume = ImageId> {
     /// Lists those blocks as [`Query::Digest`] does, but from the index wherever it can. So the
     /// fingerprints mean nothing, and a block that has rotted may have one too.
     Inventory { volume: Volume, from: u64, limit: u32 },
+    /// Like [`Query::Digest`], but only for the blocks that [`Query::Written`] would list.
+    DigestWritten { volume: Volume, since: VolumeId, from: u64, limit: u32 },
+    /// Finds, from the index, the blocks that have been written or repaired since an older snapshot.
+    /// The answer covers at least the first block that `extent` touches.
+    Written { volume: Volume, since: VolumeId, extent: Extent },
 }
 
 impl Query<VolumeId> {
@@ -168,6 +187,12 @@ impl Query<VolumeId> {
             Query::Inventory { volume, from, limit } => {
                 Query::Inventory { volume: image(volume), from, limit }
             }
+            Query::DigestWritten { volume, since, from, limit } => {
+                Query::DigestWritten { volume: image(volume), since, from, limit }
+            }
+            Query::Written { volume, since, extent } => {
+                Query::Written { volume: image(volume), since, extent }
+            }
         }
     }
 }
@@ -181,6 +206,16 @@ pub enum Answer {
     ReadWithSums(Vec<Piece>, Vec<LostSum>),
     Map(Vec<Run>),
     Digest(Digests),
+    Written(WrittenBlocks),
+}
+
+/// The answer to a [`Query::Written`].
+#[derive(Clone, Debug, Default)]
+pub struct WrittenBlocks {
+    /// Whole blocks in ascending order, each run with whether it is now a hole.
+    pub runs: Vec<(Extent, bool)>,
+    /// The first block that was not looked at.
+    pub next: u64,
 }
 
 impl Answer {
@@ -198,7 +233,7 @@ impl Answer {
                 let lost = digests.blocks.iter().filter(|(_, it)| it.is_none());
                 lost.map(|(block, _)| Extent::of_blocks(*block..block + 1)).reduce(span)
             }
-            Answer::Map(_) => None,
+            Answer::Map(_) | Answer::Written(_) => None,
         }
     }
 }

@@ -21,7 +21,7 @@ use super::overlay::{Overlays, Room};
 use super::patches::{Patch, Patches};
 use super::root::{Layers, Root};
 use super::schedule::Due;
-use super::stacks::{LayerId, Stacks};
+use super::stacks::{Folding, LayerId, Stacks};
 use super::{FrozenStore, schedule};
 use crate::checksum;
 use crate::disk::{Disk, DiskError, Patience};
@@ -102,16 +102,20 @@ impl NewRoot {
             losses.extend(context.take_loss(volume));
         }
         for (volume, staged) in stacks.all_staged() {
-            let stack = [stacks.image(volume), &[staged]].concat();
+            let stack = stacks.up_to_staged(volume, staged);
             context.begin_volume(&stack, &layers);
             context.flush(frozen, &stack, &mut layers)?;
             losses.extend(context.take_loss(volume));
         }
 
         let (mut stacks, mut folded_away) = (stacks.clone(), Vec::new());
-        for (volume, stack) in frozen.stacks.folding() {
-            context.begin_volume(stack, &layers);
-            let folded = context.fold(stack, &mut layers, &mut fold_budget)?;
+        for Folding { volume, stack: whole, layers: stack } in frozen.stacks.folding() {
+            let is_lowest = stack[0] == whole[0];
+            if !is_lowest && stack.len() == 1 {
+                continue;
+            }
+            context.begin_volume(whole, &layers);
+            let folded = context.fold(stack, is_lowest, &mut layers, &mut fold_budget)?;
             losses.extend(context.take_loss(volume));
             for layer in &stack[..folded] {
                 Arc::make_mut(&mut stacks).remove(volume, *layer);
@@ -301,15 +305,18 @@ impl<D: Disk> CheckpointContext<'_, D> {
     /// Moves up to about `budget` index entries from the upper layers into the bottom one. When an
     /// upper layer is empty, the merged layer takes its id, because new writes are addressed to
     /// that id. Returns how many ids at the bottom of `stack` are no longer in use.
+    ///
+    /// Unless it `is_lowest`, a snapshot lies beneath `stack`, whose data its zeros must go on hiding.
     fn fold(
         &mut self,
         stack: &[LayerId],
+        is_lowest: bool,
         layers: &mut Layers,
         budget: &mut u64,
     ) -> Result<usize, DiskError> {
         let mut bottom = 0;
         while let [lower, upper, ..] = stack[bottom..] {
-            if layers.get(&lower).is_some_and(|it| !it.has_only_zeros()) {
+            if layers.get(&lower).is_some_and(|it| !(is_lowest && it.has_only_zeros())) {
                 let edits = layer_mut(layers, upper).take_front(self, budget)?;
                 layer_mut(layers, lower).edit(self, &edits, Cause::Dropped)?;
                 if !layers[&upper].has_only_overlays() {
@@ -325,7 +332,7 @@ impl<D: Disk> CheckpointContext<'_, D> {
             bottom += 1;
         }
         // The bottom layer needs no ranges of zeros, because there is no data beneath it to hide.
-        if let Some(layer) = layers.get_mut(&stack[bottom]).filter(|it| !it.marks.zeros.is_empty())
+        if let Some(layer) = layers.get_mut(&stack[bottom]).filter(|it| is_lowest && !it.marks.zeros.is_empty())
         {
             Arc::make_mut(layer).marks.zeros = Default::default();
         }

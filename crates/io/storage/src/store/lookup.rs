@@ -157,15 +157,27 @@ impl<'a> Lookup<'a> {
         disk: &mut impl ReadDisk,
         mut bytes: Range<u64>,
     ) -> Result<Span, DiskError> {
+        let span = self.find(disk, &mut bytes)?;
+        let found = Found::Content(Content::Zero(bytes.end - bytes.start));
+        Ok(span.unwrap_or(Span { bytes, found }))
+    }
+
+    /// The same, unless no layer has the start of `bytes`. It shortens `bytes` to the range for which
+    /// its answer holds.
+    pub(super) fn find(
+        &mut self,
+        disk: &mut impl ReadDisk,
+        bytes: &mut Range<u64>,
+    ) -> Result<Option<Span>, DiskError> {
         for source in &mut self.sources {
-            if let Some(found) = source.probe(disk, self.root, self.patience, &mut bytes)? {
+            if let Some(found) = source.probe(disk, self.root, self.patience, bytes)? {
                 if let Found::DamagedPage(_, damage) = found {
                     self.damage = self.damage.max(Some(damage));
                 }
-                return Ok(Span { bytes, found });
+                return Ok(Some(Span { bytes: bytes.clone(), found }));
             }
         }
-        Ok(Span { found: Found::Content(Content::Zero(bytes.end - bytes.start)), bytes })
+        Ok(None)
     }
 
     /// Where the span's blocks start, if they are on the disk.

@@ -11,7 +11,7 @@
 //! A volume is a stack of **layers**, and a read takes each block from the topmost layer that has
 //! it. Resync stages its data in a separate layer, which is pushed onto the stack when the replica
 //! is admitted. Later checkpoints **fold** it into the layer below by merging their index entries.
-//! None of these steps moves any data.
+//! A snapshot pins a layer, and pushes an empty one. None of these steps moves any data.
 //!
 //! A `layer`'s index is divided into `zone`s. New entries wait in a zone's `buffer`, until the `schedule`
 //! has them written to the pages that `leaf` defines. The `allocator` finds room in a `heap` for
@@ -45,6 +45,8 @@ mod saved;
 #[cfg(test)]
 mod scale;
 mod schedule;
+#[cfg(test)]
+mod snapshot_tests;
 mod stacks;
 mod steps;
 #[cfg(test)]
@@ -72,6 +74,7 @@ use self::patches::Patches;
 pub use self::query::PendingRead;
 pub(crate) use self::root::Root;
 pub(crate) use self::saved::SavedRoot;
+pub(crate) use self::stacks::Pins;
 use self::stacks::{LayerId, Stacks};
 pub(crate) use self::steps::{Map as StoreMap, Sweep};
 pub use self::usage::Usage;
@@ -156,12 +159,23 @@ impl Store {
                 self.patch(top, [piece]);
             }
             Change::Stage { volume, pieces } => {
-                if let Some(earlier) = self.stacks.last_set_aside(volume) {
-                    self.patch(earlier, pieces.iter().filter_map(zeros_for_whole_blocks));
-                }
                 let layer = self.stacks.staged(volume);
                 let layer = layer.unwrap_or_else(|| self.stacks_mut().begin_staged(volume));
-                self.patch(layer, pieces);
+                self.stage(volume, layer, pieces);
+            }
+            Change::StageSnapshot { volume, snapshot, pieces } => {
+                if let Some(layer) = self.stacks.staged_for(volume, snapshot) {
+                    self.stage(volume, layer, pieces);
+                }
+            }
+            Change::Pin { volume, snapshot } => self.stacks_mut().pin(volume, snapshot),
+            Change::Unpin { snapshot } => {
+                self.unsaved_drop = true;
+                self.stacks_mut().unpin(snapshot);
+            }
+            Change::PinStaged { volume, snapshot } => self.stacks_mut().pin_staged(volume, snapshot),
+            Change::UnpinStaged { volume, snapshot } => {
+                self.stacks_mut().unpin_staged(volume, snapshot)
             }
             Change::AdmitStaged { group } => self.stacks_mut().admit(group),
             Change::DiscardStaged { group } => self.stacks_mut().discard(group),
@@ -262,6 +276,13 @@ impl Store {
         let top = top.unwrap_or_else(|| Arc::make_mut(&mut self.stacks).begin_image(volume));
         self.tops.insert(volume, top);
         top
+    }
+
+    fn stage(&mut self, volume: ImageId, layer: LayerId, pieces: Vec<Piece>) {
+        if let Some(earlier) = self.stacks.last_set_aside(volume) {
+            self.patch(earlier, pieces.iter().filter_map(zeros_for_whole_blocks));
+        }
+        self.patch(layer, pieces);
     }
 
     fn stacks_mut(&mut self) -> &mut Stacks {

@@ -6,7 +6,7 @@ use twinsite_protocol::types::extent::{
     BLOCK, Content, Extent, Piece, Run, SECTOR, VOLUME_SIZE_MAX,
 };
 use twinsite_protocol::types::store::{
-    Answer, Asker, Digests, Fingerprint, ImageId, KeptId, Query,
+    Answer, Asker, Digests, Fingerprint, ImageId, KeptId, Query, WrittenBlocks,
 };
 use twinsite_protocol::types::validate::PART_MAX;
 
@@ -32,6 +32,8 @@ pub struct PendingRead {
     /// The extents to read. They are shortened if they contain more than [`PATCHES_MAX`] patches.
     extents: Vec<Extent>,
     stack: Vec<LayerId>,
+    /// If it asks what has been written since a snapshot, how many of those layers that one has.
+    since: Option<usize>,
     /// A copy of the part of the active generation that lies in `extents`.
     active: Generation,
     frozen: Option<Arc<Generation>>,
@@ -46,6 +48,7 @@ enum QueryKind {
     Map,
     Digest { limit: u32 },
     Inventory { limit: u32 },
+    Written,
 }
 
 impl PendingRead {
@@ -53,6 +56,12 @@ impl PendingRead {
         let is_staged = matches!(query, Query::ReadStaged { .. });
         let (mut kept, end) = (None, VOLUME_SIZE_MAX / BLOCK);
         let rest = |from: u64| vec![Extent::of_blocks(from.min(end)..end)];
+        let since = match query {
+            Query::DigestWritten { volume, since, .. } | Query::Written { volume, since, .. } => {
+                Some(store.stacks.image(ImageId { volume: since, ..volume }).len())
+            }
+            _ => None,
+        };
         let (volume, mut extents, kind) = match query {
             Query::Read { volume, extents, budget }
             | Query::ReadStaged { volume, extents, budget } => {
@@ -63,7 +72,11 @@ impl PendingRead {
                 (volume, extents, QueryKind::Read { budget })
             }
             Query::Map { volume, extent } => (volume, vec![extent], QueryKind::Map),
-            Query::Digest { volume, from, limit } => {
+            Query::Written { volume, extent, .. } => {
+                (volume, vec![Extent::of_blocks(extent.blocks())], QueryKind::Written)
+            }
+            Query::Digest { volume, from, limit }
+            | Query::DigestWritten { volume, from, limit, .. } => {
                 (volume, rest(from), QueryKind::Digest { limit })
             }
             Query::Inventory { volume, from, limit } => {
@@ -85,7 +98,7 @@ impl PendingRead {
         let gathered = stack.iter().filter_map(|id| patches.get_key_value(id));
         let active = gathered.map(|(id, all)| (*id, copy_patches(all, &mut extents))).collect();
         let root = store.root.clone();
-        PendingRead { kind, extents, stack, active, frozen, root, kept, asker: Asker::Node }
+        PendingRead { kind, extents, stack, since, active, frozen, root, kept, asker: Asker::Node }
     }
 
     /// Says whom the answer is for. A host's read gives up sooner on a block that cannot be read.
@@ -107,7 +120,7 @@ impl PendingRead {
         match self.kind {
             QueryKind::Read { budget } => budget.min(self.reach()),
             QueryKind::Digest { limit } => u64::from(limit) * BLOCK,
-            QueryKind::Map | QueryKind::Inventory { .. } => 0,
+            QueryKind::Map | QueryKind::Inventory { .. } | QueryKind::Written => 0,
         }
     }
 
@@ -119,7 +132,7 @@ impl PendingRead {
         depth: usize,
     ) -> ReadAhead<'a, D> {
         let plans = all.filter(|it| it.cost() > 0).map(|it| Plan {
-            lookup: it.lookup(),
+            lookup: it.lookup(it.since.unwrap_or(0)),
             extents: it.extents.clone(),
             budget: it.cost(),
             checks_copies: matches!(it.kind, QueryKind::Digest { .. }),
@@ -145,17 +158,20 @@ impl PendingRead {
         with_shared_wait(disk, patience, |disk| all.iter().map(|it| it.look_up(disk)).collect())
     }
 
-    fn lookup(&self) -> Lookup<'_> {
+    /// It leaves out the `lowest` layers.
+    fn lookup(&self, lowest: usize) -> Lookup<'_> {
+        let stack = self.stack.get(lowest..).unwrap_or_default();
         let generations: Vec<_> =
             [&self.active].into_iter().chain(self.frozen.as_deref()).collect();
         match self.kept {
             Some(key) => Lookup::of_kept(key, &self.root, self.patience()),
-            None => Lookup::new(&self.stack, &generations, &self.root, self.patience()),
+            None => Lookup::new(stack, &generations, &self.root, self.patience()),
         }
     }
 
     fn look_up(&self, disk: &mut impl ReadDisk) -> Result<Answer, DiskError> {
-        let lookup = &mut self.lookup();
+        let lookup = &mut self.lookup(0);
+        let mut upper = self.since.map(|lowest| self.lookup(lowest));
         match self.kind {
             QueryKind::Read { budget } => {
                 lookup.lost_sums = (self.asker == Asker::Source).then(Vec::new);
@@ -169,9 +185,12 @@ impl PendingRead {
                 })
             }
             QueryKind::Map => holes(disk, lookup, self.extents[0]).map(Answer::Map),
+            QueryKind::Written => {
+                written(disk, upper.as_mut().unwrap_or(lookup), self.extents[0]).map(Answer::Written)
+            }
             QueryKind::Digest { limit } | QueryKind::Inventory { limit } => {
                 let trusts_index = matches!(self.kind, QueryKind::Inventory { .. });
-                digest(disk, lookup, self.extents[0], limit, trusts_index).map(Answer::Digest)
+                digest(disk, lookup, upper, self.extents[0], limit, trusts_index).map(Answer::Digest)
             }
         }
     }
@@ -244,9 +263,42 @@ fn holes(
     Ok(runs)
 }
 
+/// Every block of a page that cannot be read counts as written.
+fn written(
+    disk: &mut impl ReadDisk,
+    upper: &mut Lookup,
+    extent: Extent,
+) -> Result<WrittenBlocks, DiskError> {
+    let (mut runs, mut offset) = (Vec::<(Extent, bool)>::new(), extent.offset);
+    for _ in 0..MAP_STEPS_MAX {
+        if offset == extent.end() {
+            break;
+        }
+        let mut bytes = offset..extent.end();
+        let span = upper.find(disk, &mut bytes)?;
+        let whole = bytes.end / BLOCK * BLOCK - offset;
+        let run = Extent { offset, len: whole.max(BLOCK) };
+        offset = run.end();
+        // Only a write ends a span inside a block.
+        let Some(is_hole) = (if whole == 0 { Some(false) } else { span.map(|it| it.is_hole()) })
+        else {
+            continue;
+        };
+        match runs.last_mut() {
+            Some((last, was_hole)) if (last.end(), *was_hole) == (run.offset, is_hole) => {
+                last.len += run.len
+            }
+            _ => runs.push((run, is_hole)),
+        }
+    }
+    Ok(WrittenBlocks { runs, next: offset / BLOCK })
+}
+
+/// With `upper`, it skips the blocks of which those layers have nothing.
 fn digest(
     disk: &mut impl ReadDisk,
     lookup: &mut Lookup,
+    mut upper: Option<Lookup>,
     extent: Extent,
     limit: u32,
     trusts_index: bool,
@@ -256,6 +308,14 @@ fn digest(
     let (mut blocks, mut offset) = (Vec::new(), extent.offset);
     let mut left = u64::from(limit.max(1));
     while offset < extent.end() && left > 0 {
+        let mut bytes = offset..extent.end();
+        if let Some(upper) = &mut upper
+            && upper.find(disk, &mut bytes)?.is_none()
+            && bytes.end >= offset + BLOCK
+        {
+            offset = bytes.end / BLOCK * BLOCK;
+            continue;
+        }
         let span = lookup.span(disk, offset..extent.end())?;
         lookup.check_copies(disk)?;
         let (first, end) = (offset / BLOCK, span.bytes.end / BLOCK);

@@ -100,6 +100,6 @@ impl Root {
             || self.has_ripe_zone
             || !self.index.worn.is_empty()
             || self.leaks.is_search_due()
-            || self.stacks.folding().any(|(_, stack)| stack.len() > 1)
+            || self.stacks.folding().any(|it| it.layers.len() > 1)
     }
 }

@@ -1,6 +1,9 @@
 //! Which layers make up each volume. A layer that is not named here is garbage.
+//!
+//! A snapshot **pins** one layer of its volume's stack, and reads the stack up to there. Nothing is
+//! folded into a pinned layer. So every layer still lies in one stack, and every block in one layer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::ids::{GroupId, VolumeId};
@@ -27,20 +30,57 @@ pub(super) struct Stacks {
     /// Earlier staged layers, the oldest first. Checkpoints fold them into one.
     set_aside: BTreeMap<ImageId, Vec<LayerId>>,
     last: LayerId,
+    pins: Pins,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Pins {
+    /// Each snapshot's volume, and its last layer.
+    snapshots: BTreeMap<ImageId, (VolumeId, LayerId)>,
+    /// Those layers again.
+    layers: BTreeSet<LayerId>,
+    /// What lies between a volume's image and its staged layer, from the bottom up, each layer with
+    /// the snapshot that is to pin it.
+    staged: BTreeMap<ImageId, Vec<(LayerId, Option<VolumeId>)>>,
+}
+
+/// Layers that checkpoints fold into one.
+pub(super) struct Folding<'a> {
+    pub(super) volume: ImageId,
+    /// All of the stack that they lie in.
+    pub(super) stack: &'a [LayerId],
+    pub(super) layers: &'a [LayerId],
 }
 
 impl Stacks {
     pub(super) fn image(&self, volume: ImageId) -> &[LayerId] {
-        self.images.get(&volume).map_or(&[], Vec::as_slice)
+        let stack = self.images.get(&volume).map(Vec::as_slice);
+        stack.or_else(|| self.snapshot(volume)).unwrap_or_default()
+    }
+
+    fn snapshot(&self, snapshot: ImageId) -> Option<&[LayerId]> {
+        let &(volume, last) = self.pins.snapshots.get(&snapshot)?;
+        let stack = self.images.get(&ImageId { volume, ..snapshot })?;
+        Some(&stack[..=stack.iter().position(|layer| *layer == last)?])
+    }
+
+    /// Cuts a stack above each of its snapshots.
+    pub(super) fn between_pins<'a>(
+        &'a self,
+        stack: &'a [LayerId],
+    ) -> impl Iterator<Item = &'a [LayerId]> {
+        stack.split_inclusive(|layer| self.pins.layers.contains(layer))
     }
 
     pub(super) fn images(&self) -> impl Iterator<Item = (ImageId, &[LayerId])> {
         self.images.iter().map(|(volume, stack)| (*volume, stack.as_slice()))
     }
 
-    /// The stacks that checkpoints fold: the images, and the layers that have been set aside.
-    pub(super) fn folding(&self) -> impl Iterator<Item = (ImageId, &[LayerId])> {
-        self.images.iter().chain(&self.set_aside).map(|(volume, stack)| (*volume, stack.as_slice()))
+    /// What checkpoints fold: the images between their snapshots, and the layers that have been set aside.
+    pub(super) fn folding(&self) -> impl Iterator<Item = Folding<'_>> {
+        self.images.iter().chain(&self.set_aside).flat_map(|(&volume, stack)| {
+            self.between_pins(stack).map(move |layers| Folding { volume, stack, layers })
+        })
     }
 
     pub(super) fn last_set_aside(&self, volume: ImageId) -> Option<LayerId> {
@@ -51,10 +91,25 @@ impl Stacks {
         self.staged.get(&group)?.get(&volume).copied()
     }
 
-    /// The layers that have been set aside, and then the staged one.
+    pub(super) fn staged_for(&self, volume: ImageId, snapshot: VolumeId) -> Option<LayerId> {
+        let mut all = self.pins.staged.get(&volume)?.iter();
+        all.find(|(_, pin)| *pin == Some(snapshot)).map(|(layer, _)| *layer)
+    }
+
+    fn staged_beneath(&self, volume: ImageId) -> impl Iterator<Item = LayerId> {
+        self.pins.staged.get(&volume).into_iter().flatten().map(|(layer, _)| *layer)
+    }
+
+    /// The stack that ends with one of [`all_staged`](Stacks::all_staged).
+    pub(super) fn up_to_staged(&self, volume: ImageId, last: LayerId) -> Vec<LayerId> {
+        let beneath = self.staged_beneath(volume).take_while(|layer| *layer < last);
+        self.image(volume).iter().copied().chain(beneath).chain([last]).collect()
+    }
+
+    /// The layers that have been set aside, and then the staged ones.
     fn ever_staged(&self, volume: ImageId) -> Vec<LayerId> {
         let set_aside = self.set_aside.get(&volume).into_iter().flatten().copied();
-        set_aside.chain(self.staged(volume)).collect()
+        set_aside.chain(self.staged_beneath(volume)).chain(self.staged(volume)).collect()
     }
 
     pub(super) fn to_read(&self, volume: ImageId, is_staged: bool) -> Vec<LayerId> {
@@ -66,6 +121,9 @@ impl Stacks {
         let staged = self.staged.iter().flat_map(|(&group, volumes)| {
             volumes.iter().map(move |(&volume, layer)| (ImageId { group, volume }, *layer))
         });
+        let beneath = self.pins.staged.iter();
+        let staged =
+            staged.chain(beneath.flat_map(|(volume, all)| all.iter().map(|it| (*volume, it.0))));
         let set_aside = self.set_aside.iter();
         staged.chain(set_aside.flat_map(|(volume, all)| all.iter().map(|layer| (*volume, *layer))))
     }
@@ -86,21 +144,64 @@ impl Stacks {
         self.last
     }
 
+    pub(super) fn pin(&mut self, volume: ImageId, snapshot: VolumeId) {
+        let top = self.images.get(&volume).and_then(|stack| stack.last().copied());
+        let top = top.unwrap_or_else(|| self.begin_image(volume));
+        self.pin_layer(volume, snapshot, top);
+        self.last.0 += 1;
+        self.images.entry(volume).or_default().push(self.last);
+    }
+
+    fn pin_layer(&mut self, volume: ImageId, snapshot: VolumeId, layer: LayerId) {
+        let snapshot = ImageId { volume: snapshot, ..volume };
+        self.unpin(snapshot);
+        self.pins.snapshots.insert(snapshot, (volume.volume, layer));
+        self.pins.layers.insert(layer);
+    }
+
+    pub(super) fn unpin(&mut self, snapshot: ImageId) {
+        if let Some((_, layer)) = self.pins.snapshots.remove(&snapshot) {
+            self.pins.layers.remove(&layer);
+        }
+    }
+
+    pub(super) fn pin_staged(&mut self, volume: ImageId, snapshot: VolumeId) {
+        let top = self.staged(volume).unwrap_or_else(|| self.begin_staged(volume));
+        self.pins.staged.entry(volume).or_default().push((top, Some(snapshot)));
+        self.begin_staged(volume);
+    }
+
+    pub(super) fn unpin_staged(&mut self, volume: ImageId, snapshot: VolumeId) {
+        for (_, pin) in self.pins.staged.get_mut(&volume).into_iter().flatten() {
+            pin.take_if(|it| *it == snapshot);
+        }
+    }
+
+    /// Takes out a group's staged layers with their snapshots, each volume's from the bottom up.
+    fn take_staged(&mut self, group: GroupId) -> Vec<(ImageId, LayerId, Option<VolumeId>)> {
+        let beneath = self.pins.staged.extract_if(.., |volume, _| volume.group == group);
+        let beneath = beneath
+            .flat_map(|(volume, all)| all.into_iter().map(move |(layer, pin)| (volume, layer, pin)));
+        let tops = self.staged.remove(&group).into_iter().flatten();
+        beneath.chain(tops.map(|(volume, layer)| (ImageId { group, volume }, layer, None))).collect()
+    }
+
     pub(super) fn admit(&mut self, group: GroupId) {
-        for (volume, layer) in self.staged.remove(&group).unwrap_or_default() {
-            self.images.entry(ImageId { group, volume }).or_default().push(layer);
+        for (volume, layer, pin) in self.take_staged(group) {
+            self.images.entry(volume).or_default().push(layer);
+            pin.into_iter().for_each(|snapshot| self.pin_layer(volume, snapshot, layer));
         }
         self.discard_set_aside(group);
     }
 
     pub(super) fn discard(&mut self, group: GroupId) {
-        self.staged.remove(&group);
+        self.take_staged(group);
         self.discard_set_aside(group);
     }
 
     pub(super) fn set_aside(&mut self, group: GroupId) {
-        for (volume, layer) in self.staged.remove(&group).unwrap_or_default() {
-            self.set_aside.entry(ImageId { group, volume }).or_default().push(layer);
+        for (volume, layer, _) in self.take_staged(group) {
+            self.set_aside.entry(volume).or_default().push(layer);
         }
     }
 
@@ -111,6 +212,7 @@ impl Stacks {
     pub(super) fn drop_volume(&mut self, volume: ImageId) {
         self.images.remove(&volume);
         self.set_aside.remove(&volume);
+        self.pins.staged.remove(&volume);
         if let Some(staged) = self.staged.get_mut(&volume.group) {
             staged.remove(&volume.volume);
             if staged.is_empty() {
@@ -136,6 +238,8 @@ impl Stacks {
         self.last.0 < 1 << 62
             && self.layers().all(|layer| self.has_issued(layer))
             && layers.is_sorted_by(|one, next| one < next)
-            && self.folding().all(|(_, stack)| !stack.is_empty())
+            && self.images.values().chain(self.set_aside.values()).all(|stack| !stack.is_empty())
+            && self.pins.snapshots.len() == self.pins.layers.len()
+            && self.pins.snapshots.values().all(|(_, layer)| self.pins.layers.contains(layer))
     }
 }

@@ -58,6 +58,11 @@ impl Store {
             }
             Change::DiscardStaged { .. } => (self.staged, self.set_aside) = Default::default(),
             Change::SetStagedAside { .. } => self.set_aside.append(&mut self.staged),
+            Change::Pin { .. }
+            | Change::Unpin { .. }
+            | Change::PinStaged { .. }
+            | Change::UnpinStaged { .. }
+            | Change::StageSnapshot { .. } => unreachable!("no history takes a snapshot"),
         }
     }
 
@@ -115,6 +120,9 @@ impl Store {
                 Answer::Digest(self.digests(from, limit as usize))
             }
             Query::Map { .. } => unreachable!("no host asks for a map"),
+            Query::DigestWritten { .. } | Query::Written { .. } => {
+                unreachable!("no history takes a snapshot")
+            }
         }
     }
 
