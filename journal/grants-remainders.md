@@ -14,6 +14,10 @@ The log sees the same from `qemu-io` as from a migration's destination or a froz
 The lock belongs to the holder, so it ends with that guest, and tools can write once that has shut down. A process that is refused has first waited 1 s, so a migration to a host without the hook goes on if its source leaves by then.
 It costs one flag in the log, and nothing for a write. libvirt itself was not run: the tests call the packaged hook.
 
+At first "connected" was a property of the path that writes. That gave two faults: a name that was shown again had no lock until it wrote, and a guest whose name a tool had shown kept its lock for ever.
+It is now a property of the grant. A grant belongs to one gateway, which counts its connections and says in `Leave` whether any is left. The log keeps the newest path, so that a late `Leave` does not undo a later `Show`.
+A set of open paths in the log would have done too, but needs a bound, and never empties after a gateway has died. The model has three scenarios with locks.
+
 ## Migrating a fenced guest: ended once it has been refused
 The destination cannot learn which process it came from. But QEMU flushes its disks when it stops a guest, and does not complete a migration or a save if that fails. So a connection whose request has been fenced now fails its flushes,
 until a write succeeds. `a_guest_that_has_been_fenced_cannot_be_migrated_or_saved` shows that with QEMU. A guest that has not tried to write since it was replaced has nothing to flush, and memory that was saved earlier is out of the gateway's sight.

@@ -18,15 +18,24 @@ pub(super) enum Turn {
     Leave(VolumeAddress, Box<FenceChange>),
 }
 
-/// A grant's newest path, while it has connections.
+/// A grant's newest path, while the grant has connections.
 struct OpenPath {
     index: Index,
     is_of_process: bool,
     connections: usize,
+    /// Those on the grant's older paths.
+    older: usize,
     /// Whether those that have gone had all their replies.
     was_answered: bool,
-    /// Whether the log may have made a note of it.
+    /// Whether the log may have made a note of it, or of one of those.
     is_noted: bool,
+}
+
+/// The fields of a [`FenceChange::Leave`].
+pub(super) struct Ended {
+    pub(super) path: Index,
+    pub(super) was_answered: bool,
+    pub(super) is_last: bool,
 }
 
 #[derive(Default)]
@@ -101,14 +110,17 @@ impl Paths {
 
     /// Notes a path that the log has opened for one connection.
     pub(super) fn open(&mut self, grant: Grant, index: Index, is_of_process: bool) {
-        let path =
-            OpenPath { index, is_of_process, connections: 1, was_answered: true, is_noted: false };
-        self.0.entry(grant).or_default().path = Some(path);
+        let path = &mut self.0.entry(grant).or_default().path;
+        let (older, is_noted) =
+            path.as_ref().map_or((0, false), |it| (it.older + it.connections, it.is_noted));
+        let (connections, was_answered) = (1, true);
+        *path = Some(OpenPath { index, is_of_process, connections, older, was_answered, is_noted });
     }
 
     /// Adds a connection to the path that its process has open, if any.
     pub(super) fn join(&mut self, grant: Grant) -> Option<Index> {
-        let path = self.0.get_mut(&grant)?.path.as_mut().filter(|it| it.is_of_process)?;
+        let path = self.0.get_mut(&grant)?.path.as_mut();
+        let path = path.filter(|it| it.is_of_process && it.connections > 0)?;
         path.connections += 1;
         Some(path.index)
     }
@@ -118,19 +130,27 @@ impl Paths {
         self.0.get_mut(&grant).map_or(reported, |it| *it.first_use.get_or_insert(reported))
     }
 
-    /// Takes a connection off its path. If the log must now be told that the path has ended, this
-    /// returns whether all its requests were answered.
+    /// Takes a connection off its path, and returns what the log must now be told.
     pub(super) fn close(
         &mut self,
         (grant, index): (Grant, Index),
         was_answered: bool,
         is_noted: bool,
-    ) -> Option<bool> {
+    ) -> Option<Ended> {
         let newest = &mut self.0.get_mut(&grant)?.path;
-        let path = newest.as_mut().filter(|it| it.index == index)?;
-        path.connections -= 1;
-        path.was_answered &= was_answered;
+        let path = newest.as_mut()?;
+        let is_newest = path.index == index && path.connections > 0;
+        if is_newest {
+            path.connections -= 1;
+            path.was_answered &= was_answered;
+        } else {
+            path.older -= 1;
+        }
         path.is_noted |= is_noted;
-        newest.take_if(|it| it.connections == 0).filter(|it| it.is_noted).map(|it| it.was_answered)
+        let is_last = path.connections + path.older == 0;
+        let is_news = path.is_noted && (is_last || is_newest && path.connections == 0);
+        let ended = Ended { path: path.index, was_answered: path.was_answered, is_last };
+        newest.take_if(|_| is_last);
+        is_news.then_some(ended)
     }
 }

@@ -28,6 +28,8 @@ enum Op {
     Anonymous,
     Claim,
     Handover,
+    /// The next claim or handover has a lock.
+    Locking,
     /// It takes a copy of the first host's claimed grant.
     Copy,
     /// It opens a new path, under its host's latest attachment.
@@ -67,6 +69,9 @@ struct Host {
     grant: Option<GrantId>,
     is_process: bool,
     token: Option<FencingToken>,
+    /// That of a tool which has glanced since it connected.
+    newer_token: Option<FencingToken>,
+    locks: bool,
     first_use: Option<Index>,
     /// What the manager had heard of the log when it arrived, and when that was.
     arrival: Option<GrantId>,
@@ -182,8 +187,11 @@ impl World {
                 (host.born, host.path, host.is_connected) = (now, now, true);
             }
             (Anonymous, _) => (host.token, host.born) = (Some(shard.anonymous(&applicant)), now),
+            (Locking, _) => host.locks = true,
             (Claim | Handover, _) => {
-                (host.grant, host.born) = (shard.claim(&applicant, op == Handover).ok(), now);
+                let (is_handover, locks) = (op == Handover, host.locks);
+                let claim = FenceChange::Claim { applicant, is_handover, locks };
+                (host.grant, host.born) = (shard.change(claim).ok(), now);
                 require(host.grant.is_some(), "a claim was refused")?;
                 if op == Claim {
                     self.note_seated(scenario, at);
@@ -200,7 +208,9 @@ impl World {
             (_, None) => {}
             (Glance, Some(_)) => {
                 if let Ok(token) = shard.open(&applicant, host.grant.unwrap(), false) {
-                    shard.change(FenceChange::Leave { token, was_answered: true }).unwrap();
+                    let leave = FenceChange::Leave { token, was_answered: true, is_last: false };
+                    shard.change(leave).unwrap();
+                    host.newer_token = Some(token);
                 }
             }
             (Read, Some(token)) => {
@@ -231,7 +241,9 @@ impl World {
                 require(has_landed || is_overwritten, "a harmless repeat was refused")?;
             }
             (Leave, Some(token)) => {
-                shard.change(FenceChange::Leave { token, was_answered: false }).unwrap();
+                let token = host.newer_token.unwrap_or(token);
+                let leave = FenceChange::Leave { token, was_answered: false, is_last: true };
+                shard.change(leave).unwrap();
                 (host.token, host.path, host.is_connected) = (None, now, false);
                 host.oldest_path = now;
             }
@@ -247,6 +259,7 @@ impl World {
         match self.shard.open(&applicant, grant, host.is_process) {
             Ok(token) => {
                 (host.token, host.path, host.is_connected) = (Some(token), self.now, true);
+                host.newer_token = None;
                 if host.is_process {
                     host.oldest_path = self.now;
                 }
@@ -270,6 +283,12 @@ impl World {
         let is_held = scenario
             .rivals(&mut self.hosts, at)
             .any(|it| it.seated.is_some() && it.is_connected && !it.is_replaced && !it.is_ended);
+        // A lock that nobody has connected by passes to the next process.
+        let (mut is_locked, mut inherits_lock) = (false, false);
+        for it in scenario.rivals(&mut self.hosts, at).filter(|it| it.locks && !it.is_replaced) {
+            is_locked |= it.is_connected && !it.is_ended;
+            inherits_lock |= it.seated.is_some() && it.path == 0;
+        }
         let host = &mut self.hosts[at];
         let first_use = *host.first_use.get_or_insert(self.shard.now());
         let taker = match host.is_process {
@@ -279,10 +298,11 @@ impl World {
         let is_barred = host.is_ended
             || host.is_replaced
             || host.is_overtaken
-            || host.is_process && host.has_missed_a_write;
+            || host.is_process && (host.has_missed_a_write || is_locked && host.seated.is_none());
         match self.shard.change(FenceChange::Take { token, taker }) {
             Ok(_) | Err(Failure::Shared) => {
                 host.oldest_path = host.path;
+                host.locks |= host.is_process && inherits_lock;
                 require(!is_barred, "a host was seated that had no right to")?;
                 require(!is_held || !host.is_process || host.has_waited, "the holder had no time")?;
                 self.note_seated(scenario, at);
@@ -376,6 +396,7 @@ const BRIEF: &[Op] = &[Start, Read, Take, Write];
 const LATE: &[Op] = &[Arrive, Start, Read, Take, Write, Connect, Take, Write];
 const STRAY: &[Op] = &[Start, Take, Hold, Leave];
 const OVER_TCP: &[Op] = &[Claim, Connect, Take, Hold, Connect, Take, Write];
+const LOCKED: &[Op] = &[Locking, Claim, Connect, Leave, Connect, Glance, Take, Write, Glance, Leave];
 const NAMELESS: &[Op] = &[Anonymous, Write, Read, Write];
 
 const SCENARIOS: &[Scenario] = &[
@@ -436,6 +457,15 @@ const SCENARIOS: &[Scenario] = &[
     Scenario {
         access: Access::Auto,
         actors: &[(None, LATE), (None, &[Claim]), (None, &[OrderRelease, DeliverRelease])],
+    },
+    Scenario { access: Access::Auto, actors: &[(None, LOCKED), (None, STRAY)] },
+    Scenario {
+        access: Access::Auto,
+        actors: &[(None, &[Locking, Claim]), (None, STRAY), (None, BRIEF)],
+    },
+    Scenario {
+        access: Access::Auto,
+        actors: &[(None, &[Locking, Handover, Connect, Leave, Connect, Take, Write]), (None, STRAY)],
     },
 ];
 

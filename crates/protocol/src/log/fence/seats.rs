@@ -18,6 +18,8 @@ pub(super) struct Occupant {
     tenant: Tenant,
     /// The grant's earlier paths have ended.
     path: Index,
+    /// The path that was opened last, which may be a tool's.
+    newest: Index,
     /// Whether no process may take the seat while it is connected.
     locks: bool,
 }
@@ -29,11 +31,13 @@ impl Occupant {
         client: Option<Client>,
         locks: bool,
     ) -> Occupant {
-        Occupant { tenant: Tenant { grant, is_connected: client.is_some(), client }, path, locks }
+        let tenant = Tenant { grant, is_connected: client.is_some(), client };
+        Occupant { tenant, path, newest: path, locks }
     }
 
     fn on(&self, path: Index) -> Occupant {
-        Occupant::new(self.tenant.grant, path, self.tenant.client.clone(), self.locks)
+        let moved = Occupant::new(self.tenant.grant, path, self.tenant.client.clone(), self.locks);
+        Occupant { newest: self.newest.max(path), ..moved }
     }
 
     fn number(&self) -> Index {
@@ -60,12 +64,15 @@ impl Occupant {
         if !may_be_a_tool || self.tenant.client.is_none() {
             *self = Occupant::new(self.tenant.grant, path, Some(client), self.locks);
         }
+        (self.newest, self.tenant.is_connected) = (path, true);
         Ok(())
     }
 
-    pub(super) fn leave(&mut self, path: Index) {
-        if path == self.path {
-            (self.path, self.tenant.is_connected) = (path.next(), false);
+    /// Ends `path` and all older ones, unless one of those is still in use.
+    pub(super) fn leave(&mut self, path: Index, is_last: bool) {
+        if path == self.path || path > self.path && is_last {
+            self.path = path.next();
+            self.tenant.is_connected &= path < self.newest;
         }
     }
 }
@@ -281,7 +288,7 @@ impl Validate for Seats {
         at_most(self.named.len(), SEATS_MAX)?;
         self.all().chain([&self.unlisted]).try_for_each(|seat| {
             seat_name(&seat.name)?;
-            seat.occupants().try_for_each(|it| it.tenant.validate().and(it.path.validate()))
+            seat.occupants().try_for_each(|it| it.tenant.validate().and(it.path.max(it.newest).validate()))
         })
     }
 }

@@ -302,7 +302,7 @@ fn a_process_waits_for_the_holder_only_until_that_leaves() {
     shard.take(old).unwrap();
     let take = FenceChange::Take { token, taker: taker(&local(), shard.now(), false) };
     assert_eq!(shard.change(take.clone()), Err(Failure::Held));
-    shard.change(FenceChange::Leave { token: old, was_answered: true }).unwrap();
+    shard.change(FenceChange::Leave { token: old, was_answered: true, is_last: true }).unwrap();
     assert!(shard.change(take).is_ok());
 }
 
@@ -315,7 +315,7 @@ fn the_status_names_a_fenced_writer_and_says_when_it_has_left() {
     shard.write(old, 0, 1).unwrap_err();
     let refusal = Refusal { gateway: shard.gateway, reason: Fenced::Replaced, is_connected: true };
     assert_eq!(shard.status().refused, Some(refusal));
-    shard.change(FenceChange::Leave { token: old, was_answered: true }).unwrap();
+    shard.change(FenceChange::Leave { token: old, was_answered: true, is_last: true }).unwrap();
     assert_eq!(shard.status().refused, Some(Refusal { is_connected: false, ..refusal }));
 }
 

@@ -23,7 +23,11 @@ impl Fixture {
     }
 
     pub(super) fn claim(&mut self) -> Identity {
-        let id = self.connect(Identity::Claim { seat: None, is_handover: false, locks: false });
+        self.claim_with(false)
+    }
+
+    fn claim_with(&mut self, locks: bool) -> Identity {
+        let id = self.connect(Identity::Claim { seat: None, is_handover: false, locks });
         self.tell(id, HostEvent::Gone { answered: true });
         let grant = self.socket(id).greeting.unwrap().unwrap().grant.unwrap();
         Identity::Token { seat: None, grant }
@@ -250,5 +254,23 @@ fn a_write_is_in_doubt_after_a_stop_only_if_its_host_may_have_missed_a_reply() {
         assert_eq!(fixture.write(other), DONE);
         let id = fixture.connect(identity);
         assert_eq!(fixture.write(id), expected);
+    }
+}
+
+#[test]
+fn a_lock_lasts_until_the_last_connection_of_its_name_has_gone_in_whichever_order() {
+    for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+        let mut fixture = Fixture::new(Access::Auto);
+        let name = fixture.claim_with(true);
+        let connections = [(); 3].map(|()| fixture.connect(name.clone()));
+        for at in order {
+            let stray = fixture.connect(NEW_PROCESS);
+            let write = fixture.start_write(stray);
+            fixture.wait(2 * QUIET);
+            assert_eq!(fixture.deliver(write), refused(Fenced::Locked), "{order:?}");
+            fixture.tell(connections[at], HostEvent::Gone { answered: true });
+        }
+        let tool = fixture.connect(NEW_PROCESS);
+        assert_eq!(fixture.write(tool), DONE, "{order:?}");
     }
 }

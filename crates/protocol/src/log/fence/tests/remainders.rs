@@ -38,7 +38,7 @@ fn a_lock_keeps_processes_out_while_its_guest_is_connected_and_ends_with_that_gu
     take_by_claim(&mut shard, token).unwrap();
     assert_eq!(take_as_stray(&mut shard), Err(Fenced::Locked.into()));
 
-    shard.change(FenceChange::Leave { token, was_answered: true }).unwrap();
+    shard.change(FenceChange::Leave { token, was_answered: true, is_last: true }).unwrap();
     assert_eq!([(); 2].map(|()| take_as_stray(&mut shard)), [Ok(()); 2]);
 }
 
@@ -48,10 +48,10 @@ fn a_lock_holds_for_a_migrated_guest_that_has_yet_to_write() {
         let mut shard = Shard::new(Access::Auto);
         let ((_, source), heir) = (writer(&mut shard), lock(&mut shard, true));
         let token = shard.open(&local(), heir, false).unwrap();
-        shard.change(FenceChange::Leave { token: source, was_answered: true }).unwrap();
+        shard.change(FenceChange::Leave { token: source, was_answered: true, is_last: true }).unwrap();
         assert_eq!(take_as_stray(&mut shard), Err(Fenced::Locked.into()));
         if has_ended {
-            shard.change(FenceChange::Leave { token, was_answered: true }).unwrap();
+            shard.change(FenceChange::Leave { token, was_answered: true, is_last: true }).unwrap();
             take_as_stray(&mut shard).unwrap();
         } else {
             take_by_claim(&mut shard, token).unwrap();
@@ -60,12 +60,11 @@ fn a_lock_holds_for_a_migrated_guest_that_has_yet_to_write() {
 }
 
 #[test]
-#[should_panic(expected = "the stray writer has taken over")]
-fn known_issue_a_claimed_name_that_is_shown_again_has_no_lock_until_it_writes() {
+fn a_claimed_name_that_is_shown_again_has_its_lock_before_it_writes() {
     let mut shard = Shard::new(Access::Auto);
     let grant = lock(&mut shard, false);
     let token = shard.open(&local(), grant, false).unwrap();
-    shard.change(FenceChange::Leave { token, was_answered: true }).unwrap();
+    shard.change(FenceChange::Leave { token, was_answered: true, is_last: true }).unwrap();
     shard.open(&local(), grant, false).unwrap();
     assert!(take_as_stray(&mut shard).is_err(), "the stray writer has taken over");
 }
