@@ -396,7 +396,8 @@ const BRIEF: &[Op] = &[Start, Read, Take, Write];
 const LATE: &[Op] = &[Arrive, Start, Read, Take, Write, Connect, Take, Write];
 const STRAY: &[Op] = &[Start, Take, Hold, Leave];
 const OVER_TCP: &[Op] = &[Claim, Connect, Take, Hold, Connect, Take, Write];
-const LOCKED: &[Op] = &[Locking, Claim, Connect, Leave, Connect, Glance, Take, Write, Glance, Leave];
+const LOCKED: &[Op] =
+    &[Locking, Claim, Connect, Leave, Connect, Glance, Take, Write, Glance, Leave];
 const NAMELESS: &[Op] = &[Anonymous, Write, Read, Write];
 
 const SCENARIOS: &[Scenario] = &[
@@ -465,7 +466,10 @@ const SCENARIOS: &[Scenario] = &[
     },
     Scenario {
         access: Access::Auto,
-        actors: &[(None, &[Locking, Handover, Connect, Leave, Connect, Take, Write]), (None, STRAY)],
+        actors: &[
+            (None, &[Locking, Handover, Connect, Leave, Connect, Take, Write]),
+            (None, STRAY),
+        ],
     },
 ];
 

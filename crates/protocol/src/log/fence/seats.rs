@@ -288,7 +288,8 @@ impl Validate for Seats {
         at_most(self.named.len(), SEATS_MAX)?;
         self.all().chain([&self.unlisted]).try_for_each(|seat| {
             seat_name(&seat.name)?;
-            seat.occupants().try_for_each(|it| it.tenant.validate().and(it.path.max(it.newest).validate()))
+            seat.occupants()
+                .try_for_each(|it| it.tenant.validate().and(it.path.max(it.newest).validate()))
         })
     }
 }

@@ -48,7 +48,9 @@ fn a_lock_holds_for_a_migrated_guest_that_has_yet_to_write() {
         let mut shard = Shard::new(Access::Auto);
         let ((_, source), heir) = (writer(&mut shard), lock(&mut shard, true));
         let token = shard.open(&local(), heir, false).unwrap();
-        shard.change(FenceChange::Leave { token: source, was_answered: true, is_last: true }).unwrap();
+        shard
+            .change(FenceChange::Leave { token: source, was_answered: true, is_last: true })
+            .unwrap();
         assert_eq!(take_as_stray(&mut shard), Err(Fenced::Locked.into()));
         if has_ended {
             shard.change(FenceChange::Leave { token, was_answered: true, is_last: true }).unwrap();
