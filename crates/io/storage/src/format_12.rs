@@ -30,6 +30,7 @@ pub const CONVERSIONS: &[Conversion] = &[
     Conversion::of::<old::FencePolicy, FencePolicy>("WantedFences > FencePolicy"),
 ];
 
-pub(crate) static CHECKPOINT: Upgrade = Upgrade::new(v0_3::NODE_CHECKPOINT, &[Conversion::new_field::<Pins>("Stacks")]);
+pub(crate) static CHECKPOINT: Upgrade =
+    Upgrade::new(v0_3::NODE_CHECKPOINT, &[Conversion::new_field::<Pins>("Stacks")]);
 pub(crate) static STATE: Upgrade = Upgrade::new(v0_3::NODE_STATE, CONVERSIONS);
 pub(crate) static RECORD: Upgrade = Upgrade::new(v0_3::NODE_RECORD, CONVERSIONS);

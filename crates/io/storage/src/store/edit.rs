@@ -332,7 +332,8 @@ impl<D: Disk> CheckpointContext<'_, D> {
             bottom += 1;
         }
         // The bottom layer needs no ranges of zeros, because there is no data beneath it to hide.
-        if let Some(layer) = layers.get_mut(&stack[bottom]).filter(|it| is_lowest && !it.marks.zeros.is_empty())
+        if let Some(layer) =
+            layers.get_mut(&stack[bottom]).filter(|it| is_lowest && !it.marks.zeros.is_empty())
         {
             Arc::make_mut(layer).marks.zeros = Default::default();
         }

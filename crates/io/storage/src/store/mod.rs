@@ -173,7 +173,9 @@ impl Store {
                 self.unsaved_drop = true;
                 self.stacks_mut().unpin(snapshot);
             }
-            Change::PinStaged { volume, snapshot } => self.stacks_mut().pin_staged(volume, snapshot),
+            Change::PinStaged { volume, snapshot } => {
+                self.stacks_mut().pin_staged(volume, snapshot)
+            }
             Change::UnpinStaged { volume, snapshot } => {
                 self.stacks_mut().unpin_staged(volume, snapshot)
             }

@@ -185,12 +185,12 @@ impl PendingRead {
                 })
             }
             QueryKind::Map => holes(disk, lookup, self.extents[0]).map(Answer::Map),
-            QueryKind::Written => {
-                written(disk, upper.as_mut().unwrap_or(lookup), self.extents[0]).map(Answer::Written)
-            }
+            QueryKind::Written => written(disk, upper.as_mut().unwrap_or(lookup), self.extents[0])
+                .map(Answer::Written),
             QueryKind::Digest { limit } | QueryKind::Inventory { limit } => {
                 let trusts_index = matches!(self.kind, QueryKind::Inventory { .. });
-                digest(disk, lookup, upper, self.extents[0], limit, trusts_index).map(Answer::Digest)
+                digest(disk, lookup, upper, self.extents[0], limit, trusts_index)
+                    .map(Answer::Digest)
             }
         }
     }

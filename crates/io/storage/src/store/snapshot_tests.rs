@@ -85,7 +85,9 @@ impl Model {
                 match (stages, VolumeId(*id)) {
                     (false, _) => Change::Write { volume, piece: piece.into() },
                     (true, VolumeId(0)) => Change::Stage { volume, pieces: vec![piece] },
-                    (true, snapshot) => Change::StageSnapshot { volume, snapshot, pieces: vec![piece] },
+                    (true, snapshot) => {
+                        Change::StageSnapshot { volume, snapshot, pieces: vec![piece] }
+                    }
                 }
             }
         }

@@ -180,10 +180,13 @@ impl Stacks {
     /// Takes out a group's staged layers with their snapshots, each volume's from the bottom up.
     fn take_staged(&mut self, group: GroupId) -> Vec<(ImageId, LayerId, Option<VolumeId>)> {
         let beneath = self.pins.staged.extract_if(.., |volume, _| volume.group == group);
-        let beneath = beneath
-            .flat_map(|(volume, all)| all.into_iter().map(move |(layer, pin)| (volume, layer, pin)));
+        let beneath = beneath.flat_map(|(volume, all)| {
+            all.into_iter().map(move |(layer, pin)| (volume, layer, pin))
+        });
         let tops = self.staged.remove(&group).into_iter().flatten();
-        beneath.chain(tops.map(|(volume, layer)| (ImageId { group, volume }, layer, None))).collect()
+        beneath
+            .chain(tops.map(|(volume, layer)| (ImageId { group, volume }, layer, None)))
+            .collect()
     }
 
     pub(super) fn admit(&mut self, group: GroupId) {

@@ -392,7 +392,9 @@ impl Joiner {
                     search.handle_read(cx, pieces, false);
                 }
             }
-            Answer::Map(_) | Answer::Written(_) => unreachable!("the answer does not match the query"),
+            Answer::Map(_) | Answer::Written(_) => {
+                unreachable!("the answer does not match the query")
+            }
         }
     }
 

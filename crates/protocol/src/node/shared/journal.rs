@@ -41,7 +41,10 @@ impl Journal {
             // A committed write is already durable as a log entry, and a staged block has no effect
             // until admission. Other changes cannot be undone, so their record must be durable
             // first.
-            let early = matches!(change, Change::Write { .. } | Change::Stage { .. } | Change::StageSnapshot { .. });
+            let early = matches!(
+                change,
+                Change::Write { .. } | Change::Stage { .. } | Change::StageSnapshot { .. }
+            );
             if !early && std::mem::take(&mut lazy) {
                 self.push(Record::Flush);
             }

@@ -232,7 +232,10 @@ pub(in crate::node) fn answer_caller(
         }
         Answer::Read(pieces) => Outcome::Read(pieces),
         Answer::Map(runs) => Outcome::Map(runs),
-        Answer::Digest(_) | Answer::Written(_) | Answer::ReadInPart(_) | Answer::ReadWithSums(..) => {
+        Answer::Digest(_)
+        | Answer::Written(_)
+        | Answer::ReadInPart(_)
+        | Answer::ReadWithSums(..) => {
             unreachable!("the answer does not match the query")
         }
     };
