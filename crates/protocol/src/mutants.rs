@@ -242,6 +242,20 @@ pub enum Mutant {
     TrustLaneAlone,
     /// Two lanes of one disk are enough to show that a proposal is void.
     VoidOnOneDisk,
+    /// A shard goes on numbering writes while it is held for a snapshot.
+    TakeWithoutHold,
+    /// A shard takes a snapshot although its hold has run out.
+    TakeAfterHold,
+    /// A snapshot leaves a volume's dirty blocks with the volume.
+    ResyncOnlyVolumes,
+    /// A snapshot's dirty blocks are dropped when it is deleted.
+    ForgetDeletedLayer,
+    /// A source goes on with its attempt after a snapshot has been taken or deleted.
+    ResyncAcrossSnapshot,
+    /// The scrub leaves out the snapshots' layers.
+    ScrubOnlyVolumes,
+    /// A snapshot's id is that of its order, so that two tries share it.
+    IdFromOrder,
 }
 
 impl Mutant {
@@ -321,6 +335,13 @@ impl Mutant {
         Mutant::RemoveLaneAlone,
         Mutant::AdmitLaneAlone,
         Mutant::TrustLaneAlone,
+        Mutant::TakeWithoutHold,
+        Mutant::TakeAfterHold,
+        Mutant::ResyncOnlyVolumes,
+        Mutant::ForgetDeletedLayer,
+        Mutant::ResyncAcrossSnapshot,
+        Mutant::ScrubOnlyVolumes,
+        Mutant::IdFromOrder,
     ];
 }
 

@@ -4,13 +4,19 @@
 //! members may have applied the same entries under 0.3. So a converted entry must get the verdict
 //! that 0.3 gave it, and a conversion may depend on nothing but the value.
 
+use std::collections::BTreeMap;
+
 use twinsite_formats::{Conversion, Upgrade, v0_3};
 use twinsite_protocol::log::fence::Fences;
 use twinsite_protocol::log::history::Runs;
+use twinsite_protocol::log::snapshots::Snapshots;
 use twinsite_protocol::log::{Entry, Place, format_12 as old};
+use twinsite_protocol::node::StagedSnapshots;
 use twinsite_protocol::types::config::ConfigId;
 use twinsite_protocol::types::fence::{Era, FencePolicy, FencingToken};
+use twinsite_protocol::types::ids::VolumeId;
 use twinsite_protocol::types::position::Index;
+use twinsite_protocol::types::snapshot::SnapshotOrders;
 use twinsite_protocol::types::status::Exposure;
 
 use crate::store::Pins;
@@ -20,6 +26,11 @@ pub const CONVERSIONS: &[Conversion] = &[
     Conversion::new_field::<Era>("ConfigInner"),
     Conversion::new_field::<Option<(ConfigId, Exposure)>>("DurableReplica"),
     Conversion::new_field::<Index>("Log"),
+    Conversion::new_field::<Snapshots>("Log"),
+    Conversion::new_field::<SnapshotOrders>("Layout"),
+    Conversion::new_field::<StagedSnapshots>("Staging"),
+    Conversion::new_field::<BTreeMap<VolumeId, Index>>("DirtyLog"),
+    Conversion::new_field::<Option<Index>>("ScrubState"),
     Conversion::of::<Index, Place>("Write > Index"),
     Conversion::of::<old::Entry, Entry>("Entry"),
     Conversion::of::<old::Fences, Fences>("Fences"),

@@ -127,6 +127,25 @@ impl DirtyBlocks {
         front
     }
 
+    /// Gives one image's blocks to another. Those that it has already keep their kind.
+    pub(crate) fn move_layer(&mut self, from: VolumeId, to: VolumeId) {
+        let (mut moved, later) = (self.take_as(from, to), self.take_as(to, to));
+        if later.bytes() > 0 {
+            // The rest of such a block may have been written since.
+            moved.sectors = WrittenSectors::default();
+        }
+        moved.extend(&later);
+        self.extend(&moved);
+    }
+
+    fn take_as(&mut self, from: VolumeId, to: VolumeId) -> DirtyBlocks {
+        DirtyBlocks {
+            zeros: self.zeros.take_as(from, to),
+            data: self.data.take_as(from, to),
+            sectors: self.sectors.take_as(from, to),
+        }
+    }
+
     pub(crate) fn remove_volume(&mut self, volume: VolumeId) {
         self.zeros.remove_volume(volume);
         self.data.remove_volume(volume);

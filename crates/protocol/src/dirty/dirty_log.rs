@@ -8,6 +8,8 @@
 //! A write to part of a block makes the whole block dirty, but the joiner still has the rest. If the
 //! source loses that rest, it must not send it as lost, so the log also records which sectors
 //! were [written](super::written_sectors).
+//!
+//! With snapshots, a block is dirty in the image whose [layer](crate::log::snapshots) has it.
 
 use std::collections::BTreeMap;
 
@@ -15,10 +17,12 @@ use serde::{Deserialize, Serialize};
 
 use super::bad_sectors::BadSectors;
 use super::blocks::{BlockKind, DirtyBlocks};
+use crate::log::snapshots::Snapshots;
 use crate::log::{Applied, Log};
 use crate::mutants::{self, Mutant};
 use crate::types::extent::{BLOCK, Extent, Piece};
 use crate::types::ids::{NodeId, VolumeId};
+use crate::types::position::Index;
 use crate::types::resync::{Basis, ChunkId, ResumePoint, StagingId};
 use crate::types::store::Digests;
 use crate::types::validate::{self, SPAN_MAX, Validate, Validity, in_range, require};
@@ -47,6 +51,8 @@ pub enum DirtyLogStep {
     Requeue,
     /// These sectors failed their checksum when they were read for a chunk.
     SentLost(VolumeId, Vec<Extent>),
+    /// The comparison of a volume goes on at the start of the layer that has this level.
+    CompareLevel(VolumeId, Index),
 }
 
 /// The blocks that one absent replica lacks, and the state of its disk that they are relative to.
@@ -67,6 +73,9 @@ pub(crate) struct DirtyLog {
     /// unfinished volume.
     pub(crate) uncompared: Option<BTreeMap<VolumeId, u64>>,
     pub(crate) copied_bytes: u64,
+    /// For the unfinished volumes that had snapshots, the level of the layer that is being compared.
+    /// Those above it are done.
+    levels: BTreeMap<VolumeId, Index>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -144,12 +153,16 @@ impl DirtyLog {
         self.uncompared.as_ref()?.first_key_value().map(|(volume, from)| (*volume, *from))
     }
 
-    /// Updates the dirty blocks for an entry that has been applied.
-    fn note_applied(&mut self, applied: &Applied) {
+    pub(crate) fn level_to_compare(&self, volume: VolumeId) -> Index {
+        self.levels.get(&volume).copied().unwrap_or_default()
+    }
+
+    /// Updates the dirty blocks for an entry that has been applied to `log`.
+    fn note_applied(&mut self, applied: &Applied, log: &Log) {
         match applied {
             Applied::Write(..) | Applied::Grown(..) => {
                 for (volume, piece) in applied.pieces() {
-                    self.track_sectors(volume, piece.extent());
+                    self.track_sectors(volume, piece.extent(), log.snapshots());
                     self.dirty.note_written(volume, &piece);
                     self.bad_sectors.note_written(volume, piece.extent());
                 }
@@ -158,10 +171,28 @@ impl DirtyLog {
             Applied::Created(volume) => {
                 _ = self.uncompared.as_mut().map(|it| it.insert(*volume, 0))
             }
-            Applied::Deleted(volume) => {
-                self.dirty.remove_volume(*volume);
-                self.bad_sectors.remove_volume(*volume);
+            Applied::Deleted(volume, images) => {
+                for image in images.iter().chain([volume]) {
+                    self.dirty.remove_volume(*image);
+                    self.bad_sectors.remove_volume(*image);
+                }
                 self.uncompared.as_mut().map(|it| it.remove(volume));
+                self.levels.remove(volume);
+            }
+            Applied::Moved(moves) if moves.is_empty() => {}
+            // This ends the attempt, so its chunks need not be followed.
+            Applied::Moved(moves) => {
+                self.requeue(|image| {
+                    log.has_image(image) || moves.iter().any(|it| it.from == image)
+                });
+                for it in moves {
+                    if it.from != it.volume && mutants::active(Mutant::ForgetDeletedLayer) {
+                        self.dirty.remove_volume(it.from);
+                    }
+                    if it.from != it.volume || !mutants::active(Mutant::ResyncOnlyVolumes) {
+                        self.dirty.move_layer(it.from, it.to);
+                    }
+                }
             }
             Applied::Repeat(..)
             | Applied::Refused(_)
@@ -175,10 +206,11 @@ impl DirtyLog {
     pub(crate) fn note_applied_in_all(
         dirty_logs: &mut BTreeMap<NodeId, Box<DirtyLog>>,
         applied: &Applied,
+        log: &Log,
     ) {
         let mut earlier: SmallVec<&DirtyLog> = SmallVec::new();
         for dirty_log in dirty_logs.values_mut() {
-            dirty_log.note_applied(applied);
+            dirty_log.note_applied(applied, log);
             if let Applied::Write(_, write, _) = applied {
                 for other in &earlier {
                     dirty_log.dirty.share_with(&other.dirty, write.volume, write.piece.extent());
@@ -189,18 +221,23 @@ impl DirtyLog {
     }
 
     /// Accounts for a write whose blocks have yet to be marked as dirty.
-    fn track_sectors(&mut self, volume: VolumeId, written: Extent) {
+    fn track_sectors(&mut self, volume: VolumeId, written: Extent, snapshots: &Snapshots) {
         let mut sectors = std::mem::take(&mut self.dirty.sectors);
-        sectors.note_written(volume, written, |block| self.is_clean(volume, block));
+        sectors.note_written(volume, written, |block| self.is_clean(volume, block, snapshots));
         self.dirty.sectors = sectors;
     }
 
     /// Whether the joiner is known to have all of `block`, in its image or in its staged layer.
-    fn is_clean(&self, volume: VolumeId, block: Extent) -> bool {
+    fn is_clean(&self, volume: VolumeId, block: Extent, snapshots: &Snapshots) -> bool {
         let uncompared = self.uncompared.as_ref().and_then(|it| it.get(&volume));
+        let is_pending =
+            |image| self.dirty.touches(image, block) || self.is_in_flight(image, block);
+        // The joiner completes a block from the layers beneath, and would not follow a change to those.
+        let may_change = |image| is_pending(image) || self.bad_sectors.was_sent(image, block);
         uncompared.is_none_or(|from| block.blocks().end <= *from)
-            && !self.dirty.touches(volume, block)
-            && !self.is_in_flight(volume, block)
+            && !self.levels.contains_key(&volume)
+            && !is_pending(volume)
+            && !snapshots.images_of(volume).any(may_change)
     }
 
     fn is_in_flight(&self, volume: VolumeId, extent: Extent) -> bool {
@@ -248,6 +285,9 @@ impl DirtyLog {
                 *self = DirtyLog::since(Basis::Store);
                 self.staging = Some(*staging);
                 self.uncompared = Some(log.volumes().keys().map(|volume| (*volume, 0)).collect());
+                let (snapshots, all) = (log.snapshots(), log.volumes().keys());
+                let tops = all.map(|it| (*it, snapshots.link_at(*it, snapshots.version()).level));
+                self.levels = tops.filter(|(_, level)| *level > Index(0)).collect();
             }
             DirtyLogStep::Compared { volume, differing, next } => {
                 self.basis = None;
@@ -256,8 +296,17 @@ impl DirtyLog {
                     self.dirty.add(*kind, *volume, *run);
                 }
                 let uncompared = self.uncompared.get_or_insert_default();
-                if uncompared.remove(volume).is_some() && *next != Digests::END {
-                    uncompared.insert(*volume, *next);
+                let volume = log.snapshots().volume_of(*volume);
+                if uncompared.remove(&volume).is_some() && *next != Digests::END {
+                    uncompared.insert(volume, *next);
+                } else {
+                    self.levels.remove(&volume);
+                }
+            }
+            DirtyLogStep::CompareLevel(volume, level) => {
+                if let Some(from) = self.uncompared.as_mut().and_then(|it| it.get_mut(volume)) {
+                    *from = 0;
+                    self.levels.insert(*volume, *level);
                 }
             }
             DirtyLogStep::Sent { id, kind, volume, extents } => {
@@ -272,7 +321,9 @@ impl DirtyLog {
                 let kind = chunk.kind;
                 chunk.bytes -= total(extents);
                 self.in_flight_bytes[kind as usize] -= total(extents);
-                self.mark(kind, *volume, extents, log);
+                if log.has_image(*volume) {
+                    self.mark(kind, *volume, extents);
+                }
             }
             DirtyLogStep::Staged { upto, payload } => {
                 self.copied_bytes += payload;
@@ -284,32 +335,33 @@ impl DirtyLog {
                     }
                 }
             }
-            DirtyLogStep::Requeue => {
-                self.in_flight_bytes = [0; 2];
-                // The newest chunk that contains a block has its current kind, so it goes first.
-                for chunk in std::mem::take(&mut self.in_flight).into_values().rev() {
-                    self.mark(chunk.kind, chunk.volume, &chunk.extents, log);
-                }
-                for (volume, extents) in std::mem::take(&mut self.bad_sectors).into_extents() {
-                    for extent in &extents {
-                        self.dirty.sectors.note_written(volume, *extent, |_| false);
-                    }
-                    self.mark(BlockKind::Zeros, volume, &extents, log);
-                }
-            }
+            DirtyLogStep::Requeue => self.requeue(|image| log.has_image(image)),
             DirtyLogStep::SentLost(volume, extents) => {
-                for extent in extents.iter().filter(|_| log.volumes().contains_key(volume)) {
+                for extent in extents.iter().filter(|_| log.has_image(*volume)) {
                     self.bad_sectors.note_sent(*volume, *extent);
                 }
             }
         }
     }
 
-    /// Makes blocks dirty again, unless their volume has been deleted since.
-    fn mark(&mut self, kind: BlockKind, volume: VolumeId, extents: &[Extent], log: &Log) {
-        for extent in extents.iter().filter(|_| !log.is_deleted(volume)) {
-            self.dirty.add(kind, volume, *extent);
+    fn requeue(&mut self, exists: impl Fn(VolumeId) -> bool) {
+        self.in_flight_bytes = [0; 2];
+        // The newest chunk that contains a block has its current kind, so it goes first.
+        let chunks = std::mem::take(&mut self.in_flight).into_values().rev();
+        for chunk in chunks.filter(|chunk| exists(chunk.volume)) {
+            self.mark(chunk.kind, chunk.volume, &chunk.extents);
         }
+        let bad = std::mem::take(&mut self.bad_sectors).into_extents();
+        for (volume, extents) in bad.filter(|(volume, _)| exists(*volume)) {
+            for extent in &extents {
+                self.dirty.sectors.note_written(volume, *extent, |_| false);
+            }
+            self.mark(BlockKind::Zeros, volume, &extents);
+        }
+    }
+
+    fn mark(&mut self, kind: BlockKind, volume: VolumeId, extents: &[Extent]) {
+        extents.iter().for_each(|extent| self.dirty.add(kind, volume, *extent));
     }
 }
 
@@ -325,6 +377,7 @@ impl Validate for DirtyLog {
             bad_sectors,
             uncompared,
             copied_bytes,
+            levels: _,
         } = self;
         basis.validate().and(staged.validate()).and(validate::counters([*copied_bytes]))?;
         dirty.validate().and(bad_sectors.validate())?;

@@ -96,6 +96,17 @@ impl DirtyMap {
         self.blocks -= spans.map(|(_, span)| span.len()).sum::<u64>();
     }
 
+    /// Takes out the blocks of one volume, and returns them as those of another.
+    pub(crate) fn take_as(&mut self, from: VolumeId, to: VolumeId) -> DirtyMap {
+        let mut taken = DirtyMap::default();
+        for ((_, number), span) in self.spans.extract_if((from, 0)..=(from, u64::MAX), |_, _| true)
+        {
+            taken.put((to, number), span);
+        }
+        self.blocks -= taken.blocks;
+        taken
+    }
+
     /// The number of runs of blocks, unless it is above `limit`.
     pub(crate) fn run_count(&self, limit: usize) -> Option<usize> {
         let runs = self.spans.values().flat_map(|span| span.runs(0..SPAN as u32));

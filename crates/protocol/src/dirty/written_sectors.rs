@@ -78,6 +78,11 @@ impl WrittenSectors {
         self.written.remove_volume(volume);
     }
 
+    /// See [`DirtyMap::take_as`].
+    pub(crate) fn take_as(&mut self, from: VolumeId, to: VolumeId) -> WrittenSectors {
+        WrittenSectors { written: self.written.take_as(from, to), ..Self::default() }
+    }
+
     /// The parts of `extent` that the joiner is known to have, in ascending order.
     pub(crate) fn unwritten(
         &self,

@@ -4,6 +4,8 @@
 pub mod fence;
 pub mod format_12;
 pub mod history;
+pub(crate) mod scrub_order;
+pub mod snapshots;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -11,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::log::fence::{Fences, Now};
 use crate::log::history::{RequestHistories, Verdict};
+use crate::log::snapshots::{Move, Snapshots};
 use crate::mutants::{self, Mutant};
 use crate::types::config::{TailLimit, Timeline};
 use crate::types::extent::{BLOCK, Content, Extent, Piece};
@@ -19,6 +22,7 @@ use crate::types::ids::{NodeId, VolumeId};
 use crate::types::outcome::{Description, Failure};
 use crate::types::position::{Index, Origin, Position, View};
 use crate::types::scrub::ScrubState;
+use crate::types::snapshot::{SnapshotMark, SnapshotOrder};
 use crate::types::summed::Summed;
 use crate::types::validate::{self, RECORD_LEN_MAX, VOLUMES_MAX, Validate, Validity, at_most};
 
@@ -55,6 +59,15 @@ pub enum Entry {
     Quorum(Quorum),
     /// A change of fences or a reservation that release 0.3 had logged.
     Format12(VolumeId, format_12::Update),
+    /// Takes a snapshot of every volume, unless the log has one for the same order.
+    Snapshot(SnapshotMark),
+    DeleteSnapshot(SnapshotOrder),
+    /// Like [`Entry::Compare`], but each member fingerprints only what it has in the image's layer.
+    CompareLayer {
+        image: VolumeId,
+        parent: VolumeId,
+        from: u64,
+    },
 }
 
 /// How many of a shard's members a view needs. See `node/replica/omission.rs`.
@@ -118,7 +131,10 @@ impl Entry {
             | Entry::Delete { volume }
             | Entry::Fence { volume, .. }
             | Entry::Format12(volume, _) => *volume == target,
-            Entry::Compare { .. }
+            Entry::Snapshot(_)
+            | Entry::DeleteSnapshot(_)
+            | Entry::CompareLayer { .. }
+            | Entry::Compare { .. }
             | Entry::Change(_)
             | Entry::Rescrub(_)
             | Entry::Quorum(_)
@@ -142,7 +158,10 @@ pub(crate) enum Applied {
     /// A volume has grown over the rest of its last block. Rot takes whole blocks, so the store may
     /// have lost these sectors, and they are written as zeros.
     Grown(VolumeId, Summed),
-    Deleted(VolumeId),
+    /// With the images that snapshots had of it.
+    Deleted(VolumeId, Vec<VolumeId>),
+    /// A snapshot has been taken or deleted.
+    Moved(Vec<Move>),
     /// The gateway that sent it is to be given this error.
     Refused(Failure),
     /// Or this description, which names a new grant or path.
@@ -222,6 +241,7 @@ pub struct Log {
     /// The last entry that changed any fences, or was a whole write and yet changed nothing. No write
     /// goes beneath an entry up to there, which may not have taken effect, or be a former holder's.
     last_void: Index,
+    snapshots: Snapshots,
 }
 
 impl Log {
@@ -294,9 +314,39 @@ impl Log {
         &self.volumes
     }
 
+    pub(crate) fn snapshots(&self) -> &Snapshots {
+        &self.snapshots
+    }
+
+    /// The size of a committed volume, or of a snapshot's image of one.
+    fn size_of(&self, image: VolumeId) -> Option<u64> {
+        self.volumes.get(&image).copied().or_else(|| Some(self.snapshots.find(image)?.2))
+    }
+
+    pub(crate) fn has_image(&self, image: VolumeId) -> bool {
+        self.size_of(image).is_some()
+    }
+
+    /// Whether the tail deletes the image's snapshot, which another member may have done already.
+    pub(crate) fn is_deleting(&self, image: VolumeId) -> bool {
+        self.snapshots.find(image).is_some_and(|(mark, volume, _)| {
+            self.unapplied().any(|(_, entry)| match entry {
+                Entry::DeleteSnapshot(order) => *order == mark.order,
+                Entry::Delete { volume: deleted } => *deleted == volume,
+                _ => false,
+            })
+        })
+    }
+
+    /// Whether a snapshot for `order` has been committed, or is in the tail.
+    pub(crate) fn has_snapshot(&self, order: SnapshotOrder) -> bool {
+        let takes = |entry: &Entry| matches!(entry, Entry::Snapshot(mark) if mark.order == order);
+        self.snapshots.has(order) || self.unapplied().any(|(_, entry)| takes(entry))
+    }
+
     pub(crate) fn describe(&self, volume: VolumeId) -> Option<Description> {
         Some(Description {
-            size: *self.volumes.get(&volume)?,
+            size: self.size_of(volume)?,
             stamp: self.fences.get(&volume).map(Fences::stamp).unwrap_or_default(),
             era: self.view.era,
             now: self.tail.base.index,
@@ -306,6 +356,8 @@ impl Log {
     /// The verdict on a read whose barrier has committed.
     pub(crate) fn check_read(&self, volume: VolumeId, token: FencingToken) -> Result<(), Failure> {
         let now = Now { era: self.view.era, index: self.tail.last() };
+        let is_volume = self.volumes.contains_key(&volume);
+        let volume = if is_volume { volume } else { self.snapshots.volume_of(volume) };
         match self.fences.get(&volume) {
             _ if mutants::active(Mutant::ReadUnchecked) || self.is_deleted(volume) => Ok(()),
             Some(fences) => fences.check_access(now, token),
@@ -339,6 +391,7 @@ impl Log {
     /// copy is then promoted, it has the deletion logged, so that the other members follow.
     pub(crate) fn delete_early(&mut self, volume: VolumeId) {
         self.volumes.remove(&volume);
+        self.snapshots.remove_volume(volume);
         self.fences.remove(&volume);
         if self.deleted.insert(volume) {
             self.deleted_early.insert(volume);
@@ -350,12 +403,13 @@ impl Log {
     }
 
     pub(crate) fn holds(&self, volume: VolumeId, extent: Extent) -> bool {
-        self.volumes.get(&volume).is_some_and(|size| extent.fits(*size))
+        self.size_of(volume).is_some_and(|size| extent.fits(size))
     }
 
     /// Whether the volume will hold `extent` once the tail has been applied, unless it is deleted.
+    /// A snapshot's image takes no writes, so it does not count.
     pub(crate) fn will_hold(&self, target: VolumeId, extent: Extent) -> bool {
-        self.holds(target, extent)
+        self.volumes.get(&target).is_some_and(|size| extent.fits(*size))
             || self.unapplied().any(|(_, entry)| {
                 matches!(entry, Entry::Resize { volume, size } if *volume == target && extent.fits(*size))
             })
@@ -370,7 +424,10 @@ impl Log {
 
     /// The entry that must commit before `extents` can be read.
     pub(crate) fn barrier(&self, volume: VolumeId, extents: &[Extent]) -> Index {
-        self.last_that(|entry| extents.iter().any(|extent| entry.affects(volume, *extent)))
+        self.last_that(|entry| match entry {
+            Entry::Snapshot(_) => !self.has_image(volume),
+            _ => extents.iter().any(|extent| entry.affects(volume, *extent)),
+        })
     }
 
     /// The entry that must commit before a description follows all that hosts may have been told of
@@ -378,6 +435,7 @@ impl Log {
     pub(crate) fn barrier_of_description(&self, volume: VolumeId, follows_writes: bool) -> Index {
         self.last_that(|entry| match entry {
             Entry::Change(update) => update.volume == volume,
+            Entry::Snapshot(_) => !self.has_image(volume),
             Entry::Write(write) => follows_writes && write.volume == volume,
             _ => entry.affects(volume, Extent { offset: 0, len: 0 }),
         })
@@ -486,9 +544,16 @@ impl Log {
                 self.deleted.insert(volume);
                 self.fences.remove(&volume);
                 self.deleted_early.remove(&volume);
-                self.volumes.remove(&volume).map(|_| Applied::Deleted(volume))
+                let images = self.snapshots.remove_volume(volume);
+                self.volumes.remove(&volume).map(|_| Applied::Deleted(volume, images))
             }
-            Entry::Compare { .. } => None,
+            Entry::Snapshot(mark) => {
+                Some(Applied::Moved(self.snapshots.take(self.tail.base.index, mark, &self.volumes)))
+            }
+            Entry::DeleteSnapshot(order) => {
+                Some(Applied::Moved(self.snapshots.delete(self.tail.base.index, order)))
+            }
+            Entry::Compare { .. } | Entry::CompareLayer { .. } => None,
             Entry::Rescrub(node) => {
                 self.scrub.restart_after_damage();
                 Some(Applied::Rescrub(node))
@@ -587,7 +652,9 @@ impl Validate for Log {
             tail_limits,
             reservations,
             last_void: _,
+            snapshots,
         } = self;
+        snapshots.validate()?;
         reservations.validate()?;
         validate::tail_limits(tail_limits)?;
         view.validate().and(tail.validate()).and(scrub.validate())?;

@@ -19,6 +19,7 @@ use crate::dirty::at_risk::AtRisk;
 use crate::dirty::dirty_log::DirtyLog;
 use crate::log::fence::WantedFences;
 use crate::log::history::Verdict;
+use crate::log::snapshots::{Move, Snapshots};
 use crate::log::{Applied, Entry, Log, Tail};
 use crate::membership::{Acceptor, AcceptorStep, Image};
 use crate::types::claim::{Claim, Claims};
@@ -188,9 +189,12 @@ impl DurableState {
                     self.dropped.insert(*group, durable.acceptor.without_image());
                 }
                 changes.extend(removed.iter().flat_map(|it| it.kept.release_all(*group)));
-                let volumes = removed.map(|durable| durable.log.volumes().clone());
                 changes.push(Change::DiscardStaged { group: *group });
                 let image = |volume| ImageId { group: *group, volume };
+                let snapshots =
+                    removed.iter().flat_map(|it| it.log.snapshots().images()).map(image);
+                changes.extend(snapshots.map(|snapshot| Change::Unpin { snapshot }));
+                let volumes = removed.map(|durable| durable.log.volumes().clone());
                 let volumes = volumes.unwrap_or_default().into_keys().map(image);
                 changes.extend(volumes.map(|volume| Change::DropVolume { volume }));
             }
@@ -221,9 +225,18 @@ impl DurableState {
 
     /// The volumes that a copy would offer to hosts once its whole log has been applied.
     pub fn volumes(&self, group: GroupId) -> Vec<VolumeId> {
-        let Some(mut durable) = self.replica(group).cloned() else { return Vec::new() };
+        self.settled_log(group).volumes().keys().copied().collect()
+    }
+
+    /// The same for its snapshots.
+    pub fn snapshots(&self, group: GroupId) -> Snapshots {
+        self.settled_log(group).snapshots().clone()
+    }
+
+    fn settled_log(&self, group: GroupId) -> Log {
+        let Some(mut durable) = self.replica(group).cloned() else { return Log::default() };
         durable.commit(durable.log.end().index, &mut Vec::new());
-        durable.log.volumes().keys().copied().collect()
+        durable.log
     }
 
     pub fn log_end(&self, group: GroupId) -> Option<Index> {
@@ -425,7 +438,7 @@ impl DurableReplica {
                 changes.extend(pieces.iter().cloned().map(Summed::from).map(write));
             }
             Step::Lacks(volume, extents) => {
-                for extent in extents.iter().filter(|_| self.log.volumes().contains_key(volume)) {
+                for extent in extents.iter().filter(|_| self.log.has_image(*volume)) {
                     self.lacking.note_unreadable(*volume, *extent);
                     if let Some(staging) = &mut self.staging {
                         staging.lacking.note_unreadable(*volume, *extent);
@@ -437,7 +450,7 @@ impl DurableReplica {
                 extents.iter().for_each(|extent| self.lacking.note_readable(*volume, *extent))
             }
             Step::LostEverywhere(volume, extents) => {
-                for extent in extents.iter().filter(|_| self.log.volumes().contains_key(volume)) {
+                for extent in extents.iter().filter(|_| self.log.has_image(*volume)) {
                     self.lacking.note_unavailable(*volume, *extent);
                     for dirty_log in self.dirty_logs.values_mut() {
                         dirty_log.bad_sectors.confirm(*volume, *extent);
@@ -480,8 +493,7 @@ impl DurableReplica {
 
     /// Has the members asked again for all that this copy lacks, because they have changed.
     pub(super) fn ask_again(&mut self) {
-        let volumes = self.log.volumes();
-        self.lacking.retain_volumes(|volume| volumes.contains_key(&volume));
+        self.lacking.retain_volumes(|image| self.log.has_image(image));
         self.lacking.ask_again();
         self.scrub_if_overflowed();
     }
@@ -507,20 +519,32 @@ impl DurableReplica {
         let passes = self.log.scrub().passes;
         while self.log.committed().index < index {
             let Some(applied) = self.log.apply_next() else { continue };
-            DirtyLog::note_applied_in_all(&mut self.dirty_logs, &applied);
+            DirtyLog::note_applied_in_all(&mut self.dirty_logs, &applied, &self.log);
             self.at_risk.note_applied(&applied);
             match applied {
                 Applied::Write(..) | Applied::Grown(..) => {
                     for (volume, piece) in applied.pieces() {
-                        self.lacking.note_readable(volume, piece.extent());
+                        self.lacking.note_written(volume, piece.extent(), self.log.snapshots());
                         if let Some(staging) = &mut self.staging {
                             staging.unchanged.remove(volume, piece.extent());
                         }
                         changes.push(Change::Write { volume: self.image(volume), piece });
                     }
                 }
-                Applied::Deleted(volume) => {
-                    self.lacking.retain_volumes(|it| it != volume);
+                Applied::Moved(moves) => {
+                    for it @ Move { volume, from, to } in moves {
+                        self.lacking.move_layer(it);
+                        changes.push(match from == volume {
+                            true => Change::Pin { volume: self.image(volume), snapshot: to },
+                            false => Change::Unpin { snapshot: self.image(from) },
+                        });
+                    }
+                }
+                Applied::Deleted(volume, images) => {
+                    self.lacking.retain_volumes(|it| it != volume && !images.contains(&it));
+                    changes.extend(
+                        images.iter().map(|it| Change::Unpin { snapshot: self.image(*it) }),
+                    );
                     changes.push(Change::DropVolume { volume: self.image(volume) })
                 }
                 Applied::Refused(why) => self.verdicts.push((self.log.committed().index, Err(why))),
@@ -620,6 +644,7 @@ mod tests {
             volumes: Vec::new(),
             deleted_volumes: Vec::new(),
             given_up_volumes: Vec::new(),
+            snapshots: Default::default(),
             fences: Vec::new(),
             verify: 0,
             scrub_period: crate::types::scrub::DEFAULT_PERIOD,

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Step;
 use super::shared::Cx;
+use crate::log::snapshots::{Move, Snapshots};
 use crate::types::extent::{BLOCK, Extent, VOLUME_SIZE_MAX};
 use crate::types::extent_set::ExtentSet;
 use crate::types::ids::VolumeId;
@@ -60,9 +61,15 @@ impl Lacking {
         }
     }
 
-    /// The lost sectors, and those that have yet to be asked for.
-    pub(super) fn all(&self) -> LostSectors {
-        LostSectors::union([&self.lost(), &LostSectors::Listed(self.unasked.iter().collect())])
+    /// The lost sectors, and those that have yet to be asked for. Those of a snapshot count as its
+    /// volume's, which may share them, and which a copy that lacks the snapshot can read too.
+    pub(super) fn all(&self, snapshots: &Snapshots) -> LostSectors {
+        if self.overflowed {
+            return LostSectors::Unlisted;
+        }
+        let runs = self.unavailable.iter().chain(self.unasked.iter());
+        let runs = runs.map(|(image, run)| (snapshots.volume_of(image), run));
+        LostSectors::union([&LostSectors::Listed(runs.collect())])
     }
 
     /// As many unasked sectors as one fetch can ask for.
@@ -108,6 +115,39 @@ impl Lacking {
             set.remove(volume, extent);
             if is_full && set.run_count() > before {
                 set.insert(volume, extent);
+            }
+        }
+    }
+
+    /// A write to part of a block copies the rest into the volume's own layer, even if that is lost.
+    /// A repair of the snapshot that it comes from no longer reaches it there.
+    pub(super) fn note_written(&mut self, volume: VolumeId, extent: Extent, snapshots: &Snapshots) {
+        if self.run_count() == 0 {
+            return;
+        }
+        self.note_readable(volume, extent);
+        for rest in Extent::of_blocks(extent.blocks()).without(extent) {
+            for image in snapshots.images_of(volume) {
+                let lost =
+                    self.unasked.within(image, rest).chain(self.unavailable.within(image, rest));
+                Vec::from_iter(lost).into_iter().for_each(|run| self.note_unreadable(volume, run));
+            }
+        }
+    }
+
+    /// A layer that joins another may be hidden by it, so its sectors are asked for again.
+    pub(super) fn move_layer(&mut self, Move { volume, from, to }: Move) {
+        let whole = Extent { offset: 0, len: VOLUME_SIZE_MAX };
+        let [unasked, unavailable] = [&mut self.unasked, &mut self.unavailable].map(|set| {
+            let runs = Vec::from_iter(set.within(from, whole));
+            set.remove(from, whole);
+            runs
+        });
+        unasked.into_iter().for_each(|run| self.note_unreadable(to, run));
+        for run in unavailable {
+            match from == volume {
+                true => self.unavailable.insert(to, run),
+                false => self.note_unreadable(to, run),
             }
         }
     }

@@ -29,7 +29,7 @@ use std::time::Duration;
 pub use self::durable_state::{DurableState, Record, Step};
 pub use self::interface::{GiveUpId, NodeInput, NodeOptions, NodeOutput, OrderRefused};
 use self::replica::Replica;
-pub use self::resync::{Diverged, KeptStep, ResyncBid, StagingStep};
+pub use self::resync::{Diverged, KeptStep, ResyncBid, StagedSnapshots, StagingStep};
 use self::shared::{Cx, Shared};
 use self::shutdown::Shutdown;
 use self::traffic::TrafficCounter;

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::types::extent::{SECTOR, VOLUME_SIZE_MAX};
 use crate::types::fence::FencePolicy;
 use crate::types::ids::{GroupId, GroupKey, NodeId, ShardIndex, Site, VolumeId};
+use crate::types::snapshot::SnapshotOrders;
 use crate::util::tables::SmallVec;
 
 /// The most shards in one group.
@@ -59,6 +60,7 @@ pub struct Layout {
     /// How long the background scrub takes for one pass over the group.
     pub scrub_period: Duration,
     pub resync: ResyncPolicy,
+    pub snapshots: SnapshotOrders,
 }
 
 /// The operator's settings for one group's resync.
@@ -196,6 +198,7 @@ impl Layout {
             deleted_volumes: _,
             given_up_volumes: _,
             fences: _,
+            snapshots: _,
         } = *self;
         let (placements, vacating) =
             (SmallVec::from_slice(placements), SmallVec::from_slice(vacating));

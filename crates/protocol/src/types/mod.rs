@@ -14,6 +14,7 @@ pub(crate) mod report;
 pub mod resync;
 pub mod scrub;
 pub(crate) mod slab;
+pub mod snapshot;
 pub mod stages;
 pub mod status;
 pub mod store;

@@ -6,16 +6,16 @@
 //! is replicated in the shard's log, so it outlives restarts, resyncs and changes of sequencer. The
 //! steps themselves are taken in `node/view/verify.rs`.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::types::extent::{BLOCK, Extent};
+use crate::types::extent::Extent;
 use crate::types::extent_set::ExtentSet;
 use crate::types::ids::VolumeId;
+use crate::types::position::Index;
 use crate::types::status::VerifyStatus;
-use crate::types::store::Digests;
 use crate::types::validate::{Validate, Validity, block_or_end, counters};
 
 /// How long a background pass takes, unless the operator has set another period for the group.
@@ -33,7 +33,11 @@ pub struct ScrubState {
     last_requested: Option<VerifyStatus>,
     /// Whether the current pass was started for a damaged member.
     pub(crate) after_damage: bool,
+    /// The level of the layer that the cursor is in, once the pass has taken a step.
+    pub(crate) level: Option<Index>,
 }
+
+pub(crate) type ScrubPoint = (VolumeId, Option<Reverse<Index>>, u64);
 
 /// Whether a copy is owed a pass. A copy whose recovery reported damage is trusted again once its
 /// log is complete, but that says nothing about the blocks in its store.
@@ -123,7 +127,7 @@ impl ScrubState {
     /// Takes the current pass back to its start, for a damaged member. The blocks that it has
     /// repaired still count, since it will not find them again.
     pub(crate) fn restart_after_damage(&mut self) {
-        self.cursor = Default::default();
+        (self.cursor, self.level) = Default::default();
         let VerifyStatus { request, blocks_repaired, .. } = self.findings;
         self.findings = VerifyStatus { request, blocks_repaired, ..VerifyStatus::default() };
         self.after_damage = true;
@@ -134,36 +138,26 @@ impl ScrubState {
     pub(crate) fn accept_request(&mut self, request: u64) -> bool {
         let is_new = request > self.requested().map_or(0, |latest| latest.request);
         if is_new {
-            self.cursor = Default::default();
+            (self.cursor, self.level) = Default::default();
             self.findings = VerifyStatus { request, ..VerifyStatus::default() };
         }
         is_new
     }
 
-    /// Where the next step starts, or `None` if every one of `volumes` has been compared.
-    pub(crate) fn next_step(&self, volumes: &BTreeMap<VolumeId, u64>) -> Option<(VolumeId, u64)> {
-        let (current, block) = self.cursor;
-        let start =
-            |(&volume, _): (&VolumeId, _)| (volume, if volume == current { block } else { 0 });
-        volumes.range(current..).map(start).find(|(_, block)| *block != Digests::END)
+    /// How far the pass has got, in the order in which it goes.
+    pub(crate) fn point(&self) -> ScrubPoint {
+        (self.cursor.0, self.level.map(Reverse), self.cursor.1)
     }
 
     pub(crate) fn finish_pass(&mut self) {
         let findings = VerifyStatus { done: true, ..std::mem::take(&mut self.findings) };
-        self.cursor = Default::default();
+        (self.cursor, self.level) = Default::default();
         self.after_damage = false;
         self.passes += 1;
         self.last_pass = Some(findings);
         if findings.request != 0 {
             self.last_requested = Some(findings);
         }
-    }
-
-    /// How many bytes of `volumes` lie before the cursor, holes included.
-    pub(crate) fn scrubbed_bytes(&self, volumes: &BTreeMap<VolumeId, u64>) -> u64 {
-        let (current, block) = self.cursor;
-        let within = volumes.get(&current).map_or(0, |size| block.saturating_mul(BLOCK).min(*size));
-        volumes.range(..current).fold(within, |sum, (_, size)| sum.saturating_add(*size))
     }
 }
 
@@ -176,6 +170,7 @@ impl Validate for ScrubState {
             last_pass,
             last_requested,
             after_damage: _,
+            level: _,
         } = self;
         block_or_end(*block).and(counters([*passes]))?;
         findings.validate().and(last_pass.validate()).and(last_requested.validate())

@@ -8,6 +8,7 @@ use crate::types::ids::{GroupId, GroupKey, NodeId, ShardIndex, VolumeId};
 use crate::types::layout::{LayoutSettings, Placement};
 use crate::types::position::Index;
 use crate::types::scrub::Completeness;
+use crate::types::snapshot::SnapshotMark;
 use crate::types::store::KeptId;
 use crate::types::time::WallTime;
 
@@ -74,6 +75,8 @@ pub struct ReplicaStatus {
     /// The blocks with a sector that the copy cannot read, and that no other member could supply.
     pub lost_blocks: u64,
     pub unsaved: Option<Unsaved>,
+    /// The committed snapshots, the oldest first.
+    pub snapshots: Vec<SnapshotMark>,
 }
 
 /// Sectors that a copy should save as diverged data, and keeps on its disk until it can read them.

@@ -4,15 +4,17 @@
 //! sent whenever that state changes and on every new connection, so nothing needs a retry timer.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::dirty::{MapPart, SealedState};
+use crate::log::snapshots::Snapshots;
 use crate::log::{Entry, FenceUpdate, Place, Tail, Write};
 use crate::membership::{Announcement, Report};
 use crate::types::claim::Claim;
-use crate::types::config::{Config, ConfigId, LogPoint, Seal, TailLimit, Term};
+use crate::types::config::{Config, ConfigId, LogPoint, Seal, TailLimit, Term, Timeline};
 use crate::types::extent::{Extent, Piece};
 use crate::types::fence::{FencePolicy, FencingToken};
 use crate::types::ids::{
@@ -23,6 +25,7 @@ use crate::types::outcome::{Failure, Outcome};
 use crate::types::position::{Index, Position, RequestId, View};
 use crate::types::resync::{Attempt, Basis, ChunkId, ResumePoint, StagingId};
 use crate::types::scrub::LostSectors;
+use crate::types::snapshot::SnapshotMark;
 use crate::types::stages::NodeTimes;
 use crate::types::status::Exposure;
 use crate::types::store::{Digests, LostSum};
@@ -125,6 +128,9 @@ pub enum GroupMessage {
     Receipt,
     /// Asks only for a receipt, to time the path.
     Probe,
+
+    // Between the sequencers of a group's shards.
+    Snapshot(Timeline, SnapshotMark, SnapshotMessage),
 }
 
 impl GroupMessage {
@@ -514,6 +520,17 @@ pub enum ViewMessage {
     Allowance(Option<u64>),
 }
 
+/// The steps by which shards agree on an instant, in order. See `node/view/snapshot.rs`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SnapshotMessage {
+    Ask,
+    Ready,
+    /// Number no write until told to take the snapshot, or for this long.
+    Hold(Duration),
+    Held,
+    Take,
+}
+
 /// A gateway's entry on its way to the sequencer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Forward {
@@ -559,6 +576,8 @@ pub enum ResyncMessage {
         volumes: BTreeSet<VolumeId>,
         /// What the source knows that it cannot read. A layer that is started afresh may have it.
         lost: LostSectors,
+        /// The source's. The attempt ends when one is taken or deleted.
+        snapshots: Snapshots,
     },
     Survey {
         volume: VolumeId,
@@ -590,6 +609,8 @@ pub enum ResyncMessage {
         /// About how many bytes of earlier layers it frees as their blocks are staged again.
         set_aside: u64,
         gives_up: bool,
+        /// The snapshots' images that it has already.
+        shared: BTreeSet<VolumeId>,
     },
     Room(u64),
     /// The dirty map says nothing about my image.

@@ -93,6 +93,7 @@ impl GroupMessage {
             | GroupMessage::Open(_)
             | GroupMessage::InView(..)
             | GroupMessage::Resync(..)
+            | GroupMessage::Snapshot(..)
             | GroupMessage::Receipt
             | GroupMessage::Probe => matches!(sender, Peer::Node(_)),
         };
@@ -107,6 +108,7 @@ impl Validate for GroupMessage {
             GroupMessage::Watch { site: _, cut_off_in: _ }
             | GroupMessage::Ask(_, _)
             | GroupMessage::Answer(_, _)
+            | GroupMessage::Snapshot(_, _, _)
             | GroupMessage::Withdraw
             | GroupMessage::Receipt
             | GroupMessage::Probe => Ok(()),
@@ -217,8 +219,16 @@ impl Validate for ViewMessage {
 impl Validate for ResyncMessage {
     fn validate(&self) -> Validity {
         match self {
-            ResyncMessage::Begin { config: _, staging: _, staged, basis, volumes, lost } => {
-                lost.validate()?;
+            ResyncMessage::Begin {
+                config: _,
+                staging: _,
+                staged,
+                basis,
+                volumes,
+                lost,
+                snapshots,
+            } => {
+                lost.validate().and(snapshots.validate())?;
                 staged.validate().and(basis.validate()).and(at_most(volumes.len(), VOLUMES_MAX))
             }
             ResyncMessage::Survey { volume: _, from } => block_or_end(*from),
@@ -231,7 +241,7 @@ impl Validate for ResyncMessage {
             }
             ResyncMessage::Deleted(volumes) => at_most(volumes.len(), VOLUMES_MAX),
             ResyncMessage::Seal(_, state) => state.validate().and(encodable(&**state)),
-            ResyncMessage::Begun { reached: id, room: _, set_aside: _, gives_up: _ }
+            ResyncMessage::Begun { reached: id, room: _, set_aside: _, gives_up: _, shared: _ }
             | ResyncMessage::Staged { id, room: _ } => id.validate(),
             ResyncMessage::Surveyed(digests) => digests.validate(),
             ResyncMessage::MapPart(part) => part.validate().and(encodable(part)),
@@ -269,7 +279,9 @@ impl Validate for Entry {
                 extents([piece.extent()], SPAN_MAX)
             }
             Entry::Resize { volume: _, size } => volume_size(*size),
-            Entry::Compare { volume: _, from } => block_or_end(*from),
+            Entry::Snapshot(_) | Entry::DeleteSnapshot(_) => Ok(()),
+            Entry::Compare { volume: _, from }
+            | Entry::CompareLayer { image: _, parent: _, from } => block_or_end(*from),
             Entry::Scrubbed(state) => state.validate(),
             Entry::Fence { volume: _, policy } => policy.validate(),
             Entry::Change(update) => {

@@ -27,6 +27,7 @@ impl Rig {
             volumes: Vec::new(),
             deleted_volumes: Vec::new(),
             given_up_volumes: Vec::new(),
+            snapshots: Default::default(),
             fences: Vec::new(),
             verify: 0,
             scrub_period: Duration::MAX,

@@ -29,6 +29,7 @@ pub(crate) fn layout() -> Layout {
         volumes: Vec::new(),
         deleted_volumes: Vec::new(),
         given_up_volumes: Vec::new(),
+        snapshots: Default::default(),
         fences: Vec::new(),
         verify: 0,
         scrub_period: twinsite_protocol::types::scrub::DEFAULT_PERIOD,

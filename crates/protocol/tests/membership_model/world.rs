@@ -48,6 +48,7 @@ impl World {
             volumes: Vec::new(),
             deleted_volumes: Vec::new(),
             given_up_volumes: Vec::new(),
+            snapshots: Default::default(),
             verify: 0,
             fences: Vec::new(),
             scrub_period: twinsite_protocol::types::scrub::DEFAULT_PERIOD,

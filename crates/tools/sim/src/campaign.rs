@@ -34,6 +34,8 @@ pub struct Options {
     pub record_at_sibling: bool,
     /// The gateways' setting of that name. No gateway's clock then stands still.
     pub local_reads: bool,
+    /// Whether the operator takes and deletes snapshots.
+    pub snapshots: bool,
     /// It has an effect only in a build with debug assertions.
     pub bug: Option<Mutant>,
 }

@@ -59,6 +59,11 @@ struct Arguments {
     // That setting says what it gains. It is off here because it is off there.
     #[arg(long)]
     local_reads: bool,
+    /// Have the operator take and delete snapshots.
+    // This adds P11 to any scenario. It is off so that groups without snapshots are simulated too.
+    // Turn it on after a change to the store, resync or the scrub. See `journal/snapshots.md`.
+    #[arg(long)]
+    snapshots: bool,
     /// Plant a deliberate bug, such as AckBeforeSync.
     #[arg(long, value_parser = parse_bug)]
     bug: Option<Mutant>,
@@ -82,6 +87,7 @@ fn main() -> ExitCode {
         strict,
         record_at_sibling,
         local_reads,
+        snapshots,
         bug,
         ..
     } = arguments;
@@ -93,6 +99,7 @@ fn main() -> ExitCode {
         strict,
         record_at_sibling,
         local_reads,
+        snapshots,
         bug,
     };
     let (text, passed) = match arguments.seed {

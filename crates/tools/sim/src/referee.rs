@@ -13,7 +13,7 @@ use crate::agenda::Time;
 use crate::check::{
     Verdict, Violation, p1_durable, p2_diverged, p2_exposure, p2_previews, p3_fresh_reads,
     p4_write_order, p5_one_winner, p6_short_stall, p7_isolation, p8_humble_resync, p9_recovery,
-    p10_fences, require, together,
+    p10_fences, p11_snapshots, require, together,
 };
 use crate::coverage::Mark;
 use crate::evidence::{Evidence, Image, Inquest, Reign, Verb};
@@ -210,6 +210,7 @@ impl Referee {
                     let image = Image::of(&mut salvage, group, placement, &evidence.history);
                     p1_durable::on_image(world, evidence, &image)?;
                     p4_write_order::on_image(evidence, &image)?;
+                    p11_snapshots::on_disk(evidence, &mut salvage, group, node)?;
                 }
             }
             Peer::Witness(witness) => {
@@ -300,6 +301,9 @@ impl Referee {
             let candidates = config.members_of(shard).map(|placement| placement.node);
             p10_fences::on_promotion(world, evidence, group, shard, candidates, split);
             evidence.history.forfeit(group, shard, split, world.now);
+            for ordered in evidence.snapshots.ordered.values_mut().filter(|it| it.group == group) {
+                ordered.taken.take_if(|(at, _)| *at >= split);
+            }
         }
         Ok(())
     }

@@ -12,11 +12,13 @@ use twinsite_protocol::types::outcome::Failure;
 use twinsite_protocol::types::status::{GroupStatus, ReplicaStatus};
 use twinsite_protocol::witness::PromotionRefused;
 
-use crate::actors::{Clients, Hosts, Manager, sockets};
+use crate::actors::{Clients, Hosts, Manager, snapshots, sockets};
 use crate::agenda::{Time, ms};
 use crate::campaign::Options;
 use crate::check::p9_aftershocks::{self, Situation};
-use crate::check::{Verdict, Violation, p2_exposure, p6_short_stall, p9_recovery, require};
+use crate::check::{
+    Verdict, Violation, p2_exposure, p6_short_stall, p9_recovery, p11_snapshots, require,
+};
 use crate::coverage::{self, Mark};
 use crate::evidence::{Evidence, Verb};
 use crate::faults::Nemesis;
@@ -72,7 +74,7 @@ impl Simulation {
             referee: Referee::default(),
             clients: Clients::new(scenario.storm.end + ms(1000), scenario.load),
             hosts: Hosts::new(&scenario),
-            manager: Manager::new(&scenario),
+            manager: Manager::new(&scenario, options.snapshots),
             nemesis: Nemesis::new(&mut world, &scenario),
             evidence: Evidence::new(scenario, options.strict),
             events: 0,
@@ -106,6 +108,7 @@ impl Simulation {
         self.probe(Verb::Read)?;
         for group in self.evidence.groups() {
             p9_recovery::at_end(&mut self.world, &self.evidence, group)?;
+            p11_snapshots::at_end(&mut self.world, &mut self.evidence, group)?;
         }
         self.referee.diverged.at_end(&self.evidence)?;
         p9_recovery::after_deletions(&mut self.world, &self.evidence)?;
@@ -351,6 +354,7 @@ impl Simulation {
             }
             Notice::Admitted(node, group) => {
                 referee.diverged.on_admitted(node, group);
+                p11_snapshots::on_copy(world, evidence, group, node)?;
                 referee.admissions.check(world, evidence, group, node)?
             }
             Notice::Groups(witness, groups) => self.take_groups(witness, groups)?,
@@ -430,8 +434,23 @@ impl Simulation {
             self.referee.on_copy(&mut self.world, &mut self.evidence, copy)?;
             self.manager.on_copy(&mut self.world, &mut self.evidence, copy);
             Hosts::on_copy(&mut self.world, &mut self.evidence, &mut self.manager, copy);
+            self.finish_snapshot(copy.group)?;
         }
         Ok(())
+    }
+
+    fn finish_snapshot(&mut self, group: GroupId) -> Verdict {
+        let Simulation { world, evidence, manager, .. } = self;
+        let Some((mark, copies)) = snapshots::completed(evidence, group) else { return Ok(()) };
+        world.coverage.count(Mark::new("snapshot", "Taken"));
+        evidence.layouts[group.0 as usize].snapshots.take = None;
+        evidence
+            .snapshots
+            .ordered
+            .entry(mark.order)
+            .and_modify(|it| it.taken = Some((world.now, mark.id)));
+        manager.publish(world, evidence, group);
+        p11_snapshots::on_taken(world, evidence, mark, &copies)
     }
 
     fn take_groups(&mut self, witness: WitnessId, groups: Vec<GroupStatus>) -> Verdict {

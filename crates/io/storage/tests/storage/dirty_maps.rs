@@ -71,6 +71,7 @@ impl Survivor {
             volumes: Vec::new(),
             deleted_volumes: Vec::new(),
             given_up_volumes: Vec::new(),
+            snapshots: Default::default(),
             fences: Vec::new(),
             verify: 0,
             scrub_period: DEFAULT_PERIOD,

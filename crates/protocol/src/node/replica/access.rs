@@ -212,7 +212,7 @@ impl Replica {
             resyncs: self.sources.status(now, durable),
             verify: scrub.and_then(|scrub| scrub.requested()),
             scrub: scrub.map(|scrub| ScrubStatus {
-                scrubbed_bytes: scrub.scrubbed_bytes(durable.log.volumes()),
+                scrubbed_bytes: durable.log.scrubbed_bytes(scrub),
                 lag_seconds: self.view.as_ref().map_or(0, |view| view.scrub_lag(now).as_secs()),
                 passes: scrub.passes,
                 last_pass: scrub.last_pass,
@@ -225,6 +225,7 @@ impl Replica {
             completeness: self.completeness(durable),
             lost_blocks: durable.lacking.lost().blocks(),
             unsaved: self.joiner.unsaved(durable),
+            snapshots: durable.log.snapshots().marks().collect(),
         }
     }
 

@@ -9,16 +9,14 @@ use crate::membership::LapId;
 use crate::node::durable_state::DurableReplica;
 use crate::node::shared::Cx;
 use crate::types::config::Timeline;
-use crate::types::ids::VolumeId;
+use crate::types::scrub::ScrubPoint;
 use crate::util::tables::SmallVec;
-
-/// The number of passes that the scrub has completed, and its cursor.
-type ScrubPoint = (u64, (VolumeId, u64));
 
 struct Lap {
     id: LapId,
     timeline: Timeline,
-    end: ScrubPoint,
+    /// With the number of passes that the scrub has completed by then.
+    end: (u64, ScrubPoint),
     is_wanted: bool,
     is_complete: bool,
 }
@@ -48,7 +46,7 @@ impl Laps {
             if self.begun.iter().all(|lap| lap.id != id) {
                 // Those have stayed until now in case a witness had only lost sight of their copies.
                 self.begun.retain(|lap| lap.is_wanted);
-                let end = (scrub.passes + 1, scrub.cursor);
+                let end = (scrub.passes + 1, scrub.point());
                 self.begun.push(Lap { id, timeline, end, is_wanted: true, is_complete: false });
             }
         }
@@ -58,7 +56,7 @@ impl Laps {
     pub(super) fn advance(&mut self, durable: &DurableReplica) -> bool {
         let scrub = durable.log.scrub();
         let has_ended =
-            |lap: &&mut Lap| !lap.is_complete && lap.end <= (scrub.passes, scrub.cursor);
+            |lap: &&mut Lap| !lap.is_complete && lap.end <= (scrub.passes, scrub.point());
         let mut is_news = false;
         for lap in self.begun.iter_mut().filter(has_ended) {
             (lap.is_complete, is_news) = (true, true);

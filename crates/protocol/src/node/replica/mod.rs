@@ -304,6 +304,7 @@ impl Replica {
             let next = cx.durable.log.unapplied().next();
             self.tail_in_doubt = next.is_some_and(|(position, _)| position.view < view.id());
         }
+        view.end_overdue_hold(cx);
         view.serve(cx, may_serve);
         view.repair_in_background(cx, |cx| {
             self.unrepaired.pop().or_else(|| self.sources.next_unconfirmed(cx))
@@ -312,6 +313,7 @@ impl Replica {
         self.needs_reconcile |= std::mem::replace(&mut self.repairing, repairing) != repairing;
         if may_serve {
             view.follow_layout(cx);
+            view.lead_snapshot(cx);
         }
         view.verify(cx, may_serve, self.laps.is_running());
         if may_serve && view.has_no_small_write_in_flight() && !cx.shared.writes.small.has_room() {
@@ -499,6 +501,12 @@ impl Replica {
                 self.request_reconcile();
             }
             (_, GroupMessage::Watermark(answer)) => self.handle_watermark(cx, from, *answer),
+            (Peer::Node(node), GroupMessage::Snapshot(timeline, mark, message)) => {
+                let is_ours = self.other_shards.has(node) && timeline == cx.durable.timeline;
+                if let Some(view) = self.view.as_mut().filter(|_| is_ours) {
+                    view.handle_snapshot_message(cx, node, mark, message);
+                }
+            }
             (Peer::Node(node), message) if self.peers.get(node).is_some() => {
                 self.handle_peer(cx, node, message);
             }

@@ -289,7 +289,8 @@ impl Replica {
             None => Default::default(),
         };
         self.suspects_a_peer = cx.membership().is_some() && !suspects.is_empty();
-        self.other_shards.connect(cx, self.may_need_other_site(cx));
+        let takes_snapshot = cx.durable.layout.snapshots.take.is_some();
+        self.other_shards.connect(cx, takes_snapshot || self.may_need_other_site(cx));
         let reaches_other_site = self.may_need_other_site(cx)
             && self
                 .other_site(cx.durable.placement.site)
@@ -338,7 +339,7 @@ impl Replica {
             completeness: self.completeness(cx.durable),
             // A pass finds lost sectors all the time, and nothing relies on them until it has ended.
             lost: match cx.membership().is_some() && cx.durable.rescrub == Rescrub::NotNeeded {
-                true => cx.durable.lacking.all(),
+                true => cx.durable.lacking.all(cx.durable.log.snapshots()),
                 false => LostSectors::default(),
             },
             is_replaced: cx.membership().is_none() && cx.durable.is_replaced(),

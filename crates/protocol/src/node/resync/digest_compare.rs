@@ -2,14 +2,21 @@
 //!
 //! Where the joiner has no data, every block of the source differs. The source then lists its blocks
 //! from its index, and reads each only once, to send it.
+//!
+//! Of a volume's [chain](crate::log::snapshots), only the oldest image that the joiner lacks is compared
+//! with the joiner's volume. Each later one differs from its parent by its layer, which the source lists
+//! from its index. It does those first, the newest first. A deletion can then join two layers at any
+//! time, since no block is staged beneath a layer that has yet to be listed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::dirty::DirtyLogStep;
 use crate::dirty::blocks::BlockKind;
-use crate::types::extent::{BLOCK, Extent};
+use crate::log::snapshots::{Link, Snapshots};
+use crate::types::extent::{BLOCK, Extent, VOLUME_SIZE_MAX};
 use crate::types::ids::VolumeId;
-use crate::types::store::{Digests, Query};
+use crate::types::position::Index;
+use crate::types::store::{Digests, Query, WrittenBlocks};
 use crate::types::time::Instant;
 
 /// The query that the source and the joiner both send to their stores for one step.
@@ -17,7 +24,25 @@ pub(super) fn query(volume: VolumeId, from: u64) -> Query<VolumeId> {
     Query::Digest { volume, from, limit: 512 }
 }
 
-/// One step of the comparison, which covers a range of one volume.
+/// The next block to compare once a whole layer has been listed.
+pub(super) const LAYER_END: u64 = VOLUME_SIZE_MAX / BLOCK;
+
+/// The image to go on with, if the comparison has got to block `from` of the layer at `level`.
+/// It has a parent only if the joiner lacks that too.
+pub(super) fn next_link(
+    snapshots: &Snapshots,
+    shared: &BTreeSet<VolumeId>,
+    (volume, level, from): (VolumeId, Index, u64),
+) -> Link {
+    let mut lacked =
+        snapshots.chain(volume).skip_while(|it| it.image != volume && shared.contains(&it.image));
+    let oldest = lacked.next().expect("a chain ends with its volume");
+    let unfinished =
+        lacked.take_while(|it| it.level < level || it.level == level && from < LAYER_END);
+    unfinished.last().unwrap_or(Link { parent: None, ..oldest })
+}
+
+/// One step of the comparison, which covers a range of one image.
 pub(super) struct DigestCompare {
     volume: VolumeId,
     /// Set while the source has not asked its store, because it expects the joiner to have nothing.
@@ -25,6 +50,8 @@ pub(super) struct DigestCompare {
     pub(super) began: Instant,
     pub(super) ours: Option<Digests>,
     theirs: Option<Digests>,
+    /// It takes the place of both in a step that lists a layer.
+    pub(super) listed: Option<WrittenBlocks>,
 }
 
 impl DigestCompare {
@@ -35,8 +62,25 @@ impl DigestCompare {
         expects_blank: bool,
     ) -> (DigestCompare, Option<Query<VolumeId>>) {
         let unasked_from = expects_blank.then_some(from);
-        let step = DigestCompare { volume, unasked_from, began: now, ours: None, theirs: None };
+        let step = DigestCompare {
+            volume,
+            unasked_from,
+            began: now,
+            ours: None,
+            theirs: None,
+            listed: None,
+        };
         (step, (!expects_blank).then(|| query(volume, from)))
+    }
+
+    /// The same for a step that lists an image's layer, which the joiner takes no part in.
+    pub(super) fn list(
+        now: Instant,
+        (volume, from): (VolumeId, u64),
+        since: VolumeId,
+    ) -> (DigestCompare, Option<Query<VolumeId>>) {
+        let query = Query::Written { volume, since, extent: Extent::of_blocks(from..LAYER_END) };
+        (DigestCompare::begin(now, (volume, from), false).0, Some(query))
     }
 
     /// Takes the joiner's answer. Returns the source's query, if that has waited for it.
@@ -54,6 +98,11 @@ impl DigestCompare {
     /// Once both stores have answered, returns the step that marks every block that is not known to
     /// be equal in both.
     pub(super) fn result(&self) -> Option<DirtyLogStep> {
+        if let Some(WrittenBlocks { runs, next }) = &self.listed {
+            let kind = |is_hole| if is_hole { BlockKind::Zeros } else { BlockKind::Data };
+            let differing = runs.iter().map(|&(run, is_hole)| (kind(is_hole), run)).collect();
+            return Some(DirtyLogStep::Compared { volume: self.volume, differing, next: *next });
+        }
         let (ours, theirs) = (self.ours.as_ref()?, self.theirs.as_ref()?);
         let next = ours.next.min(theirs.next);
         let mut blocks: BTreeMap<_, _> = ours.blocks.iter().copied().collect();

@@ -1,6 +1,6 @@
 //! The joiner's side of a resync: it stages the chunks that the source sends.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::abandoned::LayerSearch;
@@ -19,7 +19,7 @@ use crate::types::config::Timeline;
 use crate::types::extent::{BLOCK, Piece};
 use crate::types::ids::{Lsn, NodeId, VolumeId};
 use crate::types::position::Index;
-use crate::types::resync::{Attempt, Basis, ChunkId, ResumePoint, StagingId};
+use crate::types::resync::{Attempt, Basis, ChunkId, ResumePoint};
 use crate::types::scrub::LostSectors;
 use crate::types::status::Unsaved;
 use crate::types::store::{Answer, KeptId, LostSum};
@@ -39,6 +39,8 @@ const UNSTAGED_MAX: u64 = 64 << 20;
 
 struct Chunk {
     id: ChunkId,
+    image: VolumeId,
+    /// The volume whose blocks it replaces.
     volume: VolumeId,
     pieces: Vec<Piece>,
     /// The checksums that have yet to be looked for.
@@ -278,7 +280,7 @@ impl Joiner {
         attempt: Attempt,
         message: ResyncMessage,
     ) {
-        if let ResyncMessage::Begin { config, staging, staged, basis, ref volumes, ref lost } =
+        if let ResyncMessage::Begin { config, staging, staged, ref lost, ref snapshots, .. } =
             message
         {
             // A joiner that knows the source's configuration also knows whether its last seal was
@@ -292,23 +294,21 @@ impl Joiner {
                 (self.whole_export, self.current, self.discarding) = (None, None, None);
                 // An image may have come to count as unique since its layer was begun. An export of
                 // the whole of it must find no tail to apply while the attempt runs.
-                let layer = cx.durable.staging.as_ref();
-                if layer.is_some_and(|it| it.can_resume(from, staging, staged))
-                    && has_tail(cx)
-                    && DivergedExport::if_needed(cx).is_some()
-                {
+                let resumes = |cx: &Cx| {
+                    cx.durable.layer_to_resume(from, staging, staged, snapshots).is_some()
+                };
+                if resumes(cx) && has_tail(cx) && DivergedExport::if_needed(cx).is_some() {
                     apply_tail(cx);
                 }
-                let layer = cx.durable.staging.as_ref();
-                if layer.is_some_and(|it| !it.can_resume(from, staging, staged))
+                if cx.durable.staging.is_some()
+                    && !resumes(cx)
                     && !self.staged_salvage.advance(cx, lost, DivergedExport::of_staged)
                 {
                     self.discarding = Some((from, attempt, message));
                     return;
                 }
                 self.staged_salvage = Salvage::default();
-                self.current =
-                    CurrentAttempt::begin(cx, from, attempt, staging, staged, basis, volumes);
+                self.current = CurrentAttempt::begin(cx, from, attempt, &message);
                 if self.current.is_none() {
                     send(cx, from, attempt, ResyncMessage::Unrelated);
                 }
@@ -341,8 +341,14 @@ impl Joiner {
                 self.surveys += 1;
                 return cx.query(digest_compare::query(volume, from), Purpose::Survey(attempt));
             }
-            ResyncMessage::Chunk { id, volume, pieces, sums, needs } => {
-                let chunk = Chunk { id, volume, pieces, sums, needs };
+            ResyncMessage::Chunk { id, volume: image, mut pieces, mut sums, needs } => {
+                let Some(Staging { snapshots, .. }) = &cx.durable.staging else { return };
+                // This copy may have committed more than the dirty map counts on.
+                if snapshots.shared.contains(&image) {
+                    (pieces, sums) = Default::default();
+                }
+                let volume = snapshots.followed.volume_of(image);
+                let chunk = Chunk { id, image, volume, pieces, sums, needs };
                 current.unstaged_bytes += chunk.bytes();
                 current.unstaged.push_back(chunk);
                 return current.stage_chunks(cx);
@@ -441,13 +447,13 @@ impl CurrentAttempt {
             }
             self.staged_salvage = Salvage::default();
             self.unstaged_bytes -= chunk.bytes();
-            let Chunk { id, volume, pieces, needs, .. } =
+            let Chunk { id, image, volume, pieces, needs, .. } =
                 self.unstaged.pop_front().expect("it was just seen");
             let (source, at) = (self.source, ResumePoint { attempt: self.attempt, chunk: id });
             self.diverged_export.add(cx, id, volume, &pieces);
             cx.shared.space.staging.reserve(cx.now, source, needs);
             let room = cx.shared.space.staging.available_to(cx.now, source);
-            let step = Step::Staging(StagingStep::Chunk { source, at, volume, pieces });
+            let step = Step::Staging(StagingStep::Chunk { source, at, volume: image, pieces });
             self.answers.push_back((cx.record_and_wait(step), ResyncMessage::Staged { id, room }));
         }
     }
@@ -479,13 +485,15 @@ impl CurrentAttempt {
         cx: &mut Cx,
         source: NodeId,
         attempt: Attempt,
-        id: StagingId,
-        staged: Option<ResumePoint>,
-        basis: Option<Basis>,
-        volumes: &BTreeSet<VolumeId>,
+        begin: &ResyncMessage,
     ) -> Option<CurrentAttempt> {
+        let ResyncMessage::Begin { staging: id, staged, basis, ref volumes, ref snapshots, .. } =
+            *begin
+        else {
+            return None;
+        };
         let (durable, mut diverged_export) = (&*cx.durable, DivergedExport::if_needed(cx));
-        let resumable = durable.staging.as_ref().filter(|it| it.can_resume(source, id, staged));
+        let resumable = durable.layer_to_resume(source, id, staged, snapshots);
         let start = |committed| (Step::Staging(StagingStep::Begin { id, committed }), ChunkId(0));
         let (step, reached) = match (resumable, basis) {
             (Some(staging), _) => (Step::Probe, staging.reached()),
@@ -496,18 +504,25 @@ impl CurrentAttempt {
             }
             (None, Some(Basis::Store)) => start(Index(0)),
             (None, Some(Basis::Log(timeline, position))) => {
-                let related =
-                    durable.acceptor.image != Image::Blank && timeline == durable.timeline;
+                let related = durable.acceptor.image != Image::Blank
+                    && timeline == durable.timeline
+                    && durable.log.snapshots().version() <= snapshots.version();
                 (related && durable.log.contains(position)).then(|| start(position.index))?
             }
             (None, None) => return None,
         };
         let room = cx.shared.space.staging.available_to(cx.now, source);
-        let lsn = cx.record_and_wait(step);
-        let set_aside = cx.durable.staging.as_ref().map_or(0, |it| it.set_aside_bytes);
+        let mut lsn = cx.record_and_wait(step);
+        if cx.durable.staging.as_ref()?.snapshots.followed != *snapshots {
+            lsn = cx.record_and_wait(Step::Staging(StagingStep::Follow(snapshots.clone())));
+        }
+        let staging = cx.durable.staging.as_ref()?;
+        let (set_aside, shared) = (staging.set_aside_bytes, staging.snapshots.shared.clone());
         let gives_up = diverged_export.is_some();
-        let answers =
-            VecDeque::from([(lsn, ResyncMessage::Begun { reached, room, set_aside, gives_up })]);
+        let answers = VecDeque::from([(
+            lsn,
+            ResyncMessage::Begun { reached, room, set_aside, gives_up, shared },
+        )]);
         // An image of lost volumes has been exported whole already.
         if let Some(diverged_export) = diverged_export.as_mut().filter(|_| !has_lost_volumes(cx)) {
             diverged_export.add_volumes_other_than(cx, volumes);

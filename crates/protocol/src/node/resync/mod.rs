@@ -17,6 +17,9 @@
 //!    joiner adopts the layer and the sealed state. This is the one commit point for the whole group.
 //!    If it takes too long, the source thaws the shard and tries again later.
 //!
+//! A snapshot that the joiner lacks is copied in the same way, as the blocks that differ from the one
+//! before it, into a staged layer of its own ([`staged_snapshots`]).
+//!
 //! The [`scheduler`] orders a node's resyncs, a [`throttle`] limits their share of the link, and
 //! [`lockstep`] keeps the shards of a group at about the same stage.
 //!
@@ -54,6 +57,7 @@ mod reservations;
 mod scheduler;
 mod source;
 mod sources;
+mod staged_snapshots;
 mod staging;
 #[cfg(test)]
 mod tests;
@@ -69,6 +73,7 @@ pub use self::scheduler::ResyncBid;
 pub(super) use self::scheduler::Scheduler;
 pub(super) use self::source::SourceQuery;
 pub(super) use self::sources::Sources;
+pub use self::staged_snapshots::StagedSnapshots;
 pub(super) use self::staging::Staging;
 pub use self::staging::StagingStep;
 use crate::types::extent::{Extent, Piece};

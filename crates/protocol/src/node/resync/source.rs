@@ -1,11 +1,11 @@
 //! The source's side of one attempt to resync one joiner.
 
 use std::cmp::Reverse;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::auto_converge::AutoConverge;
-use super::digest_compare::DigestCompare;
+use super::digest_compare::{DigestCompare, next_link};
 use super::lockstep::ShardLockstep;
 use super::map_transfer::MapTransfer;
 use super::path::QueuedChunk;
@@ -24,6 +24,7 @@ use crate::node::shared::Cx;
 use crate::types::config::Seal;
 use crate::types::extent::{BLOCK, Extent, Piece};
 use crate::types::ids::{NodeId, VolumeId};
+use crate::types::position::Index;
 use crate::types::resync::{Attempt, ChunkId, ResumePoint, StagingId};
 use crate::types::status::ResyncState;
 use crate::types::store::{Answer, LostSum, Query};
@@ -117,6 +118,9 @@ pub(super) struct Source {
     /// Copying goes on to a joiner whose disk or path is too slow, and so shows when that is over.
     /// But no write waits for it.
     pub(super) joiner_is_held_out: bool,
+    /// The version of the snapshots that the joiner has been told, and the images that it has of them.
+    snapshots: Index,
+    shared: BTreeSet<VolumeId>,
     /// How many deleted volumes the joiner has been told of.
     deletions_sent: usize,
     last_turn: Option<Instant>,
@@ -160,6 +164,8 @@ impl Source {
             ask_space_at: cx.now,
             joiner_is_full: false,
             joiner_is_held_out: false,
+            snapshots: cx.durable.log.snapshots().version(),
+            shared: BTreeSet::new(),
             deletions_sent: 0,
             last_turn: None,
             lockstep: None,
@@ -190,6 +196,12 @@ impl Source {
         if !self.sent.is_empty() {
             cx.shared.resync.cancel(self.joiner, cx.group);
         }
+    }
+
+    /// Whether a snapshot has been taken or deleted, so that the attempt must do nothing more.
+    pub(super) fn is_outdated(&self, cx: &Cx) -> bool {
+        self.snapshots != cx.durable.log.snapshots().version()
+            && !mutants::active(Mutant::ResyncAcrossSnapshot)
     }
 
     pub(super) fn seal(&self) -> Option<Seal> {
@@ -284,8 +296,12 @@ impl Source {
             let ordered =
                 cx.durable.layout.deleted_volumes.iter().filter(|it| log.is_deleted(**it));
             let volumes = log.volumes().keys().chain(ordered).copied().collect();
-            let lost = cx.durable.lacking.all();
-            self.send(cx, ResyncMessage::Begin { config, staging, staged, basis, volumes, lost });
+            let (lost, snapshots) =
+                (cx.durable.lacking.all(log.snapshots()), log.snapshots().clone());
+            self.send(
+                cx,
+                ResyncMessage::Begin { config, staging, staged, basis, volumes, lost, snapshots },
+            );
         }
     }
 
@@ -422,23 +438,35 @@ impl Source {
             _ => Rank::Live(Reverse(cx.durable.layout.resync.priority), group.share, own.share),
         };
         let free = self.blocked_by.is_none() && !self.is_yielding() && !self.is_delayed();
-        (self.phase == Phase::Copying && free && has_work).then_some(rank)
+        (self.phase == Phase::Copying && free && has_work && !self.is_outdated(cx)).then_some(rank)
     }
 
     /// Starts one step of the digest comparison, or the read of one chunk.
     pub(super) fn take_turn(&mut self, cx: &mut Cx) {
         self.last_turn = Some(cx.now);
         match self.dirty_log(cx).next_to_compare().filter(|_| self.comparison.is_none()) {
-            Some((volume, from)) => {
-                cx.shared.resync.window.take(COMPARISON_COST);
-                let (step, query) =
-                    DigestCompare::begin(cx.now, (volume, from), self.expects_blank);
-                self.comparison = Some(step);
-                self.send(cx, ResyncMessage::Survey { volume, from });
-                query.into_iter().for_each(|it| self.query(cx, it, SourceQuery::DigestCompare));
-            }
+            Some((volume, from)) => self.compare(cx, volume, from),
             None => self.read_chunk(cx),
         }
+    }
+
+    fn compare(&mut self, cx: &mut Cx, volume: VolumeId, mut from: u64) {
+        let level = self.dirty_log(cx).level_to_compare(volume);
+        let link = next_link(cx.durable.log.snapshots(), &self.shared, (volume, level, from));
+        if link.level != level {
+            self.record(cx, DirtyLogStep::CompareLevel(volume, link.level));
+            from = 0;
+        }
+        cx.shared.resync.window.take(COMPARISON_COST);
+        let (step, query) = match link.parent {
+            Some(parent) => DigestCompare::list(cx.now, (link.image, from), parent),
+            None => {
+                self.send(cx, ResyncMessage::Survey { volume, from });
+                DigestCompare::begin(cx.now, (link.image, from), self.expects_blank)
+            }
+        };
+        self.comparison = Some(step);
+        query.into_iter().for_each(|it| self.query(cx, it, SourceQuery::DigestCompare));
     }
 
     fn finish_comparison(&mut self, cx: &mut Cx) {
@@ -512,6 +540,9 @@ impl Source {
             (SourceQuery::DigestCompare, Answer::Digest(ours), Some(comparison)) => {
                 comparison.ours = Some(ours)
             }
+            (SourceQuery::DigestCompare, Answer::Written(listed), Some(comparison)) => {
+                comparison.listed = Some(listed)
+            }
             (SourceQuery::Chunk(id), Answer::Read(pieces), _) => {
                 self.note_read(id, pieces, Vec::new())
             }
@@ -578,8 +609,11 @@ impl Source {
 
     pub(super) fn handle_message(&mut self, cx: &mut Cx, message: ResyncMessage) {
         match (self.phase, message) {
-            (Phase::Handshake, ResyncMessage::Begun { reached, room, set_aside, gives_up }) => {
-                self.joiner_set_aside = set_aside;
+            (
+                Phase::Handshake,
+                ResyncMessage::Begun { reached, room, set_aside, gives_up, shared },
+            ) => {
+                (self.joiner_set_aside, self.shared) = (set_aside, shared);
                 (self.phase, self.last_chunk, self.joiner_exports) =
                     (Phase::Copying, reached, gives_up);
                 let remaining = self.dirty_log(cx).data_bytes();

@@ -186,8 +186,12 @@ impl Sources {
     }
 
     /// Advances every attempt, and queues the group in the scheduler if one has work. Returns
-    /// whether the offers or the backlog have changed, so that the witness must be told.
+    /// whether the offers or the backlog have changed, so that the witness must be told, or
+    /// whether an attempt must begin again.
     pub(in crate::node) fn advance(&mut self, cx: &mut Cx) -> bool {
+        let outdated = Vec::from_iter(self.running.extract_if(.., |_, it| it.is_outdated(cx)));
+        let has_ended = !outdated.is_empty();
+        outdated.into_iter().for_each(|(_, source)| source.stop(cx));
         let frozen = self.is_frozen();
         if let Some(rank) = self.running.values_mut().filter_map(|it| it.advance(cx, frozen)).min()
         {
@@ -198,7 +202,7 @@ impl Sources {
         let backlog = backlog.map(|backlog| lockstep::quantize(backlog, self.backlog));
         let changed = (&offers, backlog) != (&self.offers, self.backlog);
         (self.offers, self.backlog) = (offers, backlog);
-        changed
+        changed || has_ended
     }
 
     /// Reads chunks for as long as the node's resync window and rate cap allow.
@@ -237,8 +241,10 @@ impl Sources {
             .then_some(ViewMessage::Allowance(bytes))
     }
 
-    fn attempt(&mut self, joiner: NodeId, attempt: Attempt) -> Option<&mut Source> {
-        self.running.get_mut(&joiner).filter(|source| source.attempt == attempt)
+    fn attempt(&mut self, cx: &Cx, joiner: NodeId, attempt: Attempt) -> Option<&mut Source> {
+        self.running
+            .get_mut(&joiner)
+            .filter(|source| source.attempt == attempt && !source.is_outdated(cx))
     }
 
     pub(in crate::node) fn handle_message(
@@ -248,7 +254,7 @@ impl Sources {
         attempt: Attempt,
         message: ResyncMessage,
     ) {
-        if let Some(source) = self.attempt(joiner, attempt) {
+        if let Some(source) = self.attempt(cx, joiner, attempt) {
             source.handle_message(cx, message);
         }
     }
@@ -261,7 +267,7 @@ impl Sources {
         query: SourceQuery,
         answer: Answer,
     ) {
-        if let Some(source) = self.attempt(joiner, attempt) {
+        if let Some(source) = self.attempt(cx, joiner, attempt) {
             source.handle_answer(cx, query, answer);
         }
     }

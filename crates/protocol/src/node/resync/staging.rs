@@ -15,15 +15,17 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use super::map_transfer::{MapTransfer, SEALED_MAP_MAX};
+use super::staged_snapshots::StagedSnapshots;
 use crate::dirty::blocks::DirtyBlocks;
 use crate::dirty::{DirtyMap, MapPart, SealedState};
+use crate::log::snapshots::Snapshots;
 use crate::mutants::{self, Mutant};
 use crate::node::durable_state::DurableReplica;
 use crate::node::lacking::Lacking;
 use crate::types::config::{LogPoint, Seal};
 use crate::types::extent::Piece;
 use crate::types::extent_set::ExtentSet;
-use crate::types::ids::{NodeId, VolumeId};
+use crate::types::ids::{GroupId, NodeId, VolumeId};
 use crate::types::position::Index;
 use crate::types::resync::{Attempt, ChunkId, ResumePoint, StagingId};
 use crate::types::scrub::Rescrub;
@@ -45,6 +47,8 @@ pub enum StagingStep {
     Delete(VolumeId),
     /// Frees a layer that a promotion has abandoned.
     Discard,
+    /// Moves the staged layers to match the source's snapshots, which invalidates any seal.
+    Follow(Snapshots),
 }
 
 /// How many attempts' resume points a layer remembers. A source with an older resume point must
@@ -64,7 +68,7 @@ pub(in crate::node) struct Staging {
     pub(in crate::node) fed_by: Option<NodeId>,
     /// What the copy will lack once the layer has been admitted.
     pub(in crate::node) lacking: Lacking,
-    /// The volumes that have chunks in this layer, or in one that was set aside.
+    /// The volumes that have chunks or snapshots in this layer, or in one that was set aside.
     volumes: BTreeSet<VolumeId>,
     /// If layers have been set aside, the attempt that last added to one.
     set_aside: Option<Attempt>,
@@ -75,6 +79,7 @@ pub(in crate::node) struct Staging {
     /// The parts of other replicas' dirty maps that have arrived.
     inherited: BTreeMap<NodeId, DirtyBlocks>,
     sealed: Option<Box<SealedState>>,
+    pub(super) snapshots: StagedSnapshots,
     /// The sectors of the image that the [search](super::abandoned) of an abandoned layer is reading,
     /// without those that have been written since the read began.
     #[serde(skip)]
@@ -119,6 +124,13 @@ impl Staging {
         self.resume_points.back().map_or(ChunkId(0), |end| end.chunk)
     }
 
+    fn follow(&mut self, snapshots: &Snapshots, group: GroupId, changes: &mut Vec<Change>) {
+        if self.snapshots.followed != *snapshots {
+            self.snapshots.follow(snapshots, group, &mut self.lacking, changes);
+            self.volumes.extend(snapshots.contents().map(|(_, volume, _)| volume));
+        }
+    }
+
     fn advance_to(&mut self, resume_point: ResumePoint) {
         self.resume_points.pop_back_if(|end| end.attempt == resume_point.attempt);
         self.resume_points.push_back(resume_point);
@@ -134,6 +146,7 @@ impl DurableReplica {
             StagingStep::Begin { committed, .. } => return self.check_commit(*committed),
             StagingStep::Chunk { pieces, .. } => in_range(pieces.iter().map(Piece::extent))?,
             StagingStep::MapPart(part) => part.validate()?,
+            StagingStep::Follow(snapshots) => snapshots.validate()?,
             StagingStep::Seal(_, state) => state.validate()?,
             StagingStep::Delete(_) | StagingStep::Discard => {}
         }
@@ -161,7 +174,7 @@ impl DurableReplica {
                         false => staging.lacking.note_readable(*volume, piece.extent()),
                     }
                 }
-                staging.volumes.insert(*volume);
+                staging.volumes.insert(staging.snapshots.followed.volume_of(*volume));
                 let (volume, pieces) = (image(volume), pieces.clone());
                 if mutants::active(Mutant::ResyncInPlace) {
                     return changes.extend(
@@ -170,7 +183,11 @@ impl DurableReplica {
                             .map(|piece| Change::Write { volume, piece: piece.into() }),
                     );
                 }
-                changes.push(Change::Stage { volume, pieces });
+                changes.push(staging.snapshots.stage(volume, pieces));
+            }
+            (StagingStep::Follow(snapshots), Some(staging)) => {
+                staging.sealed = None;
+                staging.follow(snapshots, group, changes);
             }
             (StagingStep::MapPart(part), Some(staging)) => {
                 staging.sealed = None;
@@ -182,12 +199,16 @@ impl DurableReplica {
                 staging.inherited.entry(part.absent).and_modify(|it| it.extend(&part.blocks));
             }
             (StagingStep::Seal(seal, state), Some(staging)) => {
+                staging.follow(state.log.snapshots(), group, changes);
                 staging.sealed = Some(state.clone());
                 self.acceptor.take_seal(*seal);
             }
             (StagingStep::Delete(volume), Some(staging)) => {
                 staging.sealed = None;
                 staging.volumes.remove(volume);
+                staging.snapshots.remove_volume(*volume);
+                let snapshots = self.log.snapshots().images_of(*volume);
+                changes.extend(snapshots.map(|it| Change::Unpin { snapshot: image(&it) }));
                 if !mutants::active(Mutant::DropUnmarked) {
                     self.log.delete_early(*volume);
                 }
@@ -205,6 +226,20 @@ impl DurableReplica {
         });
         let all = self.dirty_logs.values_mut().map(|it| &mut it.dirty).chain(staged);
         all.flat_map(DirtyBlocks::maps_mut).flat_map(DirtyMap::bitmaps_mut)
+    }
+
+    /// The layer, if a source with these `snapshots` [can resume](Staging::can_resume) it.
+    pub(super) fn layer_to_resume(
+        &self,
+        source: NodeId,
+        id: StagingId,
+        staged: Option<ResumePoint>,
+        snapshots: &Snapshots,
+    ) -> Option<&Staging> {
+        self.staging.as_ref().filter(|it| {
+            it.can_resume(source, id, staged)
+                && it.snapshots.can_follow(self.log.snapshots(), snapshots)
+        })
     }
 
     /// Whether the old image or the staged layer may hold something of `volume`.
@@ -236,6 +271,7 @@ impl DurableReplica {
             volumes: old.map(|it| it.volumes).unwrap_or_default(),
             set_aside,
             sealed: None,
+            snapshots: StagedSnapshots::begin(self.log.snapshots()),
             unchanged: ExtentSet::default(),
         });
     }
@@ -256,8 +292,14 @@ impl DurableReplica {
 
     /// Makes the sealed layer part of the image, and replaces the log with the source's sealed state.
     pub(in crate::node) fn admit_staged(&mut self, changes: &mut Vec<Change>) {
-        let Some(Staging { mut volumes, lacking, mut inherited, sealed: Some(state), .. }) =
-            self.staging.take()
+        let Some(Staging {
+            mut volumes,
+            lacking,
+            mut inherited,
+            sealed: Some(state),
+            snapshots,
+            ..
+        }) = self.staging.take()
         else {
             unreachable!("a seal without a sealed layer");
         };
@@ -270,6 +312,8 @@ impl DurableReplica {
             dirty_log.dirty = blocks;
             dirty_logs.insert(absent, dirty_log);
         }
+        let replaced = self.log.snapshots().images().filter(|it| !snapshots.shared.contains(it));
+        changes.extend(replaced.map(|it| Change::Unpin { snapshot: self.image(it) }));
         changes.push(Change::AdmitStaged { group: self.layout.group });
         volumes.extend(self.log.volumes().keys());
         let gone = volumes.into_iter().filter(|volume| !log.volumes().contains_key(volume));

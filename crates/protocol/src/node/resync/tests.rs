@@ -42,6 +42,7 @@ fn as_survivor(test: impl FnOnce(&mut Cx, Config)) {
         volumes: Vec::new(),
         deleted_volumes: Vec::new(),
         given_up_volumes: Vec::new(),
+        snapshots: Default::default(),
         fences: Vec::new(),
         verify: 0,
         scrub_period: crate::types::scrub::DEFAULT_PERIOD,
@@ -78,6 +79,7 @@ fn queued_chunks_are_dropped_when_their_attempt_ends() {
         );
         let mut source = Source::start(cx, OTHER, view_nonce);
         let begun = ResyncMessage::Begun {
+            shared: Default::default(),
             reached: ChunkId(0),
             room: u64::MAX,
             set_aside: 0,
@@ -101,6 +103,7 @@ fn a_range_that_was_trimmed_block_by_block_is_sent_in_valid_chunks() {
         dirty.add(blocks::BlockKind::Zeros, VOLUME, all);
         let mut source = Source::start(cx, OTHER, view_nonce);
         let begun = ResyncMessage::Begun {
+            shared: Default::default(),
             reached: ChunkId(0),
             room: u64::MAX,
             set_aside: 0,
@@ -134,6 +137,7 @@ fn a_lost_range_of_blocks_that_were_written_in_part_is_sent_in_valid_chunks() {
         }
         let mut source = Source::start(cx, OTHER, view_nonce);
         let begun = ResyncMessage::Begun {
+            shared: Default::default(),
             reached: ChunkId(0),
             room: u64::MAX,
             set_aside: 0,
@@ -165,6 +169,7 @@ fn a_chunk_that_follows_one_with_checksums_takes_no_more_blocks_than_one_of_data
         dirty.add(blocks::BlockKind::Zeros, VOLUME, all);
         let mut source = Source::start(cx, OTHER, view_nonce);
         let begun = ResyncMessage::Begun {
+            shared: Default::default(),
             reached: ChunkId(0),
             room: u64::MAX,
             set_aside: 0,
@@ -203,7 +208,15 @@ fn a_second_export_ignores_what_was_read_for_the_first() {
         assert!(!joiner.export_whole_image(cx));
         let (basis, volumes) = (Some(Basis::Store), [VOLUME].into());
         let lost = LostSectors::Listed(Vec::new());
-        let begin = ResyncMessage::Begin { config, staging, staged, basis, volumes, lost };
+        let begin = ResyncMessage::Begin {
+            config,
+            staging,
+            staged,
+            basis,
+            volumes,
+            lost,
+            snapshots: Default::default(),
+        };
         joiner.handle_message(cx, OTHER, Attempt(1), begin);
         assert!(!joiner.export_whole_image(cx));
         for (_, (_, purpose)) in std::mem::take(&mut cx.shared.queries.pending) {
@@ -307,6 +320,7 @@ fn a_joiner_that_cannot_save_diverged_data_gives_the_window_back() {
         let view_nonce = cx.shared.new_view_nonce();
         let mut source = Source::start(cx, OTHER, view_nonce);
         let begun = ResyncMessage::Begun {
+            shared: Default::default(),
             reached: ChunkId(0),
             room: u64::MAX,
             set_aside: 0,
@@ -336,7 +350,15 @@ fn send_as_lost(cx: &mut Cx, joiner: &mut Joiner, alone: &Config, attempt: Attem
     cx.record(Step::Acceptor(Box::new(AcceptorStep::Active(without))));
     let (basis, volumes) = (Some(Basis::Store), [VOLUME].into());
     let lost = LostSectors::Listed(Vec::new());
-    let begin = ResyncMessage::Begin { config, staging, staged, basis, volumes, lost };
+    let begin = ResyncMessage::Begin {
+        config,
+        staging,
+        staged,
+        basis,
+        volumes,
+        lost,
+        snapshots: Default::default(),
+    };
     let pieces = vec![Piece { offset: 0, content: Content::Lost(BLOCK) }];
     let chunk =
         ResyncMessage::Chunk { id: ChunkId(1), volume: VOLUME, pieces, sums: Vec::new(), needs: 0 };

@@ -22,6 +22,7 @@ mod order;
 mod reads;
 mod repair;
 mod service;
+mod snapshot;
 mod verify;
 mod writes;
 
@@ -34,6 +35,7 @@ pub(super) use self::reads::{ClientQuery, answer_caller};
 pub(super) use self::repair::Damage;
 use self::repair::Repairer;
 use self::service::Service;
+use self::snapshot::Taking;
 use self::verify::Verifier;
 use self::writes::Author;
 use super::durable_state::Step;
@@ -97,6 +99,7 @@ pub(super) struct OpenView {
     /// shows has been tried.
     unsent_digests: Option<(Index, Digests)>,
     verifier: Verifier,
+    taking: Option<Box<Taking>>,
 }
 
 impl OpenView {
@@ -146,6 +149,7 @@ impl OpenView {
             repairer: Repairer::default(),
             unsent_digests: None,
             verifier: Verifier::resume(&cx.durable.log),
+            taking: None,
         })
     }
 
@@ -228,7 +232,11 @@ impl OpenView {
         }
         match message {
             ViewMessage::Forward(forward) if self.downstream.contains(&from) => {
-                self.handle_forward(cx, from, forward)
+                if !self.is_held() {
+                    self.handle_forward(cx, from, forward)
+                } else if self.defer(from, forward) > FORWARDED_MAX {
+                    return Err(OutOfStep);
+                }
             }
             ViewMessage::Numbered(serial, index, place) if index == next => {
                 self.handle_verdict(cx, serial, Ok(place))?
@@ -311,20 +319,23 @@ impl OpenView {
         for (position, entry) in cx.durable.log.unapplied().take_while(|(at, _)| at.index <= limit)
         {
             self.repairer.exclude_written(entry);
-            if let Entry::Compare { volume, from } = *entry
-                && position.view == self.id
-            {
-                comparison = Some((position.index, volume, from));
-                break;
-            }
+            comparison = Some(match *entry {
+                _ if position.view != self.id => continue,
+                Entry::Compare { volume, from } => (position.index, volume, None, from),
+                Entry::CompareLayer { image, parent, from } => {
+                    (position.index, image, Some(parent), from)
+                }
+                _ => continue,
+            });
+            break;
         }
         let was_wanted = cx.durable.rescrub == Rescrub::Wanted;
         cx.record(Step::Commit(comparison.map_or(limit, |(index, ..)| index)));
         self.follows_layout &= was_wanted || cx.durable.rescrub != Rescrub::Wanted;
         self.service.note_verdicts(&cx.durable.verdicts);
-        if let Some((index, volume, from)) = comparison {
+        if let Some((index, volume, parent, from)) = comparison {
             let purpose = Purpose::View(self.id, ViewQuery::Compare(index, volume, from));
-            cx.query(verify::digest_query(cx, volume, from), purpose);
+            cx.query(verify::digest_query(cx, volume, parent, from), purpose);
         }
     }
 
@@ -394,6 +405,8 @@ impl OpenView {
             .chain(given_up.iter().copied())
             .filter(|volume| !log.is_deleted(**volume));
         let deletions = to_delete.map(|volume| Entry::Delete { volume: *volume });
+        let snapshots = layout.snapshots.deleted.iter().filter(|order| log.has_snapshot(**order));
+        let deletions = deletions.chain(snapshots.copied().map(Entry::DeleteSnapshot));
         // Fences come first, so that a volume that is created exclusive is never shared.
         for entry in fences.chain(resizes).chain(deletions).collect::<Vec<_>>() {
             self.append(cx, entry);

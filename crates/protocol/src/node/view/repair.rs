@@ -287,7 +287,8 @@ impl OpenView {
         let Some(at) = self.repairer.in_progress.iter().position(is_answered) else { return 0 };
         let mut job = self.repairer.take_answered(cx.now, at);
         cx.durable.log.unapplied().for_each(|(_, entry)| job.exclude(entry));
-        let exists = cx.durable.log.volumes().contains_key(&job.volume);
+        let exists =
+            cx.durable.log.has_image(job.volume) && !cx.durable.log.is_deleting(job.volume);
         let wanted =
             |piece: &Piece| Vec::from_iter(job.extents.iter().filter_map(|it| piece.clip(*it)));
         let (lost, good): (Vec<_>, Vec<_>) =

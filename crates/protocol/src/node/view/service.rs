@@ -346,7 +346,9 @@ impl OpenView {
             }
         }
         // A lease is renewed for all groups at once, without waking them, so this one must poll.
-        let wanted = !service.new_writes.iter().all(FairQueue::is_empty) || self.reads.has_new();
+        let wanted = !service.new_writes.iter().all(FairQueue::is_empty)
+            || self.reads.has_new()
+            || cx.durable.layout.snapshots.take.is_some();
         let has_changes_to_log = self.sequencer == cx.shared.id
             || !cx.durable.log.deleted_early().is_empty()
             || cx.durable.rescrub == Rescrub::Wanted;
@@ -378,6 +380,9 @@ impl OpenView {
     pub(in crate::node) fn admit_writes(&mut self, cx: &mut Cx, class: Class, refuse_data: bool) {
         // Each view has windows of its own, so they bound the tail only if it starts empty.
         if cx.durable.log.unapplied().next().is_some_and(|(first, _)| first.view < self.id) {
+            return;
+        }
+        if self.is_held() {
             return;
         }
         let mut admitted_bytes = 0;

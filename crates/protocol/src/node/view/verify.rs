@@ -7,11 +7,15 @@
 //! A member that finds bad checksums answers only after it has tried to repair them, so a pass
 //! never runs ahead of its repairs. The sequencer then has those blocks compared again, and counts
 //! a block as repaired only if every replica can read it by then.
+//!
+//! Of an image that has a parent, each member reads only its layer. Resyncs and repairs can leave members
+//! with different blocks there, so where their lists differ, the next step reads the whole image.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::OpenView;
+use crate::log::scrub_order::ScrubStep;
 use crate::log::{Entry, Log};
 use crate::node::shared::Cx;
 use crate::types::extent::BLOCK;
@@ -31,15 +35,29 @@ const QUEUED_BLOCKS: u32 = 4 * STEP_BLOCKS;
 const STEP_BLOCKS_MIN: u32 = 8;
 
 /// Members may read different amounts, since a step counts only as far as all have read.
-pub(super) fn digest_query(cx: &Cx, volume: VolumeId, from: u64) -> Query<VolumeId> {
+pub(super) fn digest_query(
+    cx: &Cx,
+    volume: VolumeId,
+    parent: Option<VolumeId>,
+    from: u64,
+) -> Query<VolumeId> {
     let share = QUEUED_BLOCKS / (cx.shared.queries.scrub_steps + 1);
-    Query::Digest { volume, from, limit: share.clamp(STEP_BLOCKS_MIN, STEP_BLOCKS) }
+    let limit = share.clamp(STEP_BLOCKS_MIN, STEP_BLOCKS);
+    match parent {
+        Some(since) => Query::DigestWritten { volume, since, from, limit },
+        None => Query::Digest { volume, from, limit },
+    }
 }
 
 /// A step whose answers the sequencer is collecting.
+#[derive(Default)]
 struct Comparison {
     index: Index,
-    volume: VolumeId,
+    image: VolumeId,
+    is_of_layer: bool,
+    /// The version of the snapshots by which the step was chosen.
+    snapshots: Index,
+    scrubbed_before: u64,
     digests: BTreeMap<NodeId, Digests>,
 }
 
@@ -66,6 +84,8 @@ pub(super) struct Verifier {
     /// Blocks at or after the cursor, each with the members that have tried to repair it. They are
     /// compared again.
     damaged: BTreeMap<(VolumeId, u64), BTreeSet<NodeId>>,
+    /// Whether the members' layers differ at the cursor.
+    needs_whole_image: bool,
     schedule: Option<Schedule>,
 }
 
@@ -82,11 +102,17 @@ impl Verifier {
 
     fn new(state: &ScrubState) -> Verifier {
         let state = Box::new(*state);
-        Verifier { state, comparison: None, damaged: BTreeMap::new(), schedule: None }
+        Verifier {
+            state,
+            comparison: None,
+            damaged: BTreeMap::new(),
+            needs_whole_image: false,
+            schedule: None,
+        }
     }
 
     /// Adds a step to the findings, as far as the first block that has to be compared again.
-    fn tally(&mut self, Comparison { volume, digests, .. }: Comparison) {
+    fn tally(&mut self, Comparison { image: volume, is_of_layer, digests, .. }: Comparison) {
         let mut blocks = BTreeMap::<u64, Vec<_>>::new();
         for (block, fingerprint) in digests.values().flat_map(|digests| &digests.blocks) {
             blocks.entry(*block).or_default().push(*fingerprint);
@@ -99,6 +125,9 @@ impl Verifier {
                 }
             }
         }
+        let uneven = blocks.range(..end).find(|(_, it)| is_of_layer && it.len() < digests.len());
+        self.needs_whole_image = uneven.is_some();
+        let end = uneven.map_or(end, |(block, _)| *block);
         let findings = &mut self.state.findings;
         let mut still_damaged = 0;
         for (_, listed) in blocks.range(..end) {
@@ -116,7 +145,7 @@ impl Verifier {
         let compared_again =
             self.damaged.extract_if((volume, 0)..(volume, end), |_, _| true).count();
         findings.blocks_repaired += compared_again as u64 - still_damaged;
-        self.state.cursor = (volume, end);
+        self.state.cursor.1 = end;
     }
 }
 
@@ -149,7 +178,7 @@ impl OpenView {
         if state.accept_request(cx.durable.layout.verify) {
             damaged.clear();
         }
-        if state.is_urgent() || in_lap || !damaged.is_empty() {
+        if state.is_urgent() || in_lap || !damaged.is_empty() || self.verifier.needs_whole_image {
             match may_serve {
                 true => self.begin_step(cx),
                 false => cx.wake_at(cx.now + LEASE),
@@ -209,25 +238,43 @@ impl OpenView {
 
     fn begin_step(&mut self, cx: &mut Cx) {
         let Verifier { state, damaged, .. } = &mut self.verifier;
+        let scrubbed_before = cx.durable.log.scrubbed_bytes(state);
         let copies = self.others.len() as u32 + 1;
         let fewest = &mut state.findings.copies;
         *fewest = if *fewest == 0 { copies } else { copies.min(*fewest) };
-        let next = state.next_step(cx.durable.log.volumes());
+        let next = cx.durable.log.next_scrub_step(state);
         // Blocks of any other volume were in one that has been deleted since.
-        damaged.retain(|(volume, _), _| next.is_some_and(|next| next.0 == *volume));
-        let Some((volume, from)) = next else {
+        damaged.retain(|(volume, _), _| next.is_some_and(|next| next.link.image == *volume));
+        let Some(ScrubStep { volume, link, from }) = next else {
             // The volumes that were left have been deleted, or there never were any.
             let is_empty = cx.durable.log.volumes().is_empty();
             return self.save_progress(cx, if is_empty { u64::MAX } else { 0 });
         };
-        let index = self.append(cx, Entry::Compare { volume, from });
-        self.verifier.comparison = Some(Comparison { index, volume, digests: BTreeMap::new() });
+        (state.cursor, state.level) = ((volume, from), Some(link.level));
+        let (image, parent) =
+            (link.image, link.parent.filter(|_| !self.verifier.needs_whole_image));
+        let entry = match parent {
+            Some(parent) => Entry::CompareLayer { image, parent, from },
+            None => Entry::Compare { volume: image, from },
+        };
+        self.verifier.comparison = Some(Comparison {
+            index: self.append(cx, entry),
+            image,
+            is_of_layer: parent.is_some(),
+            snapshots: cx.durable.log.snapshots().version(),
+            scrubbed_before,
+            digests: BTreeMap::new(),
+        });
     }
 
     fn finish_step(&mut self, cx: &mut Cx, step: Comparison) {
-        let before = self.verifier.state.scrubbed_bytes(cx.durable.log.volumes());
-        self.verifier.tally(step);
-        let after = self.verifier.state.scrubbed_bytes(cx.durable.log.volumes());
+        let before = step.scrubbed_before;
+        // The image may have had another layer by the time that it was read.
+        match step.snapshots == cx.durable.log.snapshots().version() {
+            true => self.verifier.tally(step),
+            false => self.verifier.damaged.clear(),
+        }
+        let after = cx.durable.log.scrubbed_bytes(&self.verifier.state);
         self.save_progress(cx, after.saturating_sub(before));
     }
 
@@ -238,7 +285,7 @@ impl OpenView {
             let start = if state.is_urgent() { cx.now } else { schedule.due };
             Schedule { due: start + schedule.pause_for(bytes), ..schedule }
         });
-        if state.next_step(cx.durable.log.volumes()).is_none() {
+        if cx.durable.log.next_scrub_step(state).is_none() {
             state.finish_pass();
         }
         let entry = Entry::Scrubbed(state.clone());
@@ -262,19 +309,19 @@ mod tests {
         let digests =
             |all: [_; 4]| Digests { blocks: (0..).zip(all).skip(from).collect(), next: 4 };
         let digests = (0..).map(NodeId).zip(copies.map(digests)).collect();
-        verifier.tally(Comparison { index: Index(1), volume: VOLUME, digests });
+        verifier.tally(Comparison { image: VOLUME, digests, ..Comparison::default() });
     }
 
     #[test]
     fn a_block_counts_as_repaired_only_if_a_second_comparison_finds_it_good() {
         let mut verifier = Verifier::new(&ScrubState::default());
         compare(&mut verifier, [[GOOD, GOOD, GOOD, None], [GOOD, None, None, None]]);
-        assert_eq!(verifier.state.cursor, (VOLUME, 1));
+        assert_eq!(verifier.state.cursor.1, 1);
         assert_eq!(verifier.state.findings.blocks_repaired, 0);
 
         compare(&mut verifier, [[GOOD, GOOD, GOOD, None], [GOOD, GOOD, None, None]]);
         let found = verifier.state.findings;
-        assert_eq!(verifier.state.cursor, (VOLUME, 4));
+        assert_eq!(verifier.state.cursor.1, 4);
         assert_eq!(found.blocks_compared, 4);
         assert_eq!((found.blocks_repaired, found.blocks_unrepaired, found.blocks_lost), (1, 1, 1));
     }
@@ -285,7 +332,7 @@ mod tests {
         let ahead = Digests { blocks: vec![(0, GOOD), (1, None)], next: 2 };
         let behind = Digests { blocks: vec![(0, GOOD)], next: 1 };
         let digests = [(NodeId(0), ahead), (NodeId(1), behind)].into();
-        verifier.tally(Comparison { index: Index(1), volume: VOLUME, digests });
+        verifier.tally(Comparison { image: VOLUME, digests, ..Comparison::default() });
         compare(&mut verifier, [[GOOD; 4], [GOOD, None, GOOD, GOOD]]);
         compare(&mut verifier, [[GOOD; 4]; 2]);
         let found = verifier.state.findings;

@@ -53,7 +53,9 @@ impl OpenView {
     /// Numbers, forwards or refuses the writes that need wait no longer.
     pub(super) fn release_writes(&mut self, cx: &mut Cx) {
         let mut position = 0;
-        while let Some((mut it, verdict)) = self.order.release(cx.now, &mut position) {
+        while !self.is_held()
+            && let Some((mut it, verdict)) = self.order.release(cx.now, &mut position)
+        {
             if let Author::Gateway(admitted) = &mut it.author {
                 admitted.at = cx.now;
             }

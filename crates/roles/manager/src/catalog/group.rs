@@ -298,6 +298,7 @@ impl Group {
             scrub_period: self.scrub_period(),
             resync: ResyncPolicy { priority: self.priority, paused: self.resync_paused },
             vacating: self.vacating.clone(),
+            snapshots: Default::default(),
         }
     }
 

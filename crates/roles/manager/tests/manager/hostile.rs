@@ -314,6 +314,7 @@ fn invented(key: GroupKey, volume: VolumeId) -> Layout {
         volumes: vec![VolumeSpec { id: volume, shard, size: MIB }],
         deleted_volumes: Vec::new(),
         given_up_volumes: Vec::new(),
+        snapshots: Default::default(),
         fences: Vec::new(),
         verify: 0,
         scrub_period: DEFAULT_PERIOD,

@@ -13,7 +13,7 @@ use twinsite_protocol::types::layout::{Layout, Placement, Resume, ResyncLimit, V
 use twinsite_protocol::types::status::ReplicaStatus;
 use twinsite_protocol::witness::{Recollection, WitnessInput};
 
-use super::mover;
+use super::{mover, snapshots};
 use crate::agenda::{Agenda, Time, ms};
 use crate::coverage::Mark;
 use crate::evidence::{Evidence, Volume};
@@ -46,11 +46,16 @@ enum Task {
     Move,
     /// Tell a gateway where the copies are by then.
     Direct(GatewayId),
+    /// Take or delete a snapshot.
+    Snapshot,
 }
 
 impl Manager {
-    pub(crate) fn new(scenario: &Scenario) -> Manager {
+    pub(crate) fn new(scenario: &Scenario, takes_snapshots: bool) -> Manager {
         let mut agenda = Agenda::default();
+        if takes_snapshots {
+            agenda.add(ms(1500), Task::Snapshot);
+        }
         if scenario.is_stormy() {
             agenda.add(ms(2500), Task::Chore);
         }
@@ -129,6 +134,16 @@ impl Manager {
             Some(Task::Chore) if world.now < evidence.scenario.storm.end => {
                 self.agenda.add(world.now + world.rng.within(ms(100)..=ms(7000)), Task::Chore);
                 self.chore(world, evidence);
+            }
+            Some(Task::Snapshot) => {
+                let is_taking = evidence.layouts.iter().any(|it| it.snapshots.take.is_some());
+                if world.now < evidence.scenario.storm.end + ms(1000) || is_taking {
+                    self.agenda
+                        .add(world.now + world.rng.spread(ms(60)..=ms(2000)), Task::Snapshot);
+                    if let Some(group) = snapshots::chore(world, evidence) {
+                        self.publish(world, evidence, group);
+                    }
+                }
             }
             Some(Task::Move) => self.move_copies(world, evidence),
             Some(Task::Direct(gateway)) => direct(world, evidence, gateway),
@@ -341,9 +356,10 @@ impl Manager {
         self.agenda.add(world.now + world.rng.within(ms(100)..=ms(6000)), Task::Brief(node));
     }
 
-    pub(super) fn publish(&mut self, world: &mut World, evidence: &mut Evidence, group: GroupId) {
+    pub(crate) fn publish(&mut self, world: &mut World, evidence: &mut Evidence, group: GroupId) {
         let layout = &mut evidence.layouts[group.0 as usize];
         layout.revision += 1;
+        evidence.snapshots.sizes.extend(layout.volumes.iter().map(|it| (it.id, it.size)));
         trace!(world, "manager", "{layout:?}");
         for node in world.topology.nodes() {
             self.brief_soon(world, evidence, node);

@@ -5,6 +5,7 @@ mod failovers;
 mod hosts;
 mod manager;
 mod mover;
+pub(crate) mod snapshots;
 pub(crate) mod sockets;
 
 pub(crate) use self::clients::Clients;

@@ -365,13 +365,17 @@ pub(crate) fn at_end(world: &mut World, evidence: &Evidence, group: GroupId) -> 
     Ok(())
 }
 
-/// Whether a node runs, has a copy of every group, and can read all their volumes from its own store.
+/// Whether a node runs, has a copy of every group, and can read all their volumes and snapshots from
+/// its own store.
 pub(crate) fn is_readable(world: &mut World, evidence: &Evidence, node: NodeId) -> bool {
     evidence.groups().all(|group| {
         evidence.copy(group, node).is_some_and(|copy| {
             let mut volumes = copy.volumes.iter();
             volumes.all(|&(volume, len)| {
-                world.is_readable(node, ImageId { group, volume }, Extent { offset: 0, len })
+                let images = copy.snapshots.iter().map(|mark| mark.id.image_of(volume));
+                images.chain([volume]).all(|volume| {
+                    world.is_readable(node, ImageId { group, volume }, Extent { offset: 0, len })
+                })
             })
         })
     })

@@ -10,6 +10,7 @@ mod membership;
 mod register;
 mod replies;
 pub(crate) mod sector;
+mod snapshots;
 mod unreadable;
 mod watermarks;
 
@@ -28,6 +29,8 @@ pub(crate) use self::image::Image;
 pub(crate) use self::inquest::Inquest;
 pub(crate) use self::membership::{Membership, Reign, may_be_set_aside};
 use self::replies::Replies;
+use self::snapshots::Snapshots;
+pub(crate) use self::snapshots::{Ordered, SnapshotImage};
 use self::unreadable::Unreadable;
 use self::watermarks::Watermarks;
 use crate::agenda::Time;
@@ -73,6 +76,7 @@ pub(crate) struct Evidence {
     pub(crate) full: Fullness,
     pub(crate) replies: Replies,
     pub(crate) watermarks: Watermarks,
+    pub(crate) snapshots: Snapshots,
     unreadable: Unreadable,
     /// Each time that bits rotted, and where.
     pub(crate) rot: Vec<(Time, NodeId)>,
@@ -105,6 +109,7 @@ impl Evidence {
             full: Fullness::default(),
             replies: Replies::default(),
             watermarks: Watermarks::default(),
+            snapshots: Snapshots::default(),
             unreadable: Unreadable::default(),
             rot: Vec::new(),
             wiped_in_calamity: Vec::new(),

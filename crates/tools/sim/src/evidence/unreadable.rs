@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use twinsite_protocol::types::extent::{BLOCK, Extent, SECTOR};
 use twinsite_protocol::types::ids::{GroupId, NodeId, Peer, VolumeId};
 
-use super::Evidence;
 use super::image::Image;
 use super::sector::{Value, sectors};
+use super::{Evidence, SnapshotImage};
 use crate::agenda::Time;
 use crate::world::World;
 
@@ -21,6 +21,7 @@ impl Evidence {
     /// To be called whenever a disk has been harmed or a shard has lost a member.
     pub(crate) fn note_unreadable(&mut self, world: &mut World) {
         for group in self.groups().filter(|_| !self.rot.is_empty()).collect::<Vec<_>>() {
+            self.note_unreadable_snapshots(world, group);
             let mut readable = BTreeSet::new();
             for member in &self.membership(group).newest().members {
                 readable.extend(self.readable_at(world, group, member.node));
@@ -37,6 +38,42 @@ impl Evidence {
         }
     }
 
+    fn note_unreadable_snapshots(&mut self, world: &mut World, group: GroupId) {
+        if self.snapshots.ordered.is_empty() {
+            return;
+        }
+        let (mut readable, mut sizes) = (BTreeSet::new(), BTreeMap::new());
+        for node in world.topology.nodes() {
+            let counts = self.membership(group).newest().has(node) && self.is_sound(group, node);
+            let asks_store = self.has_rotted(node) && world.is_up(Peer::Node(node));
+            let mut salvage = world.salvage(node);
+            salvage.settle(group);
+            for SnapshotImage { id, sectors, .. } in SnapshotImage::all(&mut salvage, group) {
+                sizes.insert(id.volume, sectors.len());
+                for (sector, value) in sectors.into_iter().enumerate().filter(|_| counts) {
+                    let extent = Extent { offset: sector as u64 * SECTOR, len: SECTOR };
+                    if value != Value::Lost && (!asks_store || world.is_readable(node, id, extent))
+                    {
+                        readable.insert((id.volume, sector));
+                    }
+                }
+            }
+        }
+        let all = sizes.into_iter().flat_map(|(image, len)| (0..len).map(move |it| (image, it)));
+        let lost = all.filter(|it| !readable.contains(it));
+        self.snapshots.unreadable.extend(lost.map(|(image, it)| (image, it / SECTORS_IN_BLOCK)));
+    }
+
+    /// Whether the members have all lacked the sector, in the snapshot or in its volume.
+    pub(crate) fn may_be_lost_in(&self, image: &SnapshotImage, sector: usize) -> bool {
+        self.snapshots.unreadable.contains(&(image.id.volume, sector / SECTORS_IN_BLOCK))
+            || self.unreadable.0.contains_key(&(image.volume, sector))
+    }
+
+    fn is_sound(&self, group: GroupId, node: NodeId) -> bool {
+        !self.harmed.contains(&(node, group)) && !self.omitted.contains_key(&(node, group))
+    }
+
     /// The sectors that a sound member can read now, and could after a restart.
     fn readable_at(
         &self,
@@ -44,7 +81,7 @@ impl Evidence {
         group: GroupId,
         node: NodeId,
     ) -> Vec<(VolumeId, usize)> {
-        if self.harmed.contains(&(node, group)) || self.omitted.contains_key(&(node, group)) {
+        if !self.is_sound(group, node) {
             return Vec::new();
         }
         // Recovery can hide rot, by writing again.

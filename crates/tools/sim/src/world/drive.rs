@@ -154,7 +154,10 @@ impl World {
                 if let StoreOp::Change(Change::AdmitStaged { group }) = op {
                     self.notices.push_back(Notice::Admitted(node, group));
                 }
-                if let StoreOp::Change(Change::Stage { volume, pieces }) = &op {
+                if let StoreOp::Change(
+                    Change::Stage { volume, pieces } | Change::StageSnapshot { volume, pieces, .. },
+                ) = &op
+                {
                     self.notices.push_back(Notice::Staged(node, *volume, pieces.clone()));
                 }
                 engine.perform(op);

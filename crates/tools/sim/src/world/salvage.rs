@@ -1,8 +1,9 @@
 //! Reading a copy of a node's disk, with no node running on it.
 
+use twinsite_protocol::log::snapshots::Snapshots;
 use twinsite_protocol::node::{Node, NodeOptions, Record, Step};
 use twinsite_protocol::types::config::TailLimit;
-use twinsite_protocol::types::extent::{Extent, Piece};
+use twinsite_protocol::types::extent::{Extent, Piece, VOLUME_SIZE_MAX};
 use twinsite_protocol::types::fence::FencePolicy;
 use twinsite_protocol::types::ids::{GroupId, NodeId, VolumeId};
 use twinsite_protocol::types::position::Index;
@@ -52,6 +53,20 @@ impl Salvage {
 
     pub(crate) fn volumes(&self, group: GroupId) -> Vec<VolumeId> {
         self.recovered.durable_state.volumes(group)
+    }
+
+    pub(crate) fn snapshots(&self, group: GroupId) -> Snapshots {
+        self.recovered.durable_state.snapshots(group)
+    }
+
+    /// The blocks that an image does not share with an older one.
+    pub(crate) fn written(&mut self, volume: ImageId, since: VolumeId) -> Vec<Extent> {
+        let query =
+            Query::Written { volume, since, extent: Extent { offset: 0, len: VOLUME_SIZE_MAX } };
+        match self.recovered.store.read(query).answer(&mut self.disk) {
+            Ok(Answer::Written(written)) => written.runs.into_iter().map(|(run, _)| run).collect(),
+            other => panic!("a query of a sound disk was answered with {other:?}"),
+        }
     }
 
     pub(super) fn limit_tail(&mut self, group: GroupId, limit: TailLimit) {

@@ -62,6 +62,7 @@ pub(crate) fn layout(address: VolumeAddress, placements: Vec<Placement>) -> Layo
         volumes: Vec::new(),
         deleted_volumes: Vec::new(),
         given_up_volumes: Vec::new(),
+        snapshots: Default::default(),
         fences: Vec::new(),
         verify: 0,
         scrub_period: Duration::from_secs(2),

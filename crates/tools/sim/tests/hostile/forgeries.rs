@@ -52,6 +52,7 @@ fn resync(cluster: &mut Cluster, messages: &[ResyncMessage]) -> Vec<ResyncMessag
         basis: Some(Basis::Store),
         volumes: Default::default(),
         lost: Default::default(),
+        snapshots: Default::default(),
     };
     for victim in VICTIMS {
         for message in [&begin].into_iter().chain(messages) {

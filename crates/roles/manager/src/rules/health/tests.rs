@@ -71,6 +71,7 @@ impl Fixture {
                 scrub: None,
                 slowness: None,
                 within_reach: Vec::new(),
+                snapshots: Vec::new(),
                 unvouched: false,
                 repaired_bytes: 0,
                 completeness: Completeness::Whole,

@@ -1,0 +1,220 @@
+//! A shard's committed snapshots.
+//!
+//! Each volume has a **chain** of images: its snapshots, the oldest first, and then the volume itself.
+//! An image's **layer** is what has been written since its **parent**, the image before it. Taking or
+//! deleting a snapshot only gives layers to other images, and whatever is recorded by image follows
+//! the same [`Move`]s: the store, the dirty maps, the lost sectors and a joiner's staged layers.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::types::ids::VolumeId;
+use crate::types::position::Index;
+use crate::types::snapshot::{SNAPSHOTS_MAX, SnapshotMark, SnapshotOrder};
+use crate::types::validate::{self, VOLUMES_MAX, Validate, Validity, at_most, require};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Snapshots {
+    /// The oldest first.
+    taken: Vec<Arc<Snapshot>>,
+    /// The last entry that took or deleted one.
+    version: Index,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Snapshot {
+    mark: SnapshotMark,
+    /// The entry that took it.
+    index: Index,
+    /// With the sizes that they had then.
+    volumes: BTreeMap<VolumeId, u64>,
+}
+
+/// The layer of one image of `volume` goes to another, beneath what that has already.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Move {
+    pub(crate) volume: VolumeId,
+    /// The volume if a snapshot is taken, or else the snapshot that is deleted.
+    pub(crate) from: VolumeId,
+    pub(crate) to: VolumeId,
+}
+
+/// One image of a chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Link {
+    pub(crate) image: VolumeId,
+    pub(crate) parent: Option<VolumeId>,
+    /// The entry that took the parent, or zero. A layer keeps its level when it is moved, so a walk
+    /// down the levels keeps its place while snapshots come and go.
+    pub(crate) level: Index,
+}
+
+impl Snapshots {
+    pub(crate) fn version(&self) -> Index {
+        self.version
+    }
+
+    pub(crate) fn marks(&self) -> impl Iterator<Item = SnapshotMark> {
+        self.taken.iter().map(|snapshot| snapshot.mark)
+    }
+
+    pub(crate) fn has(&self, order: SnapshotOrder) -> bool {
+        self.marks().any(|mark| mark.order == order)
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        self.taken.len() >= SNAPSHOTS_MAX
+    }
+
+    /// Each volume of each snapshot with its size, the oldest snapshot first.
+    pub fn contents(&self) -> impl Iterator<Item = (SnapshotMark, VolumeId, u64)> {
+        let all = self.taken.iter();
+        all.flat_map(|it| it.volumes.iter().map(|(volume, size)| (it.mark, *volume, *size)))
+    }
+
+    pub(crate) fn images(&self) -> impl Iterator<Item = VolumeId> {
+        self.contents().map(|(mark, volume, _)| mark.id.image_of(volume))
+    }
+
+    /// Which of the [`contents`](Snapshots::contents) an image is, if any.
+    pub(crate) fn find(&self, image: VolumeId) -> Option<(SnapshotMark, VolumeId, u64)> {
+        self.taken.iter().find_map(|snapshot| {
+            let volume = snapshot.mark.id.volume_of(image);
+            Some((snapshot.mark, volume, *snapshot.volumes.get(&volume)?))
+        })
+    }
+
+    /// The volume in whose chain an image is.
+    pub(crate) fn volume_of(&self, image: VolumeId) -> VolumeId {
+        self.find(image).map_or(image, |(_, volume, _)| volume)
+    }
+
+    pub(crate) fn chain(&self, volume: VolumeId) -> impl Iterator<Item = Link> + Clone {
+        let snapshots = self.taken.iter().filter(move |it| it.volumes.contains_key(&volume));
+        let images = snapshots.map(move |it| (it.mark.id.image_of(volume), it.index));
+        images.chain([(volume, Index(0))]).scan((None, Index(0)), |before, (image, index)| {
+            let (parent, level) = std::mem::replace(before, (Some(image), index));
+            Some(Link { image, parent, level })
+        })
+    }
+
+    /// The chain without the volume itself.
+    pub(crate) fn images_of(&self, volume: VolumeId) -> impl Iterator<Item = VolumeId> {
+        self.chain(volume).filter_map(|link| link.parent)
+    }
+
+    /// The newest link that is not above `level`.
+    pub(crate) fn link_at(&self, volume: VolumeId, level: Index) -> Link {
+        let links = self.chain(volume).take_while(|link| link.level <= level);
+        links.last().expect("the first link has the lowest level")
+    }
+
+    pub(super) fn take(
+        &mut self,
+        index: Index,
+        mark: SnapshotMark,
+        volumes: &BTreeMap<VolumeId, u64>,
+    ) -> Vec<Move> {
+        if self.has(mark.order) || self.is_full() {
+            return Vec::new();
+        }
+        self.version = index;
+        self.taken.push(Arc::new(Snapshot { mark, index, volumes: volumes.clone() }));
+        let pin = |&volume| Move { volume, from: volume, to: mark.id.image_of(volume) };
+        volumes.keys().map(pin).collect()
+    }
+
+    pub(super) fn delete(&mut self, index: Index, order: SnapshotOrder) -> Vec<Move> {
+        let Some(at) = self.marks().position(|mark| mark.order == order) else { return Vec::new() };
+        self.version = index;
+        let gone = self.taken.remove(at);
+        let unpin = |&volume| Move {
+            volume,
+            from: gone.mark.id.image_of(volume),
+            to: self.link_at(volume, gone.index).image,
+        };
+        gone.volumes.keys().map(unpin).collect()
+    }
+
+    /// Takes a volume out of every snapshot, and returns the images that it had there.
+    pub(crate) fn remove_volume(&mut self, volume: VolumeId) -> Vec<VolumeId> {
+        let images = self.images_of(volume).collect();
+        for snapshot in self.taken.iter_mut().filter(|it| it.volumes.contains_key(&volume)) {
+            Arc::make_mut(snapshot).volumes.remove(&volume);
+        }
+        images
+    }
+
+    /// The moves that turn our chains into those of `target`. An image stays only if all that precede
+    /// it there do. Any other is deleted, and taken again if `target` has it.
+    pub(crate) fn moves_to(&self, target: &Snapshots) -> Vec<Move> {
+        let mut volumes = Vec::from_iter(self.contents().chain(target.contents()).map(|it| it.1));
+        volumes.sort_unstable();
+        volumes.dedup();
+        let mut moves = Vec::new();
+        for volume in volumes {
+            let mut wanted = target.images_of(volume).peekable();
+            for Link { image: to, parent, .. } in self.chain(volume) {
+                let gone = parent.filter(|parent| wanted.next_if_eq(parent).is_none());
+                moves.extend(gone.map(|from| Move { volume, from, to }));
+            }
+            moves.extend(wanted.map(|to| Move { volume, from: volume, to }));
+        }
+        moves
+    }
+}
+
+impl Validate for Snapshots {
+    fn validate(&self) -> Validity {
+        let Snapshots { taken, version } = self;
+        version.validate().and(at_most(taken.len(), SNAPSHOTS_MAX))?;
+        let indexes = [Index(0)].into_iter().chain(taken.iter().map(|it| it.index));
+        let ascend = indexes.chain([version.next()]).is_sorted_by(|one, next| one < next);
+        require(ascend, "snapshots are out of order")?;
+        for Snapshot { mark: _, index: _, volumes } in taken.iter().map(Arc::as_ref) {
+            at_most(volumes.len(), VOLUMES_MAX)?;
+            volumes.values().try_for_each(|size| validate::volume_size(*size))?;
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::types::snapshot::SnapshotId;
+
+    const VOLUME: VolumeId = VolumeId(0);
+
+    /// Each has its number as its order, its id, its index and the id of its one image.
+    fn table(numbers: &[u64]) -> Snapshots {
+        let mut table = Snapshots::default();
+        for &number in numbers {
+            let mark = SnapshotMark { order: SnapshotOrder(number), id: SnapshotId(number) };
+            table.take(Index(number), mark, &[(VOLUME, 512)].into());
+        }
+        table
+    }
+
+    #[test]
+    fn a_snapshot_is_kept_only_if_all_that_precede_it_in_the_target_are() {
+        let moves = |ours, theirs| {
+            let moves = table(ours).moves_to(&table(theirs));
+            Vec::from_iter(moves.iter().map(|it| (it.from.0, it.to.0)))
+        };
+        assert_eq!(moves(&[1, 2], &[1, 2]), []);
+        assert_eq!(moves(&[1, 2, 3], &[2, 4]), [(1, 2), (3, 0), (0, 4)]);
+        assert_eq!(moves(&[2], &[1, 2]), [(2, 0), (0, 1), (0, 2)]);
+    }
+
+    #[test]
+    fn a_level_follows_its_layer() {
+        let mut table = table(&[1, 2, 3]);
+        assert_eq!(table.link_at(VOLUME, Index(1)).image, VolumeId(2));
+        let moves = table.delete(Index(4), SnapshotOrder(2));
+        assert_eq!(moves, [Move { volume: VOLUME, from: VolumeId(2), to: VolumeId(3) }]);
+        assert_eq!(table.link_at(VOLUME, Index(1)).image, VolumeId(3));
+    }
+}

@@ -1,0 +1,45 @@
+//! The names of a group's snapshots.
+
+use serde::{Deserialize, Serialize};
+
+use crate::types::ids::{VolumeId, newtype};
+
+/// The most snapshots that a shard holds. A read may have to search a layer for each.
+pub const SNAPSHOTS_MAX: usize = 64;
+
+newtype! {
+    /// One order of the manager to take a snapshot. Drawn at random and never reused.
+    SnapshotOrder(u64)
+}
+
+newtype! {
+    /// One instant of a group. A node draws it for each try, so it never names two different contents,
+    /// even if an old layout has an order carried out again after a promotion.
+    SnapshotId(u64)
+}
+
+impl SnapshotId {
+    /// The id by which reads, repairs and resyncs name the volume as it is in this snapshot.
+    pub fn image_of(self, volume: VolumeId) -> VolumeId {
+        VolumeId(volume.0 ^ self.0)
+    }
+
+    /// The reverse of [`image_of`](SnapshotId::image_of).
+    pub fn volume_of(self, image: VolumeId) -> VolumeId {
+        self.image_of(image)
+    }
+}
+
+/// What a shard logs to take a snapshot. Shards that have logged the same mark have the same instant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SnapshotMark {
+    pub order: SnapshotOrder,
+    pub id: SnapshotId,
+}
+
+/// What the manager wants of a group's snapshots. One that it does not mention stays.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotOrders {
+    pub take: Option<SnapshotOrder>,
+    pub deleted: Vec<SnapshotOrder>,
+}

@@ -1,0 +1,61 @@
+//! An operator who takes and deletes snapshots, and the manager's part in that.
+
+use twinsite_protocol::types::ids::{GroupId, NodeId};
+use twinsite_protocol::types::snapshot::{SnapshotMark, SnapshotOrder};
+use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
+
+use crate::agenda::ms;
+use crate::evidence::{Evidence, Ordered};
+use crate::world::World;
+
+/// About how many snapshots a group comes to have.
+const KEPT: usize = 5;
+
+/// Orders a snapshot or deletes one, and returns the group whose layout has changed.
+pub(super) fn chore(world: &mut World, evidence: &mut Evidence) -> Option<GroupId> {
+    let layout = world.rng.pick(evidence.layouts.iter_mut().filter(|it| it.founded))?;
+    let (group, orders, all) =
+        (layout.group, &mut layout.snapshots, &mut evidence.snapshots.ordered);
+    if let Some(order) = orders.take {
+        if world.now < all[&order].at + ms(1500) {
+            return None;
+        }
+        orders.deleted.extend(orders.take.take());
+        return Some(group);
+    }
+    let kept =
+        all.iter().filter(|(order, it)| it.group == group && !orders.deleted.contains(order));
+    let kept = Vec::from_iter(kept.map(|(order, _)| *order));
+    if world.rng.within(1..=2 * KEPT) <= kept.len() + 1 {
+        orders.deleted.push(world.rng.pick(kept)?);
+    } else {
+        let (order, volumes) = (SnapshotOrder(world.rng.seed()), layout.volumes.iter());
+        let volumes = volumes.map(|volume| volume.id).collect();
+        all.insert(order, Ordered { group, at: world.now, volumes, taken: None });
+        orders.take = Some(order);
+    }
+    Some(group)
+}
+
+/// The snapshot that is being taken and a copy of each of its shards, once those all report it.
+pub(crate) fn completed(
+    evidence: &Evidence,
+    group: GroupId,
+) -> Option<(SnapshotMark, Vec<NodeId>)> {
+    let order = evidence.layout(group).snapshots.take?;
+    let timeline = evidence.membership(group).newest().id.timeline;
+    let serves = |copy: &&ReplicaStatus| {
+        copy.group == group
+            && copy.state == ReplicaState::Serving
+            && copy.config.as_ref().is_some_and(|it| it.id.timeline == timeline)
+    };
+    let serving = || evidence.copies.iter().flatten().filter(serves);
+    let mark = *serving().flat_map(|copy| &copy.snapshots).find(|mark| mark.order == order)?;
+    let holder = |volume: &_| {
+        let shard = evidence.history.volume(*volume).address.shard;
+        let copy = serving().find(|it| it.placement.shard == shard && it.snapshots.contains(&mark));
+        copy.map(|copy| copy.placement.node)
+    };
+    let copies = evidence.snapshots.ordered[&order].volumes.iter().map(holder);
+    Some((mark, copies.collect::<Option<Vec<_>>>().filter(|it| !it.is_empty())?))
+}

@@ -1,0 +1,55 @@
+//! The snapshots that the operator has ordered, and what the disks have of them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use twinsite_protocol::types::extent::{Extent, SECTOR};
+use twinsite_protocol::types::ids::{GroupId, VolumeId};
+use twinsite_protocol::types::snapshot::{SnapshotId, SnapshotMark, SnapshotOrder};
+use twinsite_protocol::types::store::ImageId;
+
+use super::sector::{Value, values};
+use crate::agenda::Time;
+use crate::world::Salvage;
+
+#[derive(Default)]
+pub(crate) struct Snapshots {
+    pub(crate) ordered: BTreeMap<SnapshotOrder, Ordered>,
+    /// What any copy has ever been seen to hold in each image.
+    pub(crate) seen: BTreeMap<VolumeId, Vec<Value>>,
+    /// The blocks of images that have at some time had no sound copy among the members.
+    pub(crate) unreadable: BTreeSet<(VolumeId, usize)>,
+    /// Every size that each volume has been given.
+    pub(crate) sizes: BTreeSet<(VolumeId, u64)>,
+}
+
+pub(crate) struct Ordered {
+    pub(crate) group: GroupId,
+    pub(crate) at: Time,
+    pub(crate) volumes: Vec<VolumeId>,
+    /// When the operator was told that it has been taken, unless a promotion may have given it up.
+    pub(crate) taken: Option<(Time, SnapshotId)>,
+}
+
+/// One volume of one snapshot, on one disk.
+pub(crate) struct SnapshotImage {
+    pub(crate) mark: SnapshotMark,
+    pub(crate) volume: VolumeId,
+    pub(crate) id: ImageId,
+    pub(crate) sectors: Vec<Value>,
+}
+
+impl SnapshotImage {
+    /// Those of the oldest snapshot come first. The copy's log must have been settled.
+    pub(crate) fn all(salvage: &mut Salvage, group: GroupId) -> Vec<SnapshotImage> {
+        let snapshots = salvage.snapshots(group);
+        let read = |(mark, volume, len): (SnapshotMark, _, _)| {
+            let id = ImageId { group, volume: mark.id.image_of(volume) };
+            let mut sectors = vec![Value::Zero; (len / SECTOR) as usize];
+            for piece in salvage.read(id, Extent { offset: 0, len }) {
+                values(&piece).for_each(|(sector, value)| sectors[sector] = value);
+            }
+            SnapshotImage { mark, volume, id, sectors }
+        };
+        snapshots.contents().map(read).collect()
+    }
+}
