@@ -1,6 +1,7 @@
 //! The errors that the API returns. Each message tells the operator what to do next.
 
 use twinsite_api::Name;
+use twinsite_api::admin::Preference;
 use twinsite_protocol::types::extent::{SECTOR, VOLUME_SIZE_MAX};
 use twinsite_protocol::types::ids::Site;
 use twinsite_protocol::witness::PromotionRefused;
@@ -49,9 +50,10 @@ pub(crate) enum Error {
     BadShape,
     #[error("volume {0} is listed twice; give each volume one row")]
     RepeatedRow(Name),
-    #[error("a row says that group {group} prefers site {}, but it prefers site {prefer}; \
-         correct the row", prefer.other())]
-    MixedPreference { group: Name, prefer: Site },
+    #[error(
+        "a row says that group {group} prefers {row}, but it prefers {prefer}; correct the row"
+    )]
+    MixedPreference { group: Name, row: Preference, prefer: Preference },
     #[error("promotion loses acknowledged writes, so it needs --accept-data-loss")]
     LossNotAccepted,
     #[error("a cap is at least {} KiB/s; `twinsite resync pause` stops resync", CAP_MIN >> 10)]

@@ -22,7 +22,7 @@ use crate::leadership::election::{self, ElectionHandle};
 use crate::leadership::{Leader, Leadership};
 use crate::manager::Manager;
 use crate::monitoring::CaptureCache;
-use crate::ops::mover;
+use crate::ops::{mover, preference};
 
 /// The default time for which a node may be silent before its copies are rebuilt elsewhere. It is
 /// long enough for a reboot, after which the node copies only the writes that it missed.
@@ -111,6 +111,7 @@ fn start_leader(
     tasks.spawn_on(watch_own_certificate(manager.clone()), runtime);
     let repair_after = settings.repair_after_seconds.map_or(REPAIR_AFTER, Duration::from_secs);
     tasks.spawn_on(mover::run(manager.clone(), repair_after), runtime);
+    tasks.spawn_on(preference::keep_following_writers(manager.clone()), runtime);
     let captures = CaptureCache::new(manager.clone());
     let routes = http::router(manager.clone(), captures.clone());
     let local_routes = http::local_router(manager.clone(), captures.clone());

@@ -12,10 +12,57 @@ use crate::Name;
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct CreateGroup {
     pub name: Name,
-    /// The site that continues when the two cannot reach each other.
-    pub prefer: Site,
+    #[serde(default)]
+    pub prefer: Preference,
     #[serde(flatten)]
     pub options: GroupOptions,
+}
+
+/// Which site continues when the two cannot reach each other.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Preference {
+    A,
+    B,
+    /// The last site to have been the only writer for a minute, and at first site a.
+    #[default]
+    Auto,
+}
+
+impl Preference {
+    pub fn fixed_site(self) -> Option<Site> {
+        Site::BOTH.into_iter().find(|site| self == (*site).into())
+    }
+}
+
+impl From<Site> for Preference {
+    fn from(site: Site) -> Preference {
+        [Preference::A, Preference::B][site.index()]
+    }
+}
+
+impl std::fmt::Display for Preference {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self.fixed_site() {
+            Some(site) => write!(f, "site {site}"),
+            None => f.write_str("the site that writes it"),
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("the data sites are called a and b, and auto follows the one that writes")]
+pub struct UnknownPreference;
+
+impl std::str::FromStr for Preference {
+    type Err = UnknownPreference;
+
+    fn from_str(text: &str) -> Result<Preference, UnknownPreference> {
+        match text {
+            "auto" => Ok(Preference::Auto),
+            site => site.parse::<Site>().map(Into::into).map_err(|_| UnknownPreference),
+        }
+    }
 }
 
 /// The settings that are chosen when a group is created.
@@ -118,7 +165,7 @@ pub struct ImportRow {
     pub group: Name,
     pub volume: Name,
     pub size_bytes: u64,
-    pub prefer_site: Site,
+    pub prefer_site: Preference,
     #[serde(default = "new_volume_access")]
     pub access: Access,
 }

@@ -5,6 +5,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::ids::{NodeId, Site};
 
+use super::Preference;
 use crate::Name;
 use crate::sync::DivergedSetId;
 
@@ -75,7 +76,7 @@ pub enum ControlResync {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct SetGroup {
-    pub prefer: Option<Site>,
+    pub prefer: Option<Preference>,
     pub priority: Option<i32>,
     pub resync_paused: Option<bool>,
     /// How long one pass of the background scrub is to take, from a second to ten years.

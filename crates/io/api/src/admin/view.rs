@@ -187,7 +187,12 @@ pub struct GroupView {
     /// resyncs.
     pub resync_paused: bool,
     pub scrub: ScrubProgress,
+    /// The site that continues when the two cannot reach each other.
     pub prefer: Site,
+    /// Whether `prefer` follows the site that writes.
+    pub prefer_auto: bool,
+    /// Whether only the site that is not preferred has written the group, for a minute or more.
+    pub written_elsewhere: bool,
     #[serde(flatten)]
     pub options: GroupOptions,
     pub volumes: usize,

@@ -50,6 +50,8 @@ pub(super) enum Problem {
     Warned,
     NoWitness,
     Diverged,
+    /// Only this site writes, and the group is fixed to prefer the other.
+    WrittenAt(Site),
 }
 
 /// Facts about the whole cluster that help to diagnose one group.
@@ -104,6 +106,8 @@ pub(super) fn problems(
             && !group.witness_disk_is_slow)
             .then_some(Problem::NoWitness),
         (group.diverged_bytes > 0).then_some(Problem::Diverged),
+        (group.written_elsewhere && !group.prefer_auto)
+            .then_some(Problem::WrittenAt(group.prefer.other())),
     ];
     all.into_iter().flatten().chain(group.held_sites.iter().copied().map(Problem::Held))
 }
@@ -183,6 +187,7 @@ pub(super) fn advise(problem: Problem, groups: &[&GroupView]) -> Advice {
         Problem::Warned => Advice::urgent("Data may have been lost", text),
         Problem::NoWitness => Advice::non_urgent(WITNESS_NOT_READY, text),
         Problem::Diverged => Advice::non_urgent("Writes were given up", text),
+        Problem::WrittenAt(_) => Advice::non_urgent("A cut link would stop the writers", text),
     }
 }
 
@@ -331,6 +336,11 @@ fn remedy(problem: Problem, groups: &[&GroupView]) -> String {
             "Restart nothing until `twinsite wait witness` returns: the witness has yet to hear \
              from enough members of {them}. If that lasts, see that every node reaches it, also \
              with large packets."
+        ),
+        Problem::WrittenAt(site) => format!(
+            "Only site {site} writes {them}, but a cut link would leave site {} serving. Run \
+             `twinsite group set {name} --prefer auto`, or `--prefer {site}`.",
+            site.other()
         ),
         Problem::Diverged => {
             format!("Export or discard what {them} gave up: `twinsite group diverged {name}`.")

@@ -14,7 +14,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde_json::json;
 use twinsite_api::Name;
 use twinsite_api::admin::{
-    Bulk, Client, CreateGroup, GroupState, GroupView, ResumeMode, ResumeSite, SetGroup,
+    Bulk, Client, CreateGroup, GroupState, GroupView, Preference, ResumeMode, ResumeSite, SetGroup,
 };
 use twinsite_protocol::types::ids::Site;
 
@@ -24,7 +24,7 @@ use crate::output::{Format, sites, table};
 use crate::selection::Selection;
 use crate::{hosts, resync, size};
 
-pub(crate) const NO_GROUPS: &str = "No groups. Make one with `twinsite group create G --prefer a`.";
+pub(crate) const NO_GROUPS: &str = "No groups. Make one with `twinsite group create G`.";
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -40,8 +40,9 @@ enum Command {
     Create {
         name: Name,
         /// The site that carries on when the two cannot reach each other.
-        #[arg(long, value_name = "a|b")]
-        prefer: Site,
+        /// With auto, that is the last one to have been the only writer for a minute.
+        #[arg(long, value_name = "a|b|auto", default_value = "auto")]
+        prefer: Preference,
         #[command(flatten)]
         options: Options,
     },
@@ -59,8 +60,9 @@ enum Command {
         #[command(flatten)]
         selection: Selection,
         /// The site that carries on when the two cannot reach each other.
-        #[arg(long, value_name = "a|b", group = "change")]
-        prefer: Option<Site>,
+        /// With auto, that is the last one to have been the only writer for a minute.
+        #[arg(long, value_name = "a|b|auto", group = "change")]
+        prefer: Option<Preference>,
         /// Groups with a higher priority resync first. A new group has 0.
         #[arg(long, value_name = "N", allow_negative_numbers = true, group = "change")]
         priority: Option<i32>,
@@ -148,7 +150,7 @@ fn set(
     request: SetGroup,
     format: Format,
 ) -> anyhow::Result<()> {
-    let prefer = request.prefer.map(|site| format!("prefers site {site}"));
+    let prefer = request.prefer.map(|it| format!("prefers {it}"));
     let priority = request.priority.map(|priority| format!("has priority {priority}"));
     let scrub =
         request.scrub_period_seconds.map(|it| format!("is scrubbed every {}", show::span(it)));
@@ -204,7 +206,7 @@ fn rows(groups: &[GroupView]) -> String {
             group.name.to_string(),
             group.state.to_string(),
             sites(&group.serving_sites),
-            group.prefer.to_string(),
+            preference(group),
             group.priority.to_string(),
             group.volumes.to_string(),
             size::show(group.size_bytes),
@@ -212,6 +214,10 @@ fn rows(groups: &[GroupView]) -> String {
         ]
     });
     table(["GROUP", "STATE", "SERVING", "PREFERS", "PRIORITY", "VOLUMES", "SIZE", "NODES"], rows)
+}
+
+fn preference(group: &GroupView) -> String {
+    format!("{}{}", group.prefer, if group.prefer_auto { " (auto)" } else { "" })
 }
 
 fn nodes(group: &GroupView) -> String {

@@ -95,7 +95,9 @@ fn policy(group: &GroupView) -> String {
     };
     format!(
         "prefer={} copies-per-site={} when-stale={when_stale} resume={resume} priority={}",
-        group.prefer, group.options.copies_per_site, group.priority
+        super::preference(group),
+        group.options.copies_per_site,
+        group.priority
     )
 }
 

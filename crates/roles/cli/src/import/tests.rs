@@ -15,7 +15,7 @@ fn clean_rows() -> Vec<ImportRow> {
         group: "db".parse().unwrap(),
         volume: volume.parse().unwrap(),
         size_bytes,
-        prefer_site: Site::B,
+        prefer_site: Site::B.into(),
         access: Access::Auto,
     };
     [("v1", 512), ("v2", 1024)].map(row).to_vec()

@@ -54,6 +54,8 @@ pub(crate) fn group(number: usize, state: GroupState, conditions: [Condition; 2]
         resync_paused: false,
         scrub: Default::default(),
         prefer: Site::A,
+        prefer_auto: false,
+        written_elsewhere: false,
         options: Default::default(),
         volumes: 1,
         size_bytes: 1 << 30,
@@ -178,4 +180,14 @@ fn a_witness_that_cannot_save_is_named_and_not_waited_for() {
             "{advice:?}"
         );
     }
+}
+
+#[test]
+fn a_fixed_preference_for_the_idle_site_is_a_warning() {
+    let written_at_b = GroupView { written_elsewhere: true, ..group(0, InSync, [Serving; 2]) };
+    let advice = deployment([written_at_b.clone()]).summary.advice;
+    assert!(advice[0].starts_with("Only site b writes group group-0"), "{advice:?}");
+    assert!(
+        deployment([GroupView { prefer_auto: true, ..written_at_b }]).summary.advice.is_empty()
+    );
 }

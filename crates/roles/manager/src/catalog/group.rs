@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use twinsite_api::Name;
-use twinsite_api::admin::{GroupOptions, ResumeMode};
+use twinsite_api::admin::{GroupOptions, Preference, ResumeMode};
 use twinsite_identity::group_id_of;
 use twinsite_protocol::types::fence::{
     Access, AccessEpoch, AccessSetting, AttachmentEpoch, FencePolicy, NameHash, Release,
@@ -33,6 +33,9 @@ pub(crate) struct Group {
     /// The version of the layout. It rises with each change that nodes must see.
     pub revision: u64,
     pub prefer: Site,
+    /// Whether the manager moves `prefer` to the site that writes. Nodes are not told of this.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub prefer_auto: bool,
     /// `options.shards` counts the active shards. `placements` may include further shards that are
     /// still being added.
     pub options: GroupOptions,
@@ -156,6 +159,7 @@ impl Group {
             name,
             revision: 1,
             prefer,
+            prefer_auto: false,
             options,
             placements,
             vacating: Vec::new(),
@@ -252,6 +256,15 @@ impl Group {
         let spec = VolumeSpec { id: VolumeId(rand::random()), shard, size };
         self.volumes.push(Volume::new(name, spec));
         self.volumes.last_mut().expect("it has just been added")
+    }
+
+    pub(crate) fn preference(&self) -> Preference {
+        if self.prefer_auto { Preference::Auto } else { self.prefer.into() }
+    }
+
+    pub(crate) fn set_preference(&mut self, preference: Preference) {
+        self.prefer = preference.fixed_site().unwrap_or(self.prefer);
+        self.prefer_auto = preference == Preference::Auto;
     }
 
     pub(crate) fn resume(&self) -> Resume {

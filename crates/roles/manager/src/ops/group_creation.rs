@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Mutex;
 
 use twinsite_api::Name;
-use twinsite_api::admin::GroupOptions;
+use twinsite_api::admin::{GroupOptions, Preference};
 use twinsite_protocol::types::ids::{GroupId, NodeId, ShardIndex, Site};
 use twinsite_protocol::types::layout::SHARDS_MAX;
 
@@ -27,7 +27,7 @@ const NAMES_MAX: usize = 8;
 /// A group that is to be created.
 pub(crate) struct NewGroup {
     pub name: Name,
-    pub prefer: Site,
+    pub prefer: Preference,
     /// The volumes that the group is about to be given, which decide its number of shards.
     pub totals: VolumeTotals,
 }
@@ -126,7 +126,8 @@ fn plan(
             2 * nodes_per_site(options),
             "enough nodes are open in each site"
         );
-        let mut group = Group::new(name, prefer, options, placements);
+        let mut group = Group::new(name, Site::A, options, placements);
+        group.set_preference(prefer);
         let wanted = match (totals.volumes, options.shards) {
             (0, 1) => lanes::shards_in_advance(state.wanted.groups()),
             (volumes, _) => volumes,

@@ -22,7 +22,7 @@ pub(crate) async fn create(manager: Manager, request: CreateGroup) -> Result<Gro
         options,
     )
     .await?;
-    record(&manager, Some(&name), format!("created, preferring site {prefer}"));
+    record(&manager, Some(&name), format!("created, preferring {prefer}"));
 
     // The group now exists. This wait only keeps a transient state out of the reply.
     let _fast_reports = manager.request_fast_reports();

@@ -60,13 +60,20 @@ fn validate_rows(state: &State, rows: &[ImportRow]) -> Result<ImportGroups, Erro
         if !listed.insert(&row.volume) {
             return Err(Error::RepeatedRow(row.volume.clone()));
         }
+        let existing = state.wanted.find(&row.group);
         let group = groups.entry(&row.group).or_insert_with(|| NewGroup {
             name: row.group.clone(),
-            prefer: state.wanted.find(&row.group).map_or(row.prefer_site, |group| group.prefer),
+            prefer: existing.map_or(row.prefer_site, Group::preference),
             totals: VolumeTotals::default(),
         });
-        if group.prefer != row.prefer_site {
-            return Err(Error::MixedPreference { group: row.group.clone(), prefer: group.prefer });
+        if group.prefer != row.prefer_site
+            && existing.is_none_or(|it| row.prefer_site != it.prefer.into())
+        {
+            return Err(Error::MixedPreference {
+                group: row.group.clone(),
+                row: row.prefer_site,
+                prefer: group.prefer,
+            });
         }
         group.totals = group.totals.with(row.size_bytes);
     }

@@ -14,6 +14,7 @@ pub(crate) mod inspect;
 mod lost_volumes;
 pub(crate) mod mover;
 pub(crate) mod nodes;
+pub(crate) mod preference;
 pub(crate) mod recovery;
 pub(crate) mod resync;
 pub(crate) mod traffic;

@@ -67,7 +67,7 @@ pub(crate) async fn set_group(
     let planned = name.clone();
     let change = move |state: &State| {
         let mut group = revisions::next(state, state.wanted.founded_group(&planned)?)?;
-        group.prefer = request.prefer.unwrap_or(group.prefer);
+        group.set_preference(request.prefer.unwrap_or(group.preference()));
         group.priority = request.priority.unwrap_or(group.priority);
         group.resync_paused = request.resync_paused.unwrap_or(group.resync_paused);
         group.scrub_period_seconds = request.scrub_period_seconds.or(group.scrub_period_seconds);
@@ -76,7 +76,7 @@ pub(crate) async fn set_group(
     };
     let nodes = manager.edit(change).await?;
     let priority = request.priority.map(|priority| format!("priority set to {priority}"));
-    let prefer = request.prefer.map(|site| format!("preference set to site {site}"));
+    let prefer = request.prefer.map(|it| format!("preference set to {it}"));
     let scrub = request.scrub_period_seconds.map(|it| format!("scrub period set to {it} s"));
     for message in
         [prefer, priority, scrub, request.resync_paused.map(pause_message)].into_iter().flatten()

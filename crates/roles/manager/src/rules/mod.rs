@@ -10,6 +10,7 @@ pub(crate) mod guests;
 pub(crate) mod health;
 pub(crate) mod names;
 pub(crate) mod placement;
+pub(crate) mod preference;
 pub(crate) mod reconcile;
 pub(crate) mod relocation;
 pub(crate) mod revisions;

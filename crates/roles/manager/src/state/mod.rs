@@ -19,6 +19,7 @@ mod resync;
 mod traffic;
 mod traffic_history;
 mod wanted;
+mod writers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -84,6 +85,7 @@ pub(crate) struct State {
     /// True from `twinsite rebalance` until no move would improve the balance.
     pub rebalancing: bool,
     pub traffic: traffic::Traffic,
+    pub writers: writers::Writers,
     pub hot_nodes: HotSpots,
     pub hot_lanes: HotSpots,
     pub load_balancing: LoadBalancing,
@@ -116,6 +118,7 @@ impl State {
             metrics: Default::default(),
             rebalancing: false,
             traffic: Default::default(),
+            writers: Default::default(),
             hot_nodes: HotSpots::default(),
             hot_lanes: HotSpots::default(),
             load_balancing: LoadBalancing::default(),

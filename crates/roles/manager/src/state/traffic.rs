@@ -98,6 +98,9 @@ impl State {
             {
                 continue;
             }
+            if counts.writes > 0 {
+                self.writers.note_write(self.now, group, placement.site);
+            }
             let idle = MovingAverage { shard, sites: Default::default(), updated: self.now };
             let average = self.traffic.volumes.entry((id, volume)).or_insert(idle);
             average.add(self.now, placement.site, counts, sample.span);

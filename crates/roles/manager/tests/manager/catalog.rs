@@ -310,7 +310,7 @@ fn check_that_nothing_is_undone(go_back: impl FnOnce(&mut Deployment, &[u8], &Va
     (config.prefer, config.id.epoch) = (Site::B, config.id.epoch + 1);
     lab.world().only_group().config = config.clone();
     let change = SetGroup {
-        prefer: Some(Site::B),
+        prefer: Some(Site::B.into()),
         priority: Some(3),
         resync_paused: Some(true),
         scrub_period_seconds: Some(3600),

@@ -128,12 +128,13 @@ impl Deployment {
     pub(crate) fn start_node(&mut self, id: NodeId) {
         let (seen, told) = (self.world.clone(), self.world.clone());
         let status = move || {
-            let copies = seen.lock().unwrap().node_status(id).into();
+            let mut world = seen.lock().unwrap();
+            let copies = world.node_status(id).into();
             Some(NodeStatus {
                 lanes: vec![LaneStatus {
                     copies,
                     diverged: Vec::new(),
-                    traffic: Default::default(),
+                    traffic: world.traffic(id),
                 }],
                 disk: None,
             })
@@ -221,7 +222,7 @@ impl Deployment {
     }
 
     pub(crate) fn create_group(&self, group: &str, options: GroupOptions) -> Result<(), Error> {
-        let request = CreateGroup { name: name(group), prefer: Site::A, options };
+        let request = CreateGroup { name: name(group), prefer: Preference::A, options };
         self.client.create_group(&request).map(drop)
     }
 

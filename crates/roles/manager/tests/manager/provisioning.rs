@@ -20,7 +20,7 @@ fn row(group: &str, volume: &str, size_bytes: u64, prefer_site: Site) -> ImportR
         group: name(group),
         volume: name(volume),
         size_bytes,
-        prefer_site,
+        prefer_site: prefer_site.into(),
         access: Access::Auto,
     }
 }

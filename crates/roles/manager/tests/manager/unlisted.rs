@@ -62,7 +62,7 @@ fn an_incomplete_catalog_gives_out_no_name_and_no_backup() {
             group: name("g"),
             volume: name("v"),
             size_bytes: MIB,
-            prefer_site: Site::A,
+            prefer_site: Site::A.into(),
             access: Access::Auto,
         };
         let import = Import { rows: vec![row], options: GroupOptions::default() };
@@ -159,7 +159,7 @@ fn import_of(group: &str, volume: &str, size_bytes: u64) -> Import {
         group: name(group),
         volume: name(volume),
         size_bytes,
-        prefer_site: Site::A,
+        prefer_site: Site::A.into(),
         access: Access::Auto,
     };
     Import { rows: vec![row], options: GroupOptions::default() }

@@ -56,6 +56,7 @@ pub(crate) fn view(state: &State, group: &Group) -> GroupView {
 pub(crate) fn view_with_unlisted(state: &State, group: &Group, unlisted: usize) -> GroupView {
     let health = GroupHealth::of(state, group);
     let mut view = health.view();
+    view.written_elsewhere = state.writers.are_elsewhere(group);
     if group.shards().any(|shard| health.has_lost_blocks(shard)) {
         let former = state.reports.former(group).filter(|it| state.reports.hears(*it, state.now));
         view.warnings
@@ -167,8 +168,7 @@ impl<'a> GroupHealth<'a> {
                 GroupState::Unavailable => self.promotions(),
                 _ => Vec::new(),
             },
-            witness_ready: self.witness_decides()
-                && self.server_unheard_by(self.witness_status).is_none(),
+            witness_ready: self.witness_is_ready(),
             witness_decides: self.witness_decides(),
             witness_disk_is_slow: (self.witness_status)
                 .is_some_and(|it| it.slowness == Some(Slowness::Disk)),
@@ -180,6 +180,8 @@ impl<'a> GroupHealth<'a> {
             resync_paused: group.resync_paused,
             scrub: self.scrub_progress(),
             prefer: group.prefer,
+            prefer_auto: group.prefer_auto,
+            written_elsewhere: false,
             options: GroupOptions {
                 shards: bundles.among_first(group.options.shards),
                 ..group.options
@@ -187,6 +189,10 @@ impl<'a> GroupHealth<'a> {
             volumes: group.volumes.len(),
             size_bytes: sizes.fold(0, u64::saturating_add),
         }
+    }
+
+    pub(crate) fn witness_is_ready(&self) -> bool {
+        self.witness_decides() && self.server_unheard_by(self.witness_status).is_none()
     }
 
     pub(crate) fn witness_decides(&self) -> bool {
