@@ -160,6 +160,7 @@ pub struct Export<V> {
     /// Whether the backend itself stops the late writes of a client that has gone. If not, the server
     /// takes a write only from a client that it has just seen.
     pub fences_late_writes: bool,
+    pub is_read_only: bool,
 }
 
 impl<V> Export<V> {
@@ -170,6 +171,7 @@ impl<V> Export<V> {
             alias_of: None,
             allows_several_connections: true,
             fences_late_writes: false,
+            is_read_only: false,
         }
     }
 }
@@ -270,4 +272,6 @@ pub enum Failure {
     NoSpace(&'static str),
     /// `EOVERFLOW`
     TooLong(&'static str),
+    /// `EPERM`
+    ReadOnly,
 }

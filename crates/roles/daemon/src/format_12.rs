@@ -1,7 +1,11 @@
 //! Reads what release 0.3 stored outside a node's journal and store. A value is converted whenever
 //! it is read, and gets today's format when it is next saved.
 
+use std::collections::BTreeMap;
+
+use twinsite_api::sync::SnapshotNames;
 use twinsite_formats::{Conversion, Upgrade, v0_3};
+use twinsite_protocol::types::ids::GroupId;
 use twinsite_storage::format_12::CONVERSIONS;
 
 pub(crate) static GROUP_RECORD: Upgrade = Upgrade::new(v0_3::WITNESS_RECORD, CONVERSIONS);
@@ -13,6 +17,7 @@ pub(crate) static DIRECTORY: Upgrade = Upgrade::new(
         Conversion::dropped_field("Listing", "size"),
         Conversion::dropped_field("Listing", "access"),
         Conversion::dropped_field("Listing", "growth"),
+        Conversion::new_field::<BTreeMap<GroupId, SnapshotNames>>("Directory"),
     ],
 );
 pub(crate) static CUTS: Upgrade = Upgrade::new(v0_3::GATEWAY_CUTS, &[]);
@@ -21,7 +26,7 @@ pub(crate) static CUTS: Upgrade = Upgrade::new(v0_3::GATEWAY_CUTS, &[]);
 mod tests {
     use twinsite_api::sync::{Directory, SavedRemovals};
     use twinsite_protocol::gateway::Cuts;
-    use twinsite_protocol::types::ids::{GroupId, GroupKey};
+    use twinsite_protocol::types::ids::GroupKey;
     use twinsite_protocol::witness::GroupRecord;
 
     use super::*;

@@ -7,6 +7,7 @@ use twinsite_protocol::gateway::VolumeAddress;
 use twinsite_protocol::types::fence::{AttachmentEpoch, NameHash, Revocations};
 use twinsite_protocol::types::ids::{GroupId, VolumeId};
 use twinsite_protocol::types::layout::Placement;
+use twinsite_protocol::types::snapshot::SnapshotId;
 
 use super::wire::GatewayOrder;
 use crate::Name;
@@ -20,6 +21,16 @@ pub struct Directory {
     /// The deleted volumes. Without them, a stale catalog could list one again and so hide a newer
     /// volume of the same name. Each has its group, since it may have been a false claim.
     pub deleted: BTreeSet<(GroupId, VolumeId)>,
+    /// For the groups that have any. A name that is out of date does no harm, since the shard refuses it.
+    pub snapshots: BTreeMap<GroupId, SnapshotNames>,
+}
+
+/// A group's snapshots, as of one revision of its layout.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotNames {
+    pub revision: u64,
+    /// The oldest first.
+    pub names: Vec<(Name, SnapshotId)>,
 }
 
 /// What a gateway needs to know to reach one volume. It has no size or access, which could be out of date.
@@ -39,6 +50,10 @@ pub struct Listing {
 }
 
 impl Directory {
+    pub fn snapshots_of(&self, group: GroupId) -> &[(Name, SnapshotId)] {
+        self.snapshots.get(&group).map_or(&[], |it| &it.names)
+    }
+
     /// Applies the orders, and returns whether the directory changed. A catalog that has lost a
     /// volume's name gives it another, so an order applies under every name that its volume has here.
     pub(super) fn apply_all(&mut self, mut orders: Vec<GatewayOrder>) -> bool {
@@ -55,6 +70,10 @@ impl Directory {
                     (name, listing.address.group, listing.address.volume)
                 }
                 GatewayOrder::Withdraw(name, group, volume) => (name, *group, *volume),
+                GatewayOrder::Snapshots(..) => {
+                    changed |= self.apply(order);
+                    continue;
+                }
             };
             // A volume never changes its group, so the catalog has adopted a false claim.
             let mut known = names.get(&volume).into_iter().flatten();
@@ -69,10 +88,12 @@ impl Directory {
             for name in names.get(&volume).into_iter().flatten().filter(|it| *it != ordered_name) {
                 if self.volumes.get(name).is_some_and(|known| known.address.volume == volume) {
                     let mut order = order.clone();
-                    let (GatewayOrder::Publish(renamed, _)
+                    if let GatewayOrder::Publish(renamed, _)
                     | GatewayOrder::Withdraw(renamed, ..)
-                    | GatewayOrder::Refresh(renamed, _)) = &mut order;
-                    renamed.clone_from(name);
+                    | GatewayOrder::Refresh(renamed, _) = &mut order
+                    {
+                        renamed.clone_from(name);
+                    }
                     changed |= self.apply(order);
                 }
             }
@@ -126,6 +147,14 @@ impl Directory {
                 }
                 self.deleted.insert((group, volume)) || is_listed
             }
+            GatewayOrder::Snapshots(group, snapshots) => match self.snapshots.get(&group) {
+                Some(known) if known.revision > snapshots.revision || *known == snapshots => false,
+                _ if snapshots.names.is_empty() => self.snapshots.remove(&group).is_some(),
+                _ => {
+                    self.snapshots.insert(group, snapshots);
+                    true
+                }
+            },
         }
     }
 }

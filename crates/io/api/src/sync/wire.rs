@@ -20,6 +20,7 @@ use twinsite_protocol::witness::{Promotion, PromotionRefused, Recollection};
 
 use super::{
     DivergedSetId, DivergedStatus, Listing, OrderId, ProcessMetrics, Removals, SignedRemovals,
+    SnapshotNames,
 };
 use crate::Name;
 
@@ -197,6 +198,8 @@ pub enum GatewayOrder {
     /// Updates a volume that the gateway has, but attaches no host. It stands in for `Publish` while
     /// the manager cannot tell whether its catalog has forgotten a detachment.
     Refresh(Name, Listing),
+    /// All of a group's snapshots that can be read.
+    Snapshots(GroupId, SnapshotNames),
 }
 
 /// An instruction from the manager to a witness.

@@ -29,6 +29,7 @@ pub(crate) struct Session {
 /// The export's size in bytes and the negotiated features, against which requests are validated.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Negotiated {
+    pub(crate) is_read_only: bool,
     pub(crate) size: u64,
     pub(crate) structured: bool,
     pub(crate) block_status: bool,

@@ -190,17 +190,24 @@ impl<'a, B: Exports> Negotiation<'a, B> {
 
     fn export_flags(&self, export: &Export<B::Volume>) -> u16 {
         use export_flag::*;
-        let always = HAS_FLAGS | FLUSH | FUA | TRIM | WRITE_ZEROES | FAST_ZERO;
+        let writing = if export.is_read_only { READ_ONLY } else { TRIM | WRITE_ZEROES | FAST_ZERO };
         let only_if = |holds, flag| if holds { flag } else { 0 };
-        always
+        HAS_FLAGS
+            | FLUSH
+            | FUA
+            | writing
             | only_if(self.structured, DONT_FRAGMENT)
             | only_if(export.allows_several_connections, MULTI_CONN)
     }
 
     fn session(&self, name: &str, export: Export<B::Volume>) -> Ending<B::Volume> {
         let block_status = self.block_status_of.as_deref() == Some(name);
-        let negotiated =
-            Negotiated { size: export.size, structured: self.structured, block_status };
+        let negotiated = Negotiated {
+            size: export.size,
+            is_read_only: export.is_read_only,
+            structured: self.structured,
+            block_status,
+        };
         let Export { volume, alias_of, fences_late_writes, .. } = export;
         let name = alias_of.unwrap_or_else(|| name.into());
         Ending::Transmit(volume, Session { name, fences_late_writes, negotiated })

@@ -102,6 +102,9 @@ fn action(header: &RequestHeader, negotiated: Negotiated) -> Result<Action, Fail
         let failure = if negotiated.structured { Failure::TooLong } else { Failure::Invalid };
         return Err(failure("the request is longer than 32 MiB"));
     }
+    if action.writes() && negotiated.is_read_only {
+        return Err(Failure::ReadOnly);
+    }
     if action != Action::Flush {
         check_range(header, negotiated.size)?;
     }

@@ -257,7 +257,9 @@ impl DurableReplica {
     fn begin_layer(&mut self, id: Option<StagingId>, committed: Index, changes: &mut Vec<Change>) {
         let old = self.staging.take();
         let set_aside = old.as_ref().and_then(Staging::contents).map(|(it, _)| it);
-        changes.extend(set_aside.map(|_| Change::SetStagedAside { group: self.layout.group }));
+        if set_aside.is_some() || old.as_ref().is_some_and(|it| !it.volumes.is_empty()) {
+            changes.push(Change::SetStagedAside { group: self.layout.group });
+        }
         self.commit(committed, changes);
         self.staging = Some(Staging {
             id,

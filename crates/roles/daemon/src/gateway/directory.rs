@@ -11,6 +11,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use twinsite_api::sync::{self, Contact, Directory, GatewayStatus, Listing, SyncThread, Vouchers};
 use twinsite_protocol::gateway::{ConnectionId, VolumeAddress, Voucher};
 use twinsite_protocol::types::ids::VolumeId;
+use twinsite_protocol::types::snapshot::SnapshotId;
 use twinsite_settings::GatewaySettings;
 
 use super::cache;
@@ -102,6 +103,15 @@ impl Volumes {
         timeout(LOOKUP_TIMEOUT, listed).await.ok()?.ok()?.volumes.get(name).cloned()
     }
 
+    pub(super) async fn find_snapshot(&self, of: VolumeAddress, name: &str) -> Option<SnapshotId> {
+        let find = |directory: &Directory| {
+            Some(directory.snapshots_of(of.group).iter().find(|it| it.0.as_str() == name)?.1)
+        };
+        let mut directory = self.directory.clone();
+        let listed = directory.wait_for(|directory| find(directory).is_some());
+        find(&*timeout(LOOKUP_TIMEOUT, listed).await.ok()?.ok()?)
+    }
+
     pub(super) async fn voucher(&self, volume: VolumeAddress) -> Option<Voucher> {
         let ask = async {
             let (thread, vouch) = (VOUCHER_THREADS.acquire().await.ok()?, self.vouch.clone());
@@ -138,7 +148,7 @@ pub(super) mod tests {
                 },
             )
         };
-        Directory { volumes: volumes.iter().map(listed).collect(), deleted: [].into() }
+        Directory { volumes: volumes.iter().map(listed).collect(), ..Directory::default() }
     }
 
     #[tokio::test(start_paused = true)]

@@ -59,7 +59,7 @@ pub(super) fn reason(failure: Failure) -> &'static str {
         Failure::Unavailable => "no current copy serves this site",
         Failure::Lost => "the data failed its checksum and no other copy has it",
         // The NBD server has checked the range already.
-        Failure::OutOfRange => "the volume has been deleted",
+        Failure::OutOfRange => "the volume has been deleted, or the snapshot that is being read",
         Failure::NoSpace => "the node's disk is nearly full",
         Failure::Fenced(fenced) => fenced.reason(),
         Failure::OldStamp(_) => {

@@ -17,6 +17,7 @@ use twinsite_protocol::gateway::{
 use twinsite_protocol::types::fence::{Attachment, ProcessRecord};
 use twinsite_protocol::types::ids::Lane;
 use twinsite_protocol::types::outcome::Failure;
+use twinsite_protocol::types::snapshot::SnapshotId;
 
 use super::NbdBackend;
 use super::listings::listing_of;
@@ -35,6 +36,8 @@ pub(in crate::gateway) type Recorder =
 pub(in crate::gateway) struct Target {
     pub name: String,
     pub address: VolumeAddress,
+    /// Set if the client reads the volume as it is in a snapshot.
+    pub snapshot: Option<SnapshotId>,
     /// The lane that owns its shard.
     pub lane: Lane,
     /// The name in the client's certificate.
@@ -97,7 +100,8 @@ impl NbdBackend {
         });
         self.connections.borrow_mut().insert(id, connection.clone());
         self.volumes.open().insert(id, target.address.volume);
-        let Target { address, attachment, client_address, .. } = *target;
+        let Target { mut address, snapshot, attachment, client_address, .. } = *target;
+        address.volume = snapshot.map_or(address.volume, |it| it.image_of(address.volume));
         let host = target.host.clone().or_else(|| client_address.and_then(name_of_address));
         let handshake =
             Handshake { address, host, is_certified: target.host.is_some(), attachment, identity };
@@ -135,7 +139,12 @@ impl Connection {
     pub(super) fn ask_manager(self: &Rc<Self>, volumes: &Volumes) {
         let (this, volumes) = (self.clone(), volumes.clone());
         spawn_local(async move {
-            this.tell(HostEvent::Vouched(volumes.voucher(this.target.address).await));
+            // The manager does not know what size a volume had in a snapshot.
+            let voucher = match this.target.snapshot {
+                None => volumes.voucher(this.target.address).await,
+                Some(_) => None,
+            };
+            this.tell(HostEvent::Vouched(voucher));
         });
     }
 

@@ -23,7 +23,7 @@ const FORGOTTEN: &str = "the gateway has lost its records of grants since this p
 const NAME_REUSED: &str = "the volume that this program knew by that name has been deleted; to use \
     the new one, restart the program, or use the name that `twinsite claim` prints";
 
-fn refusal(failure: Failure) -> Refusal {
+pub(super) fn refusal(failure: Failure) -> Refusal {
     let reason = translate::reason(failure);
     match failure {
         Failure::Shared => Refusal::NothingToClaim(reason),
@@ -167,5 +167,6 @@ fn export(name: &ExportName, (volume, accepted): (Berth, Accepted)) -> Export<Be
         allows_several_connections: name.grant.is_none(),
         // The log does not order a late write of one seat against the writes of another.
         fences_late_writes: name.grant.is_some() && name.seat.is_none(),
+        is_read_only: false,
     }
 }

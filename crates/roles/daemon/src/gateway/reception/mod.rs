@@ -1,6 +1,7 @@
 //! Answers the handshakes of NBD clients, on the main thread, and sends each client to its shard's lane.
 
 mod handshake;
+mod snapshots;
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -9,6 +10,7 @@ use twinsite_nbd::{Caller, Client, Export, Exports, Refusal, Terms};
 use twinsite_protocol::gateway::{Accepted, Identity, Owners};
 use twinsite_protocol::types::outcome::Failure;
 
+use self::snapshots::{NO_CLAIM, SnapshotExport};
 use super::backend::{Berth, Inbox, Recorder, Target};
 use super::directory::Volumes;
 use super::listen::ExportAcl;
@@ -31,6 +33,7 @@ impl Reception {
         Some(Target {
             name: volume.into(),
             address: listing.address,
+            snapshot: None,
             lane: self.owners.borrow_mut().lane_of(shard, &listing.placements),
             host: host.map(Into::into),
             client_address: origin.address(),
@@ -65,19 +68,31 @@ impl Exports for Reception {
     }
 
     async fn find(&self, name: &str, caller: Caller<'_>) -> Result<Export<Berth>, Refusal> {
-        self.describe_export(name, caller).await
+        match SnapshotExport::parse(name) {
+            Some(name) => self.open_snapshot(name, caller).await,
+            None => self.describe_export(name, caller).await,
+        }
     }
 
     async fn check_name(&self, name: &str, caller: Caller<'_>) -> Result<(), Refusal> {
-        self.resolve(name, caller).await.map(drop)
+        match SnapshotExport::parse(name) {
+            Some(name) => self.resolve_snapshot(name, caller).await.map(drop),
+            None => self.resolve(name, caller).await.map(drop),
+        }
     }
 
     async fn open(&self, name: &str, caller: Caller<'_>) -> Result<Export<Berth>, Refusal> {
-        self.open_export(name, caller).await
+        match SnapshotExport::parse(name) {
+            Some(name) => self.open_snapshot(name, caller).await,
+            None => self.open_export(name, caller).await,
+        }
     }
 
     async fn claim(&self, name: &str, caller: Caller<'_>, terms: Terms) -> Result<String, Refusal> {
-        self.claim_export(name, caller, terms).await
+        match SnapshotExport::parse(name) {
+            Some(_) => Err(Refusal::Other(NO_CLAIM.into())),
+            None => self.claim_export(name, caller, terms).await,
+        }
     }
 
     fn hand_over(&self, berth: Berth, client: Client) {

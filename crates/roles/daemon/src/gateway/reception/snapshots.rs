@@ -1,0 +1,53 @@
+//! Opens the read-only export `VOLUME@SNAPSHOT`, for whoever may use the volume.
+
+use twinsite_nbd::{Caller, Export, Refusal};
+use twinsite_protocol::gateway::Identity;
+use twinsite_protocol::types::outcome::Failure;
+
+use super::Reception;
+use super::handshake::refusal;
+use crate::gateway::backend::{Berth, Target};
+
+const NO_SUCH_SNAPSHOT: &str =
+    "the volume's group has no such snapshot; `twinsite snapshot list` shows those that it has";
+const NOT_IN_SNAPSHOT: &str = "the volume is newer than the snapshot, or the snapshot has been \
+    deleted or given up; see `twinsite snapshot list`";
+pub(super) const NO_CLAIM: &str = "a snapshot is read-only, so it needs no grant";
+
+/// The names of a volume and of a snapshot.
+#[derive(Clone, Copy)]
+pub(super) struct SnapshotExport<'a>(&'a str, &'a str);
+
+impl SnapshotExport<'_> {
+    pub(super) fn parse(name: &str) -> Option<SnapshotExport<'_>> {
+        name.split_once('@').map(|(volume, snapshot)| SnapshotExport(volume, snapshot))
+    }
+}
+
+impl Reception {
+    pub(super) async fn resolve_snapshot(
+        &self,
+        SnapshotExport(volume, snapshot): SnapshotExport<'_>,
+        caller: Caller<'_>,
+    ) -> Result<Target, Refusal> {
+        let target = self.look_up(volume, caller).await.ok_or(Refusal::Unknown)?;
+        let snapshot = self.volumes.find_snapshot(target.address, snapshot).await;
+        snapshot.ok_or_else(|| Refusal::Other(NO_SUCH_SNAPSHOT.into()))?;
+        Ok(Target { snapshot, ..target })
+    }
+
+    pub(super) async fn open_snapshot(
+        &self,
+        name: SnapshotExport<'_>,
+        caller: Caller<'_>,
+    ) -> Result<Export<Berth>, Refusal> {
+        let target = self.resolve_snapshot(name, caller).await?;
+        match self.connect(&target, Identity::Anonymous, None).await {
+            Ok((berth, accepted)) => {
+                Ok(Export { is_read_only: true, ..Export::new(accepted.size, berth) })
+            }
+            Err(Failure::OutOfRange) => Err(Refusal::Other(NOT_IN_SNAPSHOT.into())),
+            Err(failure) => Err(refusal(failure)),
+        }
+    }
+}
