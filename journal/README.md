@@ -57,6 +57,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [index-pages-twice](index-pages-twice.md): a second copy of every page, and what it costs.
 - [batched-index](batched-index.md): entries wait in memory and in spills, and how snapshots fit the format.
 - [direct-store](direct-store.md): the store without the page cache, and what that costs reads.
+- [one-disk-path](one-disk-path.md): one way to queue I/O, which the fault tests reach; whose folder it is; scrubbing the maps.
 - [formats](formats.md): pinning the formats, and opening what 0.3 stored.
 - [an-aged-store](an-aged-store.md): **An attempt that did not ship.** The store's design, chosen again on an aged store.
 

@@ -3,8 +3,6 @@
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
-#include <linux/filter.h>
-#include <linux/seccomp.h>
 #include <netdb.h>
 #include <pthread.h>
 #include <stdio.h>
@@ -137,16 +135,9 @@ static void forget_undo(int file) {
     pthread_mutex_unlock(&undo_lock);
 }
 
-/* Reads through io_uring would escape these faults, so it is refused, as in a container. */
-__attribute__((constructor)) static void refuse_io_uring(void) {
-    struct sock_filter rules[] = {
-        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0),
-        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_io_uring_setup, 0, 1),
-        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM),
-        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
-    };
-    struct sock_fprog program = {sizeof rules / sizeof *rules, rules};
-    if (prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) || prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program)) _exit(125);
+/* For queued_io.c. */
+int has_disk_faults(void) {
+    return knobs->errors_left > 0 || knobs->hung || knobs->is_volatile || knobs->delay_us[READ] || knobs->delay_us[WRITE] || knobs->delay_us[SYNC];
 }
 
 ssize_t pread64(int file, void *buffer, size_t length, off64_t at) {

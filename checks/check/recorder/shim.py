@@ -43,7 +43,7 @@ class Shim:
     def __init__(self):
         self._folder = tempfile.TemporaryDirectory(prefix="twinsite-shim-")
         library, source = Path(self._folder.name) / "shim.so", Path(__file__).with_suffix(".c")
-        subprocess.run(["cc", "-shared", "-fPIC", "-O1", source, "-o", library, "-ldl"], check=True)
+        subprocess.run(["cc", "-shared", "-fPIC", "-O1", source, source.with_name("queued_io.c"), "-o", library, "-ldl"], check=True)
         self.environment = dict(os.environ, LD_PRELOAD=str(library), CHECK_KNOBS=self._folder.name)
 
     def knobs(self, name):

@@ -58,7 +58,16 @@ manager = '127.0.0.1:1'
 
     fn issue(&self, role: &str, terms: Terms) {
         let holder = Identity::new("holder", role.parse().unwrap()).unwrap();
-        Authority::generate().unwrap().issue_to(&self.credential(), &holder, &terms).unwrap();
+        Authority::open_or_create(&self.authority()).unwrap().issue_to(&self.credential(), &holder, &terms).unwrap();
+    }
+
+    fn authority(&self) -> PathBuf {
+        self.root.path().join(Authority::FILE)
+    }
+
+    fn files(&self) -> BTreeSet<(Option<Vec<u8>>, PathBuf)> {
+        let paths = std::fs::read_dir(self.dir()).unwrap().map(|it| it.unwrap().path());
+        paths.map(|path| (std::fs::read(&path).ok(), path)).collect()
     }
 
     fn credential(&self) -> PathBuf {
@@ -182,6 +191,21 @@ fn each_refuses_a_folder_of_another_owner_or_format() {
 }
 
 #[test]
+fn each_refuses_a_folder_of_another_deployment_and_touches_nothing() {
+    for (role, holder) in ROLES.into_iter().zip(["node/a/1", "gateway/a/1", "witness/1"]) {
+        let setup = Setup::new(role);
+        drop(setup.start().unwrap());
+        std::fs::remove_file(setup.authority()).unwrap();
+        setup.issue(holder, Terms::default());
+        let before = setup.files();
+        setup.expect_refusal("it belongs to the deployment");
+        assert!(setup.files() == before, "the {role} has changed its folder");
+        std::fs::remove_file(setup.dir().join("deployment")).unwrap();
+        setup.start().unwrap();
+    }
+}
+
+#[test]
 fn each_stops_at_a_file_of_an_unknown_format_and_touches_nothing() {
     // The CRC-32C of this text is well known.
     let intact = [&b"123456789"[..], &0xe306_9283_u32.to_le_bytes()].concat();
@@ -191,13 +215,9 @@ fn each_stops_at_a_file_of_an_unknown_format_and_touches_nothing() {
         let setup = Setup::new(role);
         drop(setup.start().unwrap());
         std::fs::write(setup.dir().join(file), &intact).unwrap();
-        let files = || {
-            let paths = std::fs::read_dir(setup.dir()).unwrap().map(|it| it.unwrap().path());
-            BTreeSet::from_iter(paths.map(|path| (std::fs::read(&path).ok(), path)))
-        };
-        let before = files();
+        let before = setup.files();
         setup.expect_refusal(&format!("{file}: it is intact but of an unknown format"));
-        assert!(files() == before, "the {role} has changed its folder");
+        assert!(setup.files() == before, "the {role} has changed its folder");
     }
 }
 

@@ -8,10 +8,12 @@ use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
     Issuer, KeyPair, KeyUsagePurpose, SanType,
 };
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
 
 use crate::credential::Pem;
 use crate::tls::SERVER_NAME;
-use crate::{Credential, Error, Identity, secret};
+use crate::{Credential, Error, Identity, identity, secret};
 
 const CERTIFICATE_START: &str = "-----BEGIN CERTIFICATE";
 const YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
@@ -87,10 +89,17 @@ impl Authority {
         Ok(Authority { issuer, trusted: own.into(), cross_certificates: cross.into() })
     }
 
-    /// Returns the file of a new authority that this one has certified.
-    pub(crate) fn generate_successor_pem(&self) -> Result<String, Error> {
+    /// Returns the file of a new authority for the same deployment, which this one may certify.
+    pub(crate) fn generate_successor_pem(&self, is_certified: bool) -> Result<String, Error> {
         let (mut params, key) = generate()?;
+        let certificate = CertificateDer::from_pem_slice(self.trusted.as_bytes());
+        let deployment = certificate.ok().as_ref().and_then(deployment_of);
+        let deployment = deployment.ok_or(Error::Lacks("a name"))?;
+        params.distinguished_name.push(DnType::OrganizationName, deployment);
         let own = params.self_signed(&key)?.pem();
+        if !is_certified {
+            return Ok(key.serialize_pem() + &own);
+        }
         params.use_authority_key_identifier_extension = true;
         let cross = params.signed_by(&key, &self.issuer)?.pem();
         Ok(key.serialize_pem() + &own + &cross + &self.cross_certificates)
@@ -141,7 +150,15 @@ impl Authority {
     }
 }
 
-pub(crate) fn generate_pem() -> Result<String, Error> {
+/// A deployment has the name of its first authority, which the later ones state as their organization.
+pub(crate) fn deployment_of(authority: &CertificateDer) -> Option<String> {
+    let certificate = identity::parse(authority).ok()?;
+    let subject = certificate.subject();
+    let name = subject.iter_organization().chain(subject.iter_common_name()).next()?;
+    name.as_str().ok().map(str::to_owned)
+}
+
+fn generate_pem() -> Result<String, Error> {
     let (params, key) = generate()?;
     Ok(key.serialize_pem() + &params.self_signed(&key)?.pem())
 }

@@ -1,5 +1,6 @@
 //! The key and certificates that one process or client needs for TLS, loaded from one file.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::{Arc, RwLock};
 use std::time::{Duration, SystemTime};
@@ -12,6 +13,7 @@ use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::ClientCertVerifier;
 use rustls::sign::CertifiedKey;
 
+use crate::authority::deployment_of;
 use crate::{Error, Identity, Role, identity, renewal, secret, tls};
 
 /// A warning is logged this long before a credential expires.
@@ -37,6 +39,7 @@ pub(crate) struct CredentialVersion {
     pub(crate) expires: SystemTime,
     pub(crate) key: Arc<CertifiedKey>,
     authorities: Vec<Vec<u8>>,
+    deployment: BTreeSet<String>,
     pub(crate) clients: Arc<dyn ClientCertVerifier>,
     pub(crate) servers: Arc<WebPkiServerVerifier>,
 }
@@ -98,6 +101,11 @@ impl Credential {
         self.current.get().authorities.clone()
     }
 
+    /// The name of its deployment, which outlasts a rotation. There are two during one that 0.3 began.
+    pub fn deployment(&self) -> BTreeSet<String> {
+        self.current.get().deployment.clone()
+    }
+
     fn from_file(path: &Path, text: &str) -> Result<Credential, Error> {
         let credential = Credential::parse(text).map_err(|error| error.in_file(path))?;
         credential.current.get().warn_if_ending(path);
@@ -130,6 +138,7 @@ impl CredentialVersion {
         let key = PrivateKeyDer::from_pem_slice(text.as_bytes()).map_err(|_| Error::Lacks("a key"));
         let mut trusted = RootCertStore::empty();
         let (chain, roots): (Vec<_>, Vec<_>) = certificates.partition(is_cross_certificate);
+        let deployment = roots.iter().filter_map(deployment_of).collect();
         roots.into_iter().try_for_each(|authority| trusted.add(authority))?;
         let authorities =
             trusted.roots.iter().map(|root| root.subject_public_key_info.to_vec()).collect();
@@ -150,7 +159,7 @@ impl CredentialVersion {
             &tls::provider(),
         )?;
         clients.verify_client_cert(&certificate, &[], UnixTime::now())?;
-        Ok(CredentialVersion { identity, expires, key: key.into(), authorities, clients, servers })
+        Ok(CredentialVersion { identity, expires, key: key.into(), authorities, deployment, clients, servers })
     }
 
     pub(crate) fn warn_if_ending(&self, path: &Path) {

@@ -8,7 +8,6 @@ use std::path::Path;
 
 use anyhow::ensure;
 
-use crate::authority::generate_pem;
 use crate::{Authority, secret};
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
@@ -31,10 +30,7 @@ impl Step {
             Step::Begin => {
                 ensure!(!old.exists(), "the last rotation still needs `--rotate finish`");
                 if !next.exists() {
-                    let pem = match for_etcd {
-                        true => Authority::open(file)?.generate_successor_pem()?,
-                        false => generate_pem()?,
-                    };
+let pem = Authority::open(file)?.generate_successor_pem(for_etcd)?;
                     secret::write(&next, &pem)?;
                 }
             }
@@ -58,6 +54,28 @@ impl Step {
             Step::Begin => "Once every holder uses its new file, go on with `--rotate switch`.",
             Step::Switch => "Once every holder uses its new file, go on with `--rotate finish`.",
             Step::Finish => "Once every holder uses its new file, the old authority is void.",
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Identity, Role, Terms};
+
+    #[test]
+    fn a_deployment_keeps_its_one_name_through_rotations() {
+        let name = |authority: Authority| {
+            let holder = Identity::new("manager", Role::Manager).unwrap();
+            authority.issue(&holder, &Terms::default()).unwrap().deployment()
+        };
+        let dir = tempfile::tempdir().unwrap();
+        let file = dir.path().join(Authority::FILE);
+        let first = name(Authority::open_or_create(&file).unwrap());
+        assert_eq!(first.len(), 1);
+        assert_ne!(name(Authority::generate().unwrap()), first);
+        for step in [Step::Begin, Step::Switch, Step::Finish].repeat(2) {
+            assert_eq!(name(step.take(&file, false).unwrap()), first);
         }
     }
 }

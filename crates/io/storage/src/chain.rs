@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::extent::BLOCK;
 
 use crate::checksum;
-use crate::disk::{Disk, DiskError, FileId, STEP, read_in_steps, write_in_steps};
+use crate::disk::{Disk, DiskError, FileId, STEP, read_in_steps, try_read, write_in_steps};
 use crate::error::OpenError;
 use crate::store::{Root, StoreMap, Sweep};
 
@@ -22,6 +22,9 @@ const SLACK: u64 = 4 * BLOCK;
 
 /// A successor gets this many times as much of the map as a checkpoint's changes take.
 const SWEEP_FACTOR: usize = 8;
+
+/// The successor of a damaged chain takes about this many checkpoints at most, however little they change.
+const MENDING_CHECKPOINTS: usize = 64;
 
 /// A checkpoint's reference to a chain: which pair of files, their length in bytes and their
 /// checksum.
@@ -34,6 +37,18 @@ pub(crate) struct Chain {
     limit: u64,
     #[serde(skip)]
     successor: Option<Successor>,
+    /// Whether a scrub has found a copy bad, so that it needs a successor however short it is.
+    #[serde(skip)]
+    is_damaged: bool,
+}
+
+/// How far a scrub has read a chain.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ChainPosition {
+    /// The chain as it was when the scrub began.
+    goal: Option<Chain>,
+    len: u64,
+    sums: [u64; 2],
 }
 
 #[derive(Clone, Copy, Default)]
@@ -70,8 +85,9 @@ impl Chain {
         };
         let changes = new.changes_since(old);
         let part = SWEEP_FACTOR * changes.len().max(old.shape().page_bytes());
+        let part = part.max(usize::from(last.is_damaged) * last.len as usize / MENDING_CHECKPOINTS);
         let mut successor = last.successor;
-        if successor.is_none() && last.len >= last.limit {
+        if successor.is_none() && (last.len >= last.limit || last.is_damaged) {
             Chain::remove_all_but(disk, Some(last))?;
             successor = Some(Successor::default());
         }
@@ -116,6 +132,33 @@ impl Chain {
         Ok(Err(flaw))
     }
 
+    pub(crate) fn is_damaged(&self) -> bool {
+        self.is_damaged
+    }
+
+    /// Reads about `bytes` more of each copy. Returns `None` once there is a verdict, or another chain.
+    pub(crate) fn scrub(
+        &mut self,
+        disk: &mut impl Disk,
+        mut at: ChainPosition,
+        bytes: u64,
+    ) -> Result<Option<ChainPosition>, DiskError> {
+        let goal = *at.goal.get_or_insert(*self);
+        if (goal.slot, goal.limit) != (self.slot, self.limit) {
+            return Ok(None);
+        }
+        let mut buffer = vec![0; bytes.next_multiple_of(BLOCK).min(goal.len - at.len) as usize];
+        for (file, sum) in files(self.slot).into_iter().zip(&mut at.sums) {
+            disk.forget_cached(file);
+            self.is_damaged |= disk.size(file)? < Some(self.len)
+                || !try_read(disk, file, at.len, &mut buffer)?;
+            *sum = checksum::extended(*sum, &buffer);
+        }
+        at.len += buffer.len() as u64;
+        self.is_damaged |= at.len == goal.len && at.sums != [goal.sum; 2];
+        Ok((at.len < goal.len && !self.is_damaged).then_some(at))
+    }
+
     pub(crate) fn remove_all_but(
         disk: &mut impl Disk,
         kept: Option<Chain>,
@@ -139,7 +182,8 @@ impl Successor {
         let next = map.sweep(self.next, &mut steps, part);
         let (len, sum) = append(disk, slot, (self.len, self.sum), steps)?;
         *self = Successor { len, sum, next: next.unwrap_or_default() };
-        let whole = Chain { slot, len, sum, limit: len + len / 2 + SLACK, successor: None };
+        let limit = len + len / 2 + SLACK;
+        let whole = Chain { slot, len, sum, limit, successor: None, is_damaged: false };
         Ok(next.is_none().then_some(whole))
     }
 }

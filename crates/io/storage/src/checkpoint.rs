@@ -20,7 +20,7 @@ use twinsite_protocol::types::store::EncodedState;
 
 use crate::chain::Chain;
 use crate::checksum;
-use crate::disk::{Disk, DiskError, FileId, read_in_steps, write_in_steps};
+use crate::disk::{Disk, DiskError, FileId, read_in_steps, try_read, write_in_steps};
 use crate::error::OpenError;
 use crate::format::Format;
 use crate::format_12;
@@ -240,6 +240,17 @@ fn intact(encoded: &[u8]) -> Option<(Format, &[u8])> {
     let (body, sum) = encoded.split_last_chunk()?;
     let passes = |Format(seed)| checksum::of_bytes(seed.into(), body) == u64::from_le_bytes(*sum);
     Some((Format::find(passes)?, body))
+}
+
+/// Whether both copies can be read at the first try, are alike, and pass their checksum.
+pub(crate) fn has_two_copies(disk: &mut impl Disk) -> Result<bool, DiskError> {
+    let mut read = |file| {
+        disk.forget_cached(file);
+        let mut bytes = vec![0; disk.size(file)?.unwrap_or(0) as usize];
+        try_read(disk, file, 0, &mut bytes).map(|is_read| is_read.then_some(bytes))
+    };
+    let (first, second) = (read(FileId::Checkpoint(0))?, read(FileId::Checkpoint(1))?);
+    Ok(first == second && first.is_some_and(|it| intact(&it).is_some()))
 }
 
 fn write_copy(disk: &mut impl Disk, copy: u8, encoded: &[u8]) -> Result<(), DiskError> {

@@ -17,6 +17,11 @@ pub enum OpenError {
     UnknownFormat { found: String },
     #[error("it belongs to {found}, not to {expected}")]
     WrongOwner { found: String, expected: Owner },
+    #[error(
+        "it belongs to the deployment {found:?}, but the credential is for {expected:?}, and nothing has been changed; use the right credential or an empty folder, or delete the file {} in the folder if this deployment has lost its authority and got a new one",
+        FileId::Deployment
+    )]
+    WrongDeployment { found: String, expected: String },
     #[error("both copies of its checkpoint fail their checksums or belong to another node")]
     CorruptCheckpoints,
     #[error(

@@ -17,9 +17,11 @@
 mod chain;
 mod checkpoint;
 mod checksum;
+mod deployment;
 pub mod disk;
 mod engine;
 mod error;
+mod file_scrub;
 mod folder;
 mod format;
 pub mod format_12;
@@ -34,11 +36,13 @@ mod recovery;
 mod store;
 
 pub use checkpoint::Checkpoint;
+pub use deployment::OwnFolder;
 pub use disk::{
     Disk, DiskError, FileDisk, FileFault, FileId, FileKind, ReadDisk, ReadFault, SimDisk, Wanted,
 };
 pub use engine::{Engine, EngineOptions};
 pub use error::{OpenError, Senseless};
+pub use file_scrub::{FileScrub, SavedFiles};
 pub use folder::{ClaimError, Folder, lane_folder};
 pub use format::Format;
 pub use geometry::{Geometry, Shape};

@@ -112,6 +112,33 @@ impl FiledParts {
         Ok((table, next))
     }
 
+    /// Reads about `bytes` of the parts from an offset onwards. Returns the offsets of those that are bad
+    /// in either file, and that of the next.
+    pub(crate) fn scrub(
+        &self,
+        disk: &mut impl Disk,
+        from: u64,
+        bytes: u64,
+    ) -> Result<(BTreeSet<u64>, Option<u64>), DiskError> {
+        let mut bad = BTreeSet::new();
+        for file in FILES {
+            disk.forget_cached(file);
+            for place in self.used.iter().filter(|it| (from..from + bytes).contains(&it.offset)) {
+                if !matches!(place.read(disk, file, None)?, Found::Good(_)) {
+                    bad.insert(place.offset);
+                }
+            }
+        }
+        Ok((bad, self.used.iter().map(|it| it.offset).filter(|it| *it >= from + bytes).min()))
+    }
+
+    /// The same, but the next checkpoint writes the parts at these offsets anew.
+    pub(crate) fn without(&self, offsets: &BTreeSet<u64>) -> FiledParts {
+        let mut reusable = self.reusable.clone();
+        reusable.retain(|_, (_, place)| !offsets.contains(&place.offset));
+        FiledParts { used: self.used.clone(), reusable }
+    }
+
     /// Removes the files if they hold nothing. Both copies of the checkpoint must be durable.
     pub(crate) fn remove_unused_files(&self, disk: &mut impl Disk) -> Result<(), DiskError> {
         FILES.into_iter().filter(|_| self.used.is_empty()).try_for_each(|file| disk.remove(file))

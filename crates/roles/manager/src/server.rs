@@ -14,7 +14,7 @@ use tokio::task::JoinSet;
 use twinsite_api::admin::{CatalogState, FaultKind, ProcessFault};
 use twinsite_identity::{Credential, Role, secret};
 use twinsite_settings::{LocalApi, ManagerSettings};
-use twinsite_storage::{Folder, Owner};
+use twinsite_storage::{Folder, OwnFolder, Owner};
 
 use crate::catalog::{Catalog, CatalogError, Embedded};
 use crate::http::{self, Tokens};
@@ -43,6 +43,7 @@ impl Server {
     /// `command_timeout` is how long a command waits for work that makes no progress.
     pub fn start(settings: ManagerSettings, command_timeout: Duration) -> anyhow::Result<Server> {
         let credential = Credential::load_as(&settings.credential, Role::Manager)?;
+    let own_folder = OwnFolder::check(&settings.dir, &credential.deployment())?;
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
         let leadership = Leadership::without_leader();
@@ -68,6 +69,7 @@ impl Server {
                 None
             }
         };
+        own_folder.mark()?;
         let listener = runtime.block_on(listen(&settings.listen))?;
         let address = listener.local_addr()?;
         if let Some(local) = &settings.local {

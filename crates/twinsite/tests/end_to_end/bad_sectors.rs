@@ -12,9 +12,7 @@ const RING: Range<u64> = 12 * KIB..64 * MIB;
 /// A lab in which a-node-0 has acknowledged the returned data alone, and has then been killed.
 fn killed_survivor() -> (Lab, Vec<u8>) {
     let lab = Lab::with_volume("1GiB");
-    fs::write(lab.path("bad_sectors.c"), include_str!("bad_sectors.c")).unwrap();
-    fs::write(lab.path("no_io_uring.c"), include_str!("no_io_uring.c")).unwrap();
-    lab.run("cc", "-shared -fPIC -O1 no_io_uring.c bad_sectors.c -o bad_sectors.so").succeeds();
+    lab.build_disk_faults("bad_sectors", include_str!("bad_sectors.c"));
     lab.wait_in_sync();
     lab.control("kill b-node-0").succeeds();
     lab.wait_alone_at("g", "a");

@@ -1,5 +1,5 @@
 // Gives each write and sync of a file the fault that the file FILE.fault names. The disk has no room
-// for a ring, whose appends would escape the faults.
+// for a ring, unless HAS_RING is defined. Rings then have the faults of the file acknowledged-1.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <stdio.h>
@@ -13,7 +13,12 @@ static int has(int fd, const char *fault) {
     ssize_t length = readlink(link, path, 4096);
     if (length < 0) return 0;
     strcpy(path + length, ".fault");
-    if (strstr(path, "/acknowledged-ring-")) return !strcmp(fault, "full");
+    char *ring = strstr(path, "/acknowledged-ring-");
+#ifdef HAS_RING
+    if (ring) strcpy(ring, "/acknowledged-1.fault");
+#else
+    if (ring) return !strcmp(fault, "full");
+#endif
     FILE *file = fopen(path, "re");
     if (!file) return 0;
     int is_named = fscanf(file, "%31s", named) == 1 && !strcmp(named, fault);

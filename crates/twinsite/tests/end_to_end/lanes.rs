@@ -46,8 +46,7 @@ fn one_lane_whose_disk_stalls_or_fails_takes_the_whole_node_out() {
     for group in idle {
         lab.admin(&format!("group create {group} --prefer a --shards 1")).succeeds();
     }
-    fs::write(lab.path("disk.c"), include_str!("gateway_disk.c")).unwrap();
-    lab.run("cc", "-shared -fPIC -O1 disk.c -o disk.so").succeeds();
+    lab.build_disk_faults("disk", include_str!("gateway_disk.c"));
     lab.wait_in_sync();
     lab.control("kill a-node-0").succeeds();
     lab.control("start a-node-0").env("LD_PRELOAD", lab.path("disk.so")).succeeds();

@@ -304,8 +304,11 @@ fn a_gateway_that_has_restarted_speaks_for_a_group_that_none_of_its_hosts_use() 
 
 /// Starts site a's gateway again, on a disk with the faults of `gateway_disk.c`.
 fn restart_gateway_on_a_faulty_disk(lab: &Lab) {
-    std::fs::write(lab.path("gateway_disk.c"), include_str!("gateway_disk.c")).unwrap();
-    lab.run("cc", "-shared -fPIC -O1 gateway_disk.c -o gateway_disk.so").succeeds();
+    restart_gateway_with(lab, include_str!("gateway_disk.c"));
+}
+
+fn restart_gateway_with(lab: &Lab, faults: &str) {
+    lab.build_disk_faults("gateway_disk", faults);
     control(lab, "kill", &["a-gateway-0"]);
     lab.control("start a-gateway-0").env("LD_PRELOAD", lab.path("gateway_disk.so")).succeeds();
     lab.fill("a", "v", 0, BLOCK);
@@ -355,6 +358,24 @@ fn a_gateway_whose_disk_fails_takes_writes() {
     let lab = lab();
     restart_gateway_on_a_faulty_disk(&lab);
     for fault in ["slow", "write-hangs", "full", "read-only"] {
+        set_gateway_fault(&lab, fault);
+        write_many(&lab);
+        lab.expect_contents("b", "v", &lab.fill("a", "v", 0, BLOCK));
+    }
+}
+
+#[test]
+fn a_gateway_whose_ring_fails_takes_writes() {
+    let lab = lab();
+    for fault in ["slow", "write-hangs", "sync-hangs", "read-only"] {
+        set_gateway_fault(&lab, "");
+        restart_gateway_with(&lab, concat!("#define HAS_RING\n", include_str!("gateway_disk.c")));
+        eventually("the gateway has a ring", || {
+            write_many(&lab);
+            let mut files = std::fs::read_dir(folder(&lab, "a-gateway-0")).unwrap().flatten();
+            files.any(|it| it.file_name().to_string_lossy().starts_with("acknowledged-ring-"))
+        });
+        write_many(&lab);
         set_gateway_fault(&lab, fault);
         write_many(&lab);
         lab.expect_contents("b", "v", &lab.fill("a", "v", 0, BLOCK));

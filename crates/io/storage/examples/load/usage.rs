@@ -26,7 +26,7 @@ impl Usage {
                 *cpu.entry(name.trim().into()).or_default() += Duration::from_nanos(first(&times)?);
             }
         }
-        // The first leaves out what goes through io_uring, and the second what goes to tmpfs.
+        // The first leaves out what is queued, and the second what goes to tmpfs.
         let [by_calls, to_devices] =
             ["wchar:", "\nwrite_bytes:"].map(|it| field("/proc/self/io", it));
         Ok(Usage { cpu, bytes_written: by_calls?.max(to_devices?) })

@@ -14,7 +14,7 @@ use rustix::fs::{Advice, FallocateFlags, FlockOperation, Mode, OFlags};
 use rustix::io::Errno;
 use twinsite_protocol::types::extent::BLOCK;
 
-use super::batch::Transfer;
+use super::aio::Transfer;
 use super::health::Access;
 use super::queue::{Queue, READS_AT_ONCE};
 use super::{Disk, DiskError, FileId, FileKind, Health, ReadDisk, Wanted, batch};
@@ -195,8 +195,8 @@ impl FileDisk {
 
     /// Waits until no write of an earlier process is in flight, since it could land on a later one.
     ///
-    /// A process that is killed does not wait for its ring, so the folder's lock goes too soon. But each
-    /// write in the ring keeps its file open, and with that the shared lock on the file.
+    /// A process that is killed waits for its queue, unless another is looking at its memory. The folder's
+    /// lock then goes too soon. But each write keeps its file open, and with that the shared lock on the file.
     pub(crate) fn await_earlier_writes(&self) -> Result<(), DiskError> {
         let wait = || {
             for entry in std::fs::read_dir(&*self.dir)? {
@@ -287,6 +287,13 @@ impl ReadDisk for FileDisk {
         if self.is_queued(id) {
             self.queue.announce((id, offset));
         }
+    }
+
+    fn forget_cached(&mut self, id: FileId) {
+        let forget = |file: &File| Ok(rustix::fs::fadvise(file, 0, None, Advice::DontNeed)?);
+        // The file is opened anew, in case it has been deleted or replaced.
+        let _closed = self.open_files().remove(&id);
+        _ = self.if_present(id, Access::Other, forget);
     }
 
     fn pause(&mut self, length: Duration) {
@@ -386,13 +393,14 @@ impl Disk for FileDisk {
     }
 
     /// Ignores `lost+found` and log files, which a new file system or a supervisor may put in an
-    /// unused folder, and the folders of other lanes.
+    /// unused folder, the folders of other lanes, and the deployment's name.
     fn any_name(&mut self) -> Result<Option<String>, DiskError> {
         let list = || {
             for entry in std::fs::read_dir(&*self.dir)? {
                 let name = entry?.file_name().to_string_lossy().into_owned();
                 if name != "lost+found"
                     && name != "log"
+                    && name != FileId::Deployment.to_string()
                     && !name.ends_with(".log")
                     && !name.starts_with(LANE_PREFIX)
                 {

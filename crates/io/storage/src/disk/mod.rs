@@ -1,5 +1,6 @@
 //! The interface to a node's folder, with a real and a simulated implementation.
 
+mod aio;
 mod batch;
 mod file;
 mod health;
@@ -37,6 +38,9 @@ pub trait ReadDisk {
 
     /// A hint that the block at `offset` will soon be read.
     fn prefetch(&mut self, _file: FileId, _offset: u64) {}
+
+    /// Has the next reads of a file show what a start would find. It must have no unsynced writes.
+    fn forget_cached(&mut self, _file: FileId) {}
 
     /// Lets time pass before a read that has failed is tried again.
     fn pause(&mut self, length: Duration);
@@ -97,6 +101,8 @@ pub enum FileId {
     MarkerDraft,
     /// A second copy of the marker, in the folder of a role that has no checkpoint.
     MarkerCopy,
+    /// Says which deployment the folder belongs to.
+    Deployment,
     /// The journal's superblock and ring.
     Ring,
     /// Holds the journal's batches that do not fit in the ring.
@@ -150,7 +156,7 @@ impl FileId {
 
     pub fn kind(self) -> FileKind {
         match self {
-            FileId::Marker | FileId::MarkerDraft | FileId::MarkerCopy | FileId::GiveUpJournal => {
+            FileId::Marker | FileId::MarkerDraft | FileId::MarkerCopy | FileId::Deployment | FileId::GiveUpJournal => {
                 FileKind::Marker
             }
             FileId::Ring | FileId::Spill => FileKind::Journal,
@@ -172,6 +178,7 @@ impl fmt::Display for FileId {
             FileId::Marker => f.write_str("FORMAT"),
             FileId::MarkerDraft => f.write_str("FORMAT.draft"),
             FileId::MarkerCopy => f.write_str("marker.copy"),
+            FileId::Deployment => f.write_str("deployment"),
             FileId::Ring => f.write_str("journal"),
             FileId::Spill => f.write_str("journal.spill"),
             FileId::JournalEnd => f.write_str("last-durable"),

@@ -1,4 +1,5 @@
-//! The thread that saves checkpoints and, between them, returns free space to the file system.
+//! The thread that saves checkpoints and, between them, returns free space to the file system and scrubs
+//! their files.
 
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, Mutex};
@@ -13,6 +14,7 @@ use super::paced_writer::PacedWriter;
 use super::threads::Context;
 use crate::checkpoint::Checkpoint;
 use crate::disk::DiskError;
+use crate::file_scrub::{FileScrub, SavedFiles};
 use crate::journal::ReplayPoint;
 use crate::store::{FrozenStore, Store};
 
@@ -36,6 +38,10 @@ const REST_BESIDE_WRITES: u32 = 9;
 /// the journal is held back for nothing.
 const OVERHEAD_MAX: f64 = 0.5;
 
+/// The scrub reads this much of each copy, at most once in [`POLL_INTERVAL`], and rests between its laps.
+const SCRUB_BYTES: u64 = 128 << 10;
+const REST_BETWEEN_LAPS: Duration = Duration::from_secs(60);
+
 pub(super) struct Checkpointer {
     pub(super) store: Arc<Mutex<Store>>,
     pub(super) frozen: Receiver<(FrozenStore, Unencoded)>,
@@ -49,6 +55,7 @@ impl Checkpointer {
         let (mut saved_at, mut changed_at) = (Instant::now(), Instant::now());
         let (mut unsaved, mut rest, mut took) = (0, POLL_INTERVAL, Duration::ZERO);
         let mut overhead = 0.0;
+        let (mut lap, mut scrub_at) = (FileScrub::default(), Instant::now() + REST_BETWEEN_LAPS);
         while !context.is_stopped() {
             match self.frozen.recv_timeout(rest) {
                 Ok((frozen, state)) => {
@@ -59,6 +66,10 @@ impl Checkpointer {
                 }
                 Err(RecvTimeoutError::Disconnected) => break,
                 Err(RecvTimeoutError::Timeout) => {}
+            }
+            if Instant::now() >= scrub_at {
+                let pause = self.scrub(&mut context, &mut lap)?;
+                scrub_at = Instant::now() + pause;
             }
             let (now, mut store) = (Instant::now(), lock(&self.store));
             if std::mem::replace(&mut unsaved, store.unsaved()) != unsaved {
@@ -83,11 +94,25 @@ impl Checkpointer {
         Ok(())
     }
 
+    /// Takes one step of the scrub, and returns the time until the next.
+    fn scrub(&self, context: &mut Context, lap: &mut FileScrub) -> Result<Duration, DiskError> {
+        let mut files = SavedFiles::of(&lock(&self.store));
+        lap.step(&mut context.disk, &mut files, SCRUB_BYTES)?;
+        if files.report_to(&mut lock(&self.store)) {
+            tracing::warn!("a copy of the checkpoint or of its maps is damaged, and is written anew");
+        }
+        if !lap.is_over() {
+            return Ok(POLL_INTERVAL);
+        }
+        *lap = FileScrub::default();
+        Ok(REST_BETWEEN_LAPS)
+    }
+
     /// `overhead` is what the last checkpoint wrote besides data, for each byte of data.
     fn save(
         &self,
         context: &mut Context,
-        frozen: FrozenStore,
+        mut frozen: FrozenStore,
         state: Unencoded,
         overhead: &mut f64,
     ) -> Result<(), DiskError> {
@@ -97,6 +122,7 @@ impl Checkpointer {
         let Ok(point) = self.points.recv() else { return Ok(()) };
         let flushed = lock(&self.store).take_flushed();
         drop(flushed);
+        frozen.learn_of_damage(&lock(&self.store));
         let data_bytes = frozen.data_bytes() as f64;
         context.backpressure.start((data_bytes * (1.0 + *overhead)) as u64);
         while lock(&self.store).has_stale_reads() {

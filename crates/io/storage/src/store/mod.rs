@@ -100,7 +100,9 @@ pub struct Store {
     flushed: FlushedGeneration,
     root: Arc<Root>,
     /// Where the root's map is stored, if it is not in the checkpoint file itself.
-    chain: Option<Chain>,
+    pub(crate) chain: Option<Chain>,
+    /// Whether a scrub has found one of the checkpoint's files bad since a checkpoint last began.
+    pub(crate) has_damaged_file: bool,
     /// The parts of the durable state that the root's checkpoint has outside its file.
     pub(crate) filed_parts: Arc<FiledParts>,
     /// The previous root, whose blocks a slow read may still need.
@@ -144,6 +146,7 @@ impl Store {
             space: Some(space),
             root: Arc::new(root),
             chain,
+            has_damaged_file: false,
             filed_parts: Arc::default(),
         }
     }
@@ -195,9 +198,9 @@ impl Store {
         self.unsaved_drop
     }
 
-    /// Whether a checkpoint would fold a layer, merge a zone, mend a page or give space back, even with nothing unsaved.
+    /// Whether a checkpoint would fold a layer, merge a zone, mend a page or a file, or give space back, even with nothing unsaved.
     pub fn has_cleanup_work(&self) -> bool {
-        self.root.has_cleanup_work()
+        self.root.has_cleanup_work() || self.has_damaged_file || self.chain.is_some_and(|chain| chain.is_damaged())
     }
 
     /// Whether a read still uses the previous root. No checkpoint may be saved meanwhile,
@@ -225,7 +228,7 @@ impl Store {
     pub(crate) fn begin_checkpoint(&mut self) -> FrozenStore {
         let generation = Arc::new(std::mem::take(&mut self.active));
         assert!(self.frozen.replace(generation.clone()).is_none(), "one checkpoint at a time");
-        (self.unsaved, self.unsaved_drop) = (0, false);
+        (self.unsaved, self.unsaved_drop, self.has_damaged_file) = (0, false, false);
         self.frozen_keeping = Arc::new(std::mem::take(&mut self.keeping));
         let (stacks, root) = (self.stacks.clone(), self.root.clone());
         FrozenStore {
@@ -286,6 +289,11 @@ fn zeros_for_whole_blocks(piece: &Piece) -> Option<Piece> {
 }
 
 impl FrozenStore {
+    /// Takes over what a scrub has reported since the checkpoint began.
+    pub(crate) fn learn_of_damage(&mut self, store: &Store) {
+        (self.chain, self.filed_parts) = (store.chain, store.filed_parts.clone());
+    }
+
     /// An estimate of the data bytes that saving it will write.
     pub(crate) fn data_bytes(&self) -> u64 {
         self.generation.values().map(Patches::data_bytes).sum()

@@ -5,6 +5,7 @@ mod crashes;
 mod dirty_maps;
 mod engine;
 mod file_faults;
+mod file_scrub;
 mod folder;
 mod forgery;
 mod journal;

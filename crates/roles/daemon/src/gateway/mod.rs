@@ -41,7 +41,7 @@ use twinsite_net::{Compression, Options, Port};
 use twinsite_protocol::gateway::{Commons, Owners, Saved};
 use twinsite_protocol::types::ids::Lane;
 use twinsite_settings::GatewaySettings;
-use twinsite_storage::{Folder, Owner};
+use twinsite_storage::{Folder, OwnFolder, Owner};
 
 use self::backend::{Inbox, Services};
 use self::directory::Volumes;
@@ -74,7 +74,9 @@ async fn serve(
     let role = Role::Gateway(settings.site, settings.id);
     let credential = Credential::load_as(&settings.credential, role)?;
     let has_run_before = settings.dir.read_dir().is_ok_and(|mut files| files.next().is_some());
+    let own_folder = OwnFolder::check(&settings.dir, &credential.deployment())?;
     let _folder = Folder::claim(&settings.dir, Owner::Gateway(settings.id))?;
+    own_folder.mark()?;
     // Every file is read before any is written, in case one has an unknown format.
     let cuts = checksummed::load(&settings.dir.join(saved::CUTS), &format_12::CUTS)?;
     let (points_file, points, old_rings) = PointsFile::open(&settings.dir)?;

@@ -41,7 +41,7 @@ use twinsite_protocol::types::store::StoreOp;
 use twinsite_protocol::types::time::Instant;
 use twinsite_protocol::wire::message::Message;
 use twinsite_settings::{LANES_MAX, NodeSettings};
-use twinsite_storage::{DiskError, Engine};
+use twinsite_storage::{DiskError, Engine, OwnFolder};
 
 use self::diverged::DivergedHandle;
 use self::engines::Engines;
@@ -76,6 +76,7 @@ async fn serve(
 ) -> anyhow::Result<Infallible> {
     let site = settings.site().expect("settings are checked as they are loaded");
     let credential = Credential::load_as(&settings.credential, Role::Node(site, settings.id))?;
+    let own_folder = OwnFolder::check(&settings.dir, &credential.deployment())?;
     // The monitor starts first so that it answers during recovery. Its error is reported later,
     // because "the folder is in use" explains a second process better than "the port is in use".
     let monitor = Monitor::start(credential.identity().role(), &settings.nodes, settings.metrics);
@@ -83,6 +84,7 @@ async fn serve(
     let engines = Engines::default();
     let (opener, for_recovery) = (engines.clone(), settings.clone());
     let storages = tokio::task::spawn_blocking(move || opener.recover(&for_recovery)).await??;
+    own_folder.mark()?;
     let monitor = monitor?;
     let (address, metrics_cell) = (settings.manager.clone(), monitor.metrics_cell());
     let (space, (fail, mut failures)) = (Space::new(&settings), mpsc::channel(1));

@@ -21,7 +21,7 @@ use twinsite_protocol::types::time::Instant;
 use twinsite_protocol::wire::message::Message;
 use twinsite_protocol::witness::{RecordChange, Witness, WitnessInput, WitnessOutput};
 use twinsite_settings::WitnessSettings;
-use twinsite_storage::{Folder, Owner};
+use twinsite_storage::{Folder, OwnFolder, Owner};
 
 pub use self::command::Command;
 use self::control::{Control, Request};
@@ -37,7 +37,9 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 
 async fn serve(settings: WitnessSettings) -> anyhow::Result<Infallible> {
     let credential = Credential::load_as(&settings.credential, Role::Witness(settings.id))?;
+    let own_folder = OwnFolder::check(&settings.dir, &credential.deployment())?;
     let _folder = Folder::claim(&settings.dir, Owner::Witness(settings.id))?;
+    own_folder.mark()?;
     let monitor = Monitor::start(Role::Witness(settings.id), &[], settings.metrics)?;
     let (address, metrics_cell) = (settings.manager, monitor.metrics_cell());
     let (removals, revocations) = removals::load(&settings.dir, &credential)?;

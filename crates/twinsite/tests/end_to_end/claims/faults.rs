@@ -1,6 +1,6 @@
 //! Faults that last until they are lifted.
 
-use std::fs::{self, File};
+use std::fs::File;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -30,10 +30,7 @@ pub(super) enum Fault {
 
 /// Builds the library by which [`Fault::SlowDisk`] works, and returns the value for `LD_PRELOAD`.
 pub(super) fn build_slow_disk(lab: &Lab) -> std::path::PathBuf {
-    fs::write(lab.path("slow_disk.c"), include_str!("slow_disk.c")).unwrap();
-    fs::write(lab.path("no_io_uring.c"), include_str!("../no_io_uring.c")).unwrap();
-    lab.run("cc", "-shared -fPIC -O1 no_io_uring.c slow_disk.c -o slow_disk.so").succeeds();
-    lab.path("slow_disk.so")
+    lab.build_disk_faults("slow_disk", include_str!("slow_disk.c"))
 }
 
 /// The names of the processes that have one of the roles.

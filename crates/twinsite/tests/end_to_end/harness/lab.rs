@@ -21,6 +21,16 @@ pub(crate) struct Lab {
 }
 
 impl Lab {
+    /// Builds `NAME.so` for `LD_PRELOAD`, from C that gives faults to reads, writes and syncs.
+    pub(crate) fn build_disk_faults(&self, name: &str, source: &str) -> PathBuf {
+        let queued = include_str!("../../../../../checks/check/recorder/queued_io.c");
+        std::fs::write(self.path("queued_io.c"), queued).unwrap();
+        std::fs::write(self.path(&format!("{name}.c")), source).unwrap();
+        let arguments = format!("-shared -fPIC -O1 queued_io.c {name}.c -o {name}.so -ldl");
+        self.run("cc", &arguments).succeeds();
+        self.path(&format!("{name}.so"))
+    }
+
     pub(crate) fn unstarted() -> Lab {
         let root = std::env::var_os("TMPDIR").unwrap_or(env!("CARGO_TARGET_TMPDIR").into());
         Lab { _cores: Cores::take(PER_LAB).unwrap(), scratch: TempDir::new_in(root).unwrap() }
