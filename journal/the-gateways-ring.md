@@ -29,3 +29,14 @@ One dependency, two unsafe calls, and 4 MiB for each lane that writes. A point h
 The gain on a disk was not measured, because no quiet one was to be had. In the prototype, such an append took 0.5 µs a write in memory, and added 0.6 ms at p50 on a disk.
 
 The tests that inject faults through `pwrite` cannot reach io_uring, so their disk has no room for a ring. The ring's faults are tested on a scripted device, and io_uring on a full pipe.
+
+## The switch for not waiting
+On one shared virtual disk the stage `save` took 1.4 ms at the median and 4.9 at p99 ([how-many-lanes](how-many-lanes.md)). With `save_in_background` a save ends at once, and the lane folds its points into the table, with a pause of 0.1 s after each.
+
+| Design | A crash forgets | Outcome |
+|---|---|---|
+| Append to the ring, and do not wait | The appends under way | Not built. Nothing would bound them, and each lane would still keep a sync in the queue that the nodes' journals may share. |
+| Wait for the table's write, and not its sync | Nothing, unless the power fails | Not built. It has two hand-overs between threads, and a page for each shard. |
+| Fold into the table in the background | The last 0.1 s, and what the disk takes | Kept. It needs no ring, and makes at most ten syncs a second for each lane. |
+
+A clean stop waits for a last fold, and `doctor` still names a disk that is slow. The state machine cannot tell this from a disk that it has stopped waiting for.

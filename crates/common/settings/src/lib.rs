@@ -125,6 +125,11 @@ pub struct GatewaySettings {
     /// node's both stand still, or another node's or the witness's runs fast. Turn it on if no
     /// hypervisor can pause the gateway together with a node. See `journal/contended-writes.md`.
     pub local_reads: Option<bool>,
+    /// Spares each write the sync of the gateway's own disk, which took 0.6 to 1.4 ms on a virtual one.
+    /// It is off because a gateway that crashes then forgets its last 0.1 s of writes, and so cannot tell
+    /// if the disks of both sites lose those too. Turn it on if the gateway's disk is slow, and the nodes'
+    /// disks honour syncs and are never restored from snapshots. See `journal/the-gateways-ring.md`.
+    pub save_in_background: Option<bool>,
     /// Only for a lab, as [for a node](NodeSettings::cuts_file).
     pub cuts_file: Option<PathBuf>,
     pub nodes: Vec<NodeEntry>,

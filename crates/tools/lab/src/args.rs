@@ -163,6 +163,9 @@ pub(crate) struct Up {
     /// Whether reads skip the round trip between the sites, so that a failover can make them stale if clocks stop [default: false]
     #[arg(long, value_name = "BOOL")]
     pub(crate) local_reads: Option<bool>,
+    /// Whether writes skip the wait for their gateway's disk, so that a crash makes it forget the last of them [default: false]
+    #[arg(long, value_name = "BOOL")]
+    pub(crate) save_in_background: Option<bool>,
     /// What delays that wander add to the round trip between a and b, on average [default: 0s]
     #[arg(long, value_name = "DURATION", value_parser = round_trip)]
     pub(crate) jitter: Option<Duration>,

@@ -33,6 +33,7 @@ pub(crate) struct State {
     pub(crate) compress: Option<bool>,
     pub(crate) poll: Option<bool>,
     pub(crate) local_reads: Option<bool>,
+    pub(crate) save_in_background: Option<bool>,
     pub(crate) lanes: Option<u8>,
     pub(crate) repair_after: Option<Duration>,
     pub(crate) first_port: u16,
@@ -123,6 +124,7 @@ impl Lab {
             compress: *compress,
             poll: *poll,
             local_reads: self.state.local_reads,
+            save_in_background: self.state.save_in_background,
             lanes: self.state.lanes.or_else(|| topology.fewer_lanes(folder.path())),
             repair_after: *repair_after,
         };
@@ -182,6 +184,7 @@ impl State {
             compress: None,
             poll: None,
             local_reads: None,
+            save_in_background: None,
             lanes: None,
             repair_after: None,
             first_port: 0,

@@ -351,6 +351,22 @@ fn both_sites_lose_their_last_writes_and_the_gateway_crashes() {
 }
 
 #[test]
+fn a_gateway_that_saves_in_the_background_forgets_nothing_when_it_stops() {
+    let lab = written(Lab::up("--save-in-background true"));
+    let settings = std::fs::read_to_string(lab.path("lab/config/a-gateway-0.toml")).unwrap();
+    assert!(settings.contains("save_in_background = true"));
+    control(&lab, "pause", &["witness-0"]);
+    back_up(&lab, &["a-node-0", "b-node-0"]);
+    write_many(&lab);
+    crate::rolling_restart::stop_cleanly_now(&lab, "a-gateway-0");
+    control(&lab, "kill", &["witness-0"]);
+    control(&lab, "start", &["a-gateway-0"]);
+    restore(&lab, &["a-node-0", "b-node-0"]);
+    control(&lab, "start", &["witness-0"]);
+    expect_a_wait_for_the_operator(&lab);
+}
+
+#[test]
 fn a_gateway_whose_disk_fails_takes_writes() {
     let lab = lab();
     restart_gateway_on_a_faulty_disk(&lab);

@@ -12,7 +12,7 @@ fn stop_cleanly(lab: &Lab, node: &str) {
     stop_cleanly_now(lab, node);
 }
 
-fn stop_cleanly_now(lab: &Lab, node: &str) {
+pub(crate) fn stop_cleanly_now(lab: &Lab, node: &str) {
     let pid = lab.pid(node).expect("the node runs");
     lab.run("sh", "-c").arg(format!("kill -TERM {pid}")).succeeds();
     eventually("the node has stopped", || lab.pid(node).is_none());

@@ -17,7 +17,7 @@ use twinsite_protocol::{Event, Machine};
 use twinsite_settings::GatewaySettings;
 
 use super::backend::{NbdBackend, Orders, Services};
-use super::{compression, points};
+use super::compression;
 use crate::monitor::Monitor;
 use crate::process;
 
@@ -70,12 +70,10 @@ pub(super) async fn run(
     backend.follow_groups_of(&points);
     spawn_local(backend.clone().follow_directory());
     spawn_local(backend.clone().follow_removals(revoked));
-    spawn_local(backend.clone().follow_saves());
+    spawn_local(backend.clone().follow_saves(settings.dir));
     spawn_local(backend.clone().follow_orders(orders));
     if lane == Lane(0) {
         spawn_local(backend.clone().keep_connected(settings.site));
     }
-    let (saver, create) = (backend.clone(), move || points::create_ring(&settings.dir));
-    spawn_local(async move { saver.machine().saves.keep_ring(create).await });
     match drive(backend.machine(), network, &*backend).await? {}
 }

@@ -110,6 +110,7 @@ async fn serve(
         acl: acl.clone(),
         budgets: Limits::default().into(),
         points: points_file.clone(),
+        saves_in_background: settings.save_in_background == Some(true),
         cuts: watch::Sender::new(parts.iter().map(|it| it.cuts.clone()).collect()),
     };
     saved::keep(&settings.dir, services.cuts.subscribe());

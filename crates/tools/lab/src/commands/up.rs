@@ -99,6 +99,7 @@ fn prepare(lab: &mut Lab, flags: &Up) -> anyhow::Result<()> {
     lab.state.lanes = flags.lanes.or(lab.state.lanes);
     lab.state.poll = flags.poll.or(lab.state.poll);
     lab.state.local_reads = flags.local_reads.or(lab.state.local_reads);
+    lab.state.save_in_background = flags.save_in_background.or(lab.state.save_in_background);
     lab.state.repair_after = flags.repair_after.or(lab.state.repair_after);
     lab.begin_session()
 }

@@ -23,6 +23,7 @@ pub(crate) struct Configs<'a> {
     pub(crate) compress: Option<bool>,
     pub(crate) poll: Option<bool>,
     pub(crate) local_reads: Option<bool>,
+    pub(crate) save_in_background: Option<bool>,
     pub(crate) repair_after: Option<Duration>,
 }
 
@@ -79,6 +80,7 @@ impl Configs<'_> {
             compress: self.compress,
             poll: self.poll,
             local_reads: self.local_reads,
+            save_in_background: self.save_in_background,
             cuts_file: Some(self.folder.cuts(member)),
             nodes: self.nodes(member),
         }

@@ -13,6 +13,7 @@ mod rounds;
 use std::cell::{Cell, RefCell};
 use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
+use std::path::PathBuf;
 use std::rc::Rc;
 use std::task::Context;
 use std::time::Duration;
@@ -38,7 +39,7 @@ use self::machine::SharedMachine;
 use self::requests::Hosts;
 use super::directory::Volumes;
 use super::listen::ExportAcl;
-use super::points::{Ended, PointsFile, Saves};
+use super::points::{Ended, PointsFile, Saves, create_ring};
 use crate::monitor::Monitor;
 
 /// Busy polling stops at this many running requests, because queueing then dominates their latency.
@@ -86,6 +87,7 @@ pub(super) struct Services {
     pub(super) acl: ExportAcl,
     pub(super) budgets: Budgets,
     pub(super) points: PointsFile,
+    pub(super) saves_in_background: bool,
     /// Each lane's cuts.
     pub(super) cuts: watch::Sender<Vec<Cuts>>,
 }
@@ -94,12 +96,12 @@ impl NbdBackend {
     pub(super) fn new(
         lane: Lane,
         gateway: Gateway,
-        Services { volumes, acl, budgets, points, cuts }: Services,
+        Services { volumes, acl, budgets, points, saves_in_background, cuts }: Services,
         monitor: Monitor,
         busy_poll: BusyPoll,
     ) -> NbdBackend {
         NbdBackend {
-            machine: Rc::new(SharedMachine::new(gateway, Saves::new(points))),
+            machine: Rc::new(SharedMachine::new(gateway, Saves::new(points, saves_in_background))),
             volumes,
             acl,
             connections: Connections::default(),
@@ -124,16 +126,23 @@ impl NbdBackend {
         self.last_number.get()
     }
 
-    /// Tells the state machine of each save that ends after a wait.
-    pub(super) async fn follow_saves(self: Rc<Self>) {
-        let report = |Ended { took, is_durable }| {
+    /// Carries out the saves in that folder, and tells the state machine of each that ends after a wait.
+    pub(super) async fn follow_saves(self: Rc<Self>, dir: PathBuf) {
+        let record = |Ended { took, is_durable }| {
             self.monitor.borrow_mut().vitals.syncs.record(took);
             if !is_durable {
                 self.disk_suspect_until.set(clock::now() + DISK_SUSPECT_FOR);
             }
+        };
+        let saves = &self.machine.saves;
+        if saves.are_in_background {
+            return saves.keep_up(record).await;
+        }
+        let report = |ended| {
+            record(ended);
             self.machine.tell(GatewayInput::PointsSaved);
         };
-        self.machine.saves.follow(report).await;
+        tokio::join!(saves.follow(report), saves.keep_ring(move || create_ring(&dir)));
     }
 
     /// Submits no more requests, and returns when the writes under way have been answered. A host
@@ -152,6 +161,9 @@ impl NbdBackend {
         let end = clock::now() + STOP_CALLS_WAIT;
         while self.machine.get().has_calls_under_way() && clock::now() < end {
             sleep(STOP_POLL_INTERVAL).await;
+        }
+        if self.machine.saves.are_in_background {
+            self.machine.saves.catch_up().await;
         }
     }
 }

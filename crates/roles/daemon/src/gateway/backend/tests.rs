@@ -125,6 +125,7 @@ async fn with_scene(test: impl AsyncFnOnce(Scene)) {
             volumes: volumes.clone(),
             acl: acl.clone(),
             budgets: Limits::default().into(),
+            saves_in_background: false,
             points: PointsFile::open(dir.path()).unwrap().0,
             cuts: watch::Sender::new(vec![Cuts::new()]),
         };

@@ -2,6 +2,8 @@
 //!
 //! A ring has every change since it was made. So one that fails, is late or is full is given up, and the
 //! saves wait for the table until there is a new one.
+//!
+//! A lane that saves in the background has no ring. Each save ends at once, and the table catches up.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -21,12 +23,16 @@ use super::{Changes, PointsFile};
 
 const FOLD_PERIOD: Duration = Duration::from_secs(1);
 
+/// The pause after each save in the background, which bounds the load on the disk.
+pub(super) const BACKGROUND_PAUSE: Duration = Duration::from_millis(100);
+
 /// The time between the loss of a ring and the next attempt to make one.
 pub(super) const RENEWAL_PAUSE: Duration = Duration::from_secs(30);
 
 pub(in crate::gateway) struct Saves {
     state: RefCell<State>,
     begun: Notify,
+    pub(in crate::gateway) are_in_background: bool,
 }
 
 /// How a save has ended.
@@ -66,16 +72,20 @@ struct Ring {
 }
 
 impl Saves {
-    pub(in crate::gateway) fn new(table: PointsFile) -> Saves {
+    pub(in crate::gateway) fn new(table: PointsFile, are_in_background: bool) -> Saves {
         let (unfolded, last_fold, ring, under_way, is_disk_well) = Default::default();
         let state = State { table, unfolded, last_fold, ring, under_way, is_disk_well };
-        Saves { state: state.into(), begun: Notify::new() }
+        Saves { state: state.into(), begun: Notify::new(), are_in_background }
     }
 
     /// Begins a save, and returns whether it has ended already. Otherwise [`Saves::follow`] reports it.
     pub(in crate::gateway) fn begin(&self, changes: &PointChanges) -> bool {
         let mut state = self.state.borrow_mut();
         state.unfolded.extend(changes.iter().copied());
+        if self.are_in_background {
+            self.begun.notify_one();
+            return true;
+        }
         let step = state.append(changes).unwrap_or_else(|| Step::Table(state.give_up_ring()));
         let has_ended = matches!(step, Step::Nothing) && state.under_way.is_empty();
         if !has_ended {
@@ -102,6 +112,28 @@ impl Saves {
             self.state.borrow_mut().is_disk_well = is_durable;
             report(Ended { took: began.elapsed(), is_durable });
         }
+    }
+
+    /// Stands in for [`Saves::follow`] and [`Saves::keep_ring`] if the saves are in the background.
+    pub(in crate::gateway) async fn keep_up(&self, mut report: impl FnMut(Ended)) {
+        let mut table = self.state.borrow().table.clone();
+        loop {
+            self.begun.notified().await;
+            report(self.fold_and_wait(&mut table).await);
+            sleep(BACKGROUND_PAUSE).await;
+        }
+    }
+
+    /// Waits until the table has every save that has ended, unless the disk takes too long.
+    pub(in crate::gateway) async fn catch_up(&self) {
+        let mut table = self.state.borrow().table.clone();
+        self.fold_and_wait(&mut table).await;
+    }
+
+    async fn fold_and_wait(&self, table: &mut PointsFile) -> Ended {
+        let (save, began) = (self.state.borrow_mut().fold(), Instant::now());
+        let is_durable = table.wait_for(save, began).await;
+        Ended { took: began.elapsed(), is_durable }
     }
 
     async fn wait_for_append(&self, table: &mut PointsFile, began: Instant) -> bool {

@@ -6,7 +6,7 @@ use std::task::{Context, Poll};
 
 use super::super::device::Device;
 use super::super::ring::Cursor;
-use super::super::saves::RENEWAL_PAUSE;
+use super::super::saves::{BACKGROUND_PAUSE, RENEWAL_PAUSE};
 use super::*;
 
 /// It has the faults of writes, and takes a lap of eight appends.
@@ -50,7 +50,7 @@ struct Lane {
 impl Lane {
     fn new((table, file): (FakeDisk, PointsFile)) -> Lane {
         Lane {
-            saves: Saves::new(file),
+            saves: Saves::new(file, false),
             ended: RefCell::default(),
             table,
             ring: FakeDisk::default(),
@@ -172,6 +172,41 @@ async fn the_table_stands_in_for_a_ring_that_fails_or_hangs_until_there_is_anoth
             assert_eq!(lane.after_a_loss_of_power(), points(0..3, 1));
         })
         .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn saves_in_the_background_wait_for_nothing_and_a_crash_forgets_only_the_last_pause() {
+    let ((disk, file), _clock) = (FakeDisk::start(None), stop_clock());
+    let (saves, ended) = (Saves::new(file, true), RefCell::new(Vec::<bool>::new()));
+    let save = |group| assert!(saves.begin(&changes(&points([group], 1))), "a write would wait");
+    let test = async {
+        save(0);
+        until(|| *ended.borrow() == [true]).await;
+        save(1);
+        yield_now().await;
+        assert_eq!(disk.after_a_crash(), points([0], 1));
+        advance(BACKGROUND_PAUSE + Duration::from_millis(1)).await;
+        until(|| *ended.borrow() == [true; 2]).await;
+        assert_eq!(disk.after_a_loss_of_power(), points(0..2, 1));
+
+        save(2);
+        saves.catch_up().await;
+        assert_eq!(disk.after_a_loss_of_power(), points(0..3, 1), "a stop forgets nothing");
+
+        disk.set(Some(Fault::HungWrite));
+        save(3);
+        while ended.borrow().len() == 2 {
+            advance(TOO_LONG).await;
+        }
+        assert!(!ended.borrow()[2], "the disk is still reported");
+        disk.set(None);
+        until(|| disk.after_a_loss_of_power() == points(0..4, 1)).await;
+    };
+    tokio::select! {
+        biased;
+        () = saves.keep_up(|it| ended.borrow_mut().push(it.is_durable)) => {}
+        () = test => {}
     }
 }
 
