@@ -58,7 +58,10 @@ manager = '127.0.0.1:1'
 
     fn issue(&self, role: &str, terms: Terms) {
         let holder = Identity::new("holder", role.parse().unwrap()).unwrap();
-        Authority::open_or_create(&self.authority()).unwrap().issue_to(&self.credential(), &holder, &terms).unwrap();
+        Authority::open_or_create(&self.authority())
+            .unwrap()
+            .issue_to(&self.credential(), &holder, &terms)
+            .unwrap();
     }
 
     fn authority(&self) -> PathBuf {

@@ -159,7 +159,15 @@ impl CredentialVersion {
             &tls::provider(),
         )?;
         clients.verify_client_cert(&certificate, &[], UnixTime::now())?;
-        Ok(CredentialVersion { identity, expires, key: key.into(), authorities, deployment, clients, servers })
+        Ok(CredentialVersion {
+            identity,
+            expires,
+            key: key.into(),
+            authorities,
+            deployment,
+            clients,
+            servers,
+        })
     }
 
     pub(crate) fn warn_if_ending(&self, path: &Path) {

@@ -30,7 +30,7 @@ impl Step {
             Step::Begin => {
                 ensure!(!old.exists(), "the last rotation still needs `--rotate finish`");
                 if !next.exists() {
-let pem = Authority::open(file)?.generate_successor_pem(for_etcd)?;
+                    let pem = Authority::open(file)?.generate_successor_pem(for_etcd)?;
                     secret::write(&next, &pem)?;
                 }
             }

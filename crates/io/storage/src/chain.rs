@@ -150,8 +150,8 @@ impl Chain {
         let mut buffer = vec![0; bytes.next_multiple_of(BLOCK).min(goal.len - at.len) as usize];
         for (file, sum) in files(self.slot).into_iter().zip(&mut at.sums) {
             disk.forget_cached(file);
-            self.is_damaged |= disk.size(file)? < Some(self.len)
-                || !try_read(disk, file, at.len, &mut buffer)?;
+            self.is_damaged |=
+                disk.size(file)? < Some(self.len) || !try_read(disk, file, at.len, &mut buffer)?;
             *sum = checksum::extended(*sum, &buffer);
         }
         at.len += buffer.len() as u64;

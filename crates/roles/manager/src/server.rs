@@ -43,7 +43,7 @@ impl Server {
     /// `command_timeout` is how long a command waits for work that makes no progress.
     pub fn start(settings: ManagerSettings, command_timeout: Duration) -> anyhow::Result<Server> {
         let credential = Credential::load_as(&settings.credential, Role::Manager)?;
-    let own_folder = OwnFolder::check(&settings.dir, &credential.deployment())?;
+        let own_folder = OwnFolder::check(&settings.dir, &credential.deployment())?;
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
         let leadership = Leadership::without_leader();

@@ -67,8 +67,9 @@ impl<'a, 'b> Flight<'a, 'b> {
             let rest = &pointers[pointers.len() - (end - self.next)..];
             // SAFETY: the kernel copies the requests. Their files and buffers stay borrowed, and untouched,
             // until they have results.
-            let result =
-                unsafe { libc::syscall(libc::SYS_io_submit, self.queue, rest.len(), rest.as_ptr()) };
+            let result = unsafe {
+                libc::syscall(libc::SYS_io_submit, self.queue, rest.len(), rest.as_ptr())
+            };
             // An error is that of the first transfer, which is then not done.
             let taken = counted(result).unwrap_or(0);
             self.next += taken.max(1);

@@ -156,9 +156,11 @@ impl FileId {
 
     pub fn kind(self) -> FileKind {
         match self {
-            FileId::Marker | FileId::MarkerDraft | FileId::MarkerCopy | FileId::Deployment | FileId::GiveUpJournal => {
-                FileKind::Marker
-            }
+            FileId::Marker
+            | FileId::MarkerDraft
+            | FileId::MarkerCopy
+            | FileId::Deployment
+            | FileId::GiveUpJournal => FileKind::Marker,
             FileId::Ring | FileId::Spill => FileKind::Journal,
             FileId::JournalEnd => FileKind::JournalEnd,
             FileId::Data(_) => FileKind::Data,

@@ -99,7 +99,9 @@ impl Checkpointer {
         let mut files = SavedFiles::of(&lock(&self.store));
         lap.step(&mut context.disk, &mut files, SCRUB_BYTES)?;
         if files.report_to(&mut lock(&self.store)) {
-            tracing::warn!("a copy of the checkpoint or of its maps is damaged, and is written anew");
+            tracing::warn!(
+                "a copy of the checkpoint or of its maps is damaged, and is written anew"
+            );
         }
         if !lap.is_over() {
             return Ok(POLL_INTERVAL);

@@ -216,7 +216,9 @@ impl Store {
 
     /// Whether a checkpoint would fold a layer, merge a zone, mend a page or a file, or give space back, even with nothing unsaved.
     pub fn has_cleanup_work(&self) -> bool {
-        self.root.has_cleanup_work() || self.has_damaged_file || self.chain.is_some_and(|chain| chain.is_damaged())
+        self.root.has_cleanup_work()
+            || self.has_damaged_file
+            || self.chain.is_some_and(|chain| chain.is_damaged())
     }
 
     /// Whether a read still uses the previous root. No checkpoint may be saved meanwhile,
