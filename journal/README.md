@@ -8,6 +8,9 @@ An entry that is marked as an attempt describes `64be1f4`, whose code and figure
 
 The entries also keep the words of their day. [words](words.md) maps those to the names that the code and the documents use now.
 
+## Snapshots
+- [snapshots](snapshots.md): layers that are renamed, and one instant across shards.
+
 ## A write's path
 - [far-write-without-early-acknowledgement](far-write-without-early-acknowledgement.md): the far site gets a write's number first, and journals once.
 - [writes-expire](writes-expire.md): why a write that failed can never land on top of a later one.

@@ -345,6 +345,11 @@ impl Simulation {
                 referee.diverged.on_staged(node, volume, &pieces)
             }
             Notice::Did(peer, mark) => self.mark(peer, mark),
+            Notice::Held(route) if evidence.scenario.is_stormy() && world.rng.chance(0.2) => {
+                self.manager.delay_snapshot(world, route.back());
+                (0..5).for_each(|_| self.clients.burst(&mut world.rng, world.now));
+            }
+            Notice::Held(_) => {}
             Notice::Copies(node, copies) => self.take_copies(node, copies)?,
             Notice::Sealed(node, group, seal) => _ = evidence.seals.insert((node, group, seal)),
             Notice::Unsealed(node, group) => {

@@ -44,6 +44,24 @@ fn a_group_on_lanes_does_all_that_is_demanded_of_one_without() {
 }
 
 #[test]
+fn snapshots_are_instants_and_survive_every_fault() {
+    let two_lanes = Lanes { most: 2, ..LANES };
+    for (family, lanes) in [
+        (Family::Mixed, two_lanes),
+        (Family::Decay, Lanes::default()),
+        (Family::Rollbacks, Lanes::default()),
+    ] {
+        let summary = sweep(0..SEEDS / 10, Options { snapshots: true, lanes, ..only(family) }, 20);
+        assert_eq!(summary.failed(), 0, "{family:?}: {summary}");
+        for state in
+            ["snapshot Taken", "record Step.Staging.Follow", "record Step.DirtyLog.CompareLevel"]
+        {
+            assert!(summary.reach.seeds(state) > 0, "no seed reached {state}\n{}", summary.reach);
+        }
+    }
+}
+
+#[test]
 fn a_sibling_that_records_gives_up_no_more_than_it_says() {
     for family in [Family::Availability, Family::WitnessStorms] {
         let summary = sweep(0..SEEDS / 20, Options { record_at_sibling: true, ..only(family) }, 20);
@@ -296,7 +314,18 @@ fn every_deliberate_bug_is_caught() {
             Mutant::RemoveLaneAlone | Mutant::AdmitLaneAlone | Mutant::TrustLaneAlone => LANES,
             _ => Lanes::default(),
         };
-        let sound = Options { lanes, ..only(family) };
+        let sound = match bug {
+            Mutant::TakeWithoutHold
+            | Mutant::TakeAfterHold
+            | Mutant::IdFromOrder
+            | Mutant::ResyncOnlyVolumes
+            | Mutant::ForgetDeletedLayer
+            | Mutant::ResyncAcrossSnapshot
+            | Mutant::ScrubOnlyVolumes => {
+                Options { snapshots: true, lanes: Lanes { most: 2, ..LANES }, ..only(family) }
+            }
+            _ => Options { lanes, ..only(family) },
+        };
         let summary = sweep(0..SEEDS_MAX, Options { bug: Some(*bug), ..sound }, 1);
         println!("{bug:?}: {summary}");
         // It counts only if the same seed passes without the bug.

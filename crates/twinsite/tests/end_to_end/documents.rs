@@ -62,6 +62,11 @@ fn the_page_on_operating_works() {
 }
 
 #[test]
+fn the_page_on_snapshots_works() {
+    follow("docs/snapshots.md", 8);
+}
+
+#[test]
 fn the_runbooks_drills_work() {
     follow("docs/runbook.md", 60);
 }

@@ -19,7 +19,7 @@ use crate::coverage::Mark;
 use crate::evidence::{Evidence, Volume};
 use crate::scenario::{Load, Scenario, Weather};
 use crate::trace::trace;
-use crate::world::{Input, World};
+use crate::world::{Input, Obstacle, Route, World};
 
 pub(crate) struct Manager {
     agenda: Agenda<Task>,
@@ -48,6 +48,8 @@ enum Task {
     Direct(GatewayId),
     /// Take or delete a snapshot.
     Snapshot,
+    /// Let the word to take a snapshot through.
+    Unstick(Route),
 }
 
 impl Manager {
@@ -145,6 +147,7 @@ impl Manager {
                     }
                 }
             }
+            Some(Task::Unstick(route)) => world.clear(route, Obstacle::StuckDataChannel),
             Some(Task::Move) => self.move_copies(world, evidence),
             Some(Task::Direct(gateway)) => direct(world, evidence, gateway),
             Some(Task::Chore | Task::Acknowledge(_)) | None => {}
@@ -248,6 +251,13 @@ impl Manager {
             let delay = world.rng.spread(ms(5)..=ms(1000));
             self.agenda.add(world.now + delay, Task::Bury(witness, group));
         }
+    }
+
+    /// Has one shard take a snapshot well after the others, which have gone on with their writes.
+    pub(crate) fn delay_snapshot(&mut self, world: &mut World, route: Route) {
+        world.coverage.count(Mark::new("snapshot", "Delayed"));
+        world.obstruct(route, Obstacle::StuckDataChannel);
+        self.agenda.add(world.now + world.rng.spread(ms(1)..=ms(40)), Task::Unstick(route));
     }
 
     pub(crate) fn verify(&mut self, world: &mut World, evidence: &mut Evidence, group: GroupId) {

@@ -91,6 +91,8 @@ pub(crate) enum Notice {
     },
     /// A process sent a message or wrote a record.
     Did(Peer, Mark),
+    /// A sequencer has said along this route that it is held for a snapshot.
+    Held(Route),
     /// A witness or a member sent an announcement with this proposal in it.
     Granted(GroupId, Config),
     /// A node told a gateway that a request, or a part of one, has succeeded.

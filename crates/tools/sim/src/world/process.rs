@@ -9,7 +9,8 @@ use twinsite_protocol::types::outcome::Failure;
 use twinsite_protocol::types::status::ReplicaStatus;
 use twinsite_protocol::types::time::{TICK, WallTime};
 use twinsite_protocol::wire::message::{
-    Channel, Concern, GroupMessage, Message, Question, Refusal, Reply, ResyncMessage, ViewMessage,
+    Channel, Concern, GroupMessage, Message, Question, Refusal, Reply, ResyncMessage,
+    SnapshotMessage, ViewMessage,
 };
 use twinsite_protocol::witness::{UnsureGroup, WitnessInput};
 use twinsite_protocol::{Effect, Event};
@@ -323,6 +324,11 @@ impl World {
                 if message.channel() == Channel::Data {
                     trace!(self, "send", "{}>{} {message:?}", Name(from), Name(to));
                     self.notices.push_back(Notice::Did(from, Mark::of("message", &message)));
+                }
+                if let Message::Group(_, GroupMessage::Snapshot(.., SnapshotMessage::Held)) =
+                    message
+                {
+                    self.notices.push_back(Notice::Held(Route { from, to }));
                 }
                 if let Message::Group(group, GroupMessage::Announcement(announcement)) = &message
                     && let Some(grant) = &announcement.proposal
