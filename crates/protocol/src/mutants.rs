@@ -57,6 +57,8 @@ pub enum Mutant {
     TakeWithoutWaiting,
     /// A process whose grant is issued after an outage counts as having connected only then.
     ForgetArrival,
+    /// A claimed name that is shown again counts as connected only once it writes.
+    LockOnlyByWriting,
     /// An anonymous client writes whoever holds the volume.
     AnonymousBypass,
     /// A grant works again once its host, which was detached, is attached again.
@@ -247,6 +249,7 @@ pub enum Mutant {
 impl Mutant {
     pub const ALL: &[Mutant] = &[
         Mutant::AckBeforeSync,
+        Mutant::LockOnlyByWriting,
         Mutant::CommitAlone,
         Mutant::SkipLeaseWait,
         Mutant::IgnoreLeases,

@@ -52,6 +52,8 @@ pub enum Family {
     LostTakeovers,
     /// Both sites rewrite a few sectors in volleys, among the faults that make writes fail or late.
     HotBlocks,
+    /// Hosts take a volume from each other, and some of their claims lock it.
+    Locks,
 }
 
 impl Family {
@@ -83,6 +85,12 @@ impl Family {
                     rng.one_of(&[Mixed, StoppedClocks, StoppedClocks, Failovers, LostTakeovers]);
                 Scenario { hot_blocks: true, ..family.draw(rng) }
             }
+            Locks => {
+                let faults = vec![Fault::LinkCut, Fault::SurvivorLoss];
+                let scenario = Some(Scenario::draw(rng)).filter(|it| it.fenced_volume);
+                let scenario = scenario.unwrap_or_else(|| Scenario::under(rng, faults));
+                Scenario { fenced_volume: true, locks: true, ..scenario }
+            }
             Aftershocks => Scenario::with_aftershocks(rng),
             LostTakeovers => {
                 let faults = vec![Fault::LinkCut, Fault::SurvivorLoss];
@@ -105,6 +113,8 @@ pub(crate) struct Scenario {
     pub(crate) lone_lanes: Option<u64>,
     /// Whether there is one more volume, whose hosts move between gateways and are detached.
     pub(crate) fenced_volume: bool,
+    /// Whether their claims may lock it.
+    pub(crate) locks: bool,
     /// Whether hosts leave writes unanswered, and change the stamp for a new connection.
     pub(crate) failovers: bool,
     /// Whether a request may set off a volley of others for the same sectors.
@@ -286,6 +296,7 @@ impl Scenario {
             fenced_volume,
             failovers: false,
             hot_blocks: false,
+            locks: false,
             lone_lanes: None,
             recalls: rng.chance(0.5),
             aftershocks: 0,
@@ -316,6 +327,7 @@ impl Scenario {
             fenced_volume: false,
             failovers: false,
             hot_blocks: false,
+            locks: false,
             lone_lanes: None,
             recalls: false,
             aftershocks: 0,
@@ -346,6 +358,7 @@ impl Scenario {
             fenced_volume: false,
             failovers: false,
             hot_blocks: false,
+            locks: false,
             lone_lanes: None,
             recalls: false,
             aftershocks: 0,
@@ -454,6 +467,7 @@ impl Scenario {
             fenced_volume: false,
             failovers: false,
             hot_blocks: false,
+            locks: false,
             lone_lanes: None,
             recalls: false,
             aftershocks: 0,

@@ -174,6 +174,12 @@ fn a_write_that_its_host_has_left_does_not_land_on_those_of_a_new_connection() {
 }
 
 #[test]
+fn no_process_takes_a_locked_volume() {
+    let summary = sweep(0..SEEDS / 12, only(Family::Locks), 20);
+    assert_eq!(summary.failed(), 0, "{summary}");
+}
+
+#[test]
 fn blocks_that_both_sites_rewrite_keep_their_order() {
     let summary = sweep(0..SEEDS / 6, only(Family::HotBlocks), 20);
     assert_eq!(summary.failed(), 0, "{summary}");
@@ -281,6 +287,7 @@ fn every_deliberate_bug_is_caught() {
             | Mutant::IgnoreVoidCover
             | Mutant::NoteOnlyLoggedWrites
             | Mutant::PassWaitingWrites => Family::HotBlocks,
+            Mutant::LockOnlyByWriting => Family::Locks,
             Mutant::IgnoreStamp => Family::Failovers,
             Mutant::OutlivePromotion => Family::LostTakeovers,
             Mutant::IgnoreDeficit => Family::Slowness,

@@ -500,6 +500,7 @@ fn every_planted_bug_is_caught() {
         (Mutant::ReleaseAnyHolder, 6, "a rightful writer was refused"),
         (Mutant::ApplyResend, 11, "a repeat landed on another's write"),
         (Mutant::ForgetArrival, 13, "was seated that had no right to"),
+        (Mutant::LockOnlyByWriting, 17, "was seated that had no right to"),
     ] {
         plant(Some(bug));
         let history = SCENARIOS[scenario].explore().err().unwrap_or_default();

@@ -64,7 +64,8 @@ impl Occupant {
         if !may_be_a_tool || self.tenant.client.is_none() {
             *self = Occupant::new(self.tenant.grant, path, Some(client), self.locks);
         }
-        (self.newest, self.tenant.is_connected) = (path, true);
+        self.newest = path;
+        self.tenant.is_connected |= !mutants::active(Mutant::LockOnlyByWriting);
         Ok(())
     }
 

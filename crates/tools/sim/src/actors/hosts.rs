@@ -94,7 +94,7 @@ impl Hosts {
             (8..18, _) | (_, None) => {
                 let identity = match world.rng.within(0..=9) {
                     0 => Identity::Anonymous,
-                    1..4 => claim(evidence, false),
+                    1..4 => claim(world, evidence, false),
                     _ => new_process(evidence),
                 };
                 let guest = self.start(world, evidence, address, identity);
@@ -178,7 +178,7 @@ impl Hosts {
     ) {
         world.coverage.count(Mark::new("host", "Migration"));
         let is_by_tcp = world.rng.chance(0.4);
-        let identity = if is_by_tcp { claim(evidence, true) } else { new_process(evidence) };
+        let identity = if is_by_tcp { claim(world, evidence, true) } else { new_process(evidence) };
         let destination = self.start(world, evidence, address, identity);
         if let Some(id) = connect(world, evidence, destination).filter(|_| !is_by_tcp) {
             Clients::issue(world, evidence, id, Verb::Read, Extent { offset: 0, len: SECTOR });
@@ -215,10 +215,11 @@ impl Hosts {
         }
     }
 
-    /// Starts one more. Whatever has gone before, its write must succeed if the others are quiet.
+    /// Starts one more. Whatever has gone before, its write must succeed if the others are quiet and have no lock.
     pub(crate) fn restart(&mut self, world: &mut World, evidence: &mut Evidence) -> Option<Tag> {
         let guest = self.start(world, evidence, address(evidence)?, new_process(evidence));
-        request(world, evidence, guest, Verb::Write)
+        let write = request(world, evidence, guest, Verb::Write);
+        write.filter(|_| !evidence.connections.guests.iter().any(|it| it.locks))
     }
 }
 
@@ -240,8 +241,9 @@ fn new_process(evidence: &Evidence) -> Identity {
     Identity::NewProcess { seat: evidence.connections.seat.clone(), is_inherited: false }
 }
 
-fn claim(evidence: &Evidence, is_handover: bool) -> Identity {
-    Identity::Claim { seat: evidence.connections.seat.clone(), is_handover, locks: false }
+fn claim(world: &mut World, evidence: &Evidence, is_handover: bool) -> Identity {
+    let locks = evidence.scenario.locks && world.rng.chance(0.7);
+    Identity::Claim { seat: evidence.connections.seat.clone(), is_handover, locks }
 }
 
 fn connections_of(evidence: &Evidence, guest: usize) -> Vec<ConnectionId> {

@@ -124,6 +124,8 @@ pub(crate) fn on_success(
     if guest.became_writer == NEVER && !guest.has_claimed() {
         let missed = write_missed_by(evidence, request).map(|it| format!("{request} after {it}"));
         unless("P10 a guest took over although it had read old data", missed)?;
+        let lock = lock_against(evidence, request).map(|it| format!("{request} beside {it:?}"));
+        unless("P10 a process took a locked volume", lock)?;
     }
     if guest.has_claimed() {
         supersede(world, evidence, request)?;
@@ -179,6 +181,28 @@ fn write_missed_by<'a>(evidence: &'a Evidence, write: &Request) -> Option<&'a Re
             && is_guarded(evidence, it)
             && !evidence.connections.guest(it.connection).is_anonymous()
     })
+}
+
+/// A connection whose name has had a lock since before the newcomer's first write.
+fn lock_against(evidence: &Evidence, write: &Request) -> Option<ConnectionId> {
+    let connections = &evidence.connections;
+    let first_write = requests(evidence, write, true).find(|it| it.is_write())?.issued;
+    let has_lock = |it: &&Connection| {
+        let guest = connections.guest(it.id);
+        let may_have_claimed_since = |other: &Guest| {
+            !std::ptr::eq(other, guest) && other.has_claimed() && other.accepted > guest.started
+        };
+        let may_have_ended_it = |request: &Request| {
+            let by = connections.get(request.connection);
+            request.is_write() && by.guest == it.guest && by.id > it.id && by.ended < NEVER
+        };
+        guest.locks
+            && it.opened < first_write
+            && !may_be_outdated(evidence, it.id)
+            && !connections.guests.iter().any(may_have_claimed_since)
+            && !evidence.history.requests.iter().any(may_have_ended_it)
+    };
+    connections.in_use().find(has_lock).map(|it| it.id)
 }
 
 fn on_read(evidence: &Evidence, read: &Request, pieces: &[Piece]) -> Verdict {
@@ -299,7 +323,8 @@ pub(crate) fn on_refusal(evidence: &Evidence, request: &Request, fenced: Fenced)
                     && connections.all.iter().any(|it| it.guest == connection.guest && it.id > id)
         }
         Fenced::NeedsGrant => guest.is_anonymous() && connections.seat.is_none(),
-        Fenced::Bound | Fenced::NeedsCertificate | Fenced::NoSeats | Fenced::Locked => false,
+        Fenced::Locked => !guest.has_claimed() && connections.guests.iter().any(|it| it.locks),
+        Fenced::Bound | Fenced::NeedsCertificate | Fenced::NoSeats => false,
     };
     require!(possible, "P10 a host was fenced for no reason", "{request}: {fenced:?}");
     Ok(())

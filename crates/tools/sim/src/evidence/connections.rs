@@ -32,6 +32,8 @@ pub(crate) struct Guest {
     pub(crate) attachment: Attachment,
     /// What it will say in its next handshake.
     pub(crate) identity: Identity,
+    /// Whether it has asked for a lock.
+    pub(crate) locks: bool,
     /// When its first handshake began, and when one first succeeded.
     pub(crate) started: Time,
     pub(crate) accepted: Time,
@@ -104,6 +106,7 @@ impl Connections {
             gateway,
             volume,
             attachment,
+            locks: matches!(identity, Identity::Claim { locks: true, .. }),
             identity,
             started,
             accepted,
