@@ -1,6 +1,6 @@
 # The losses that grants left, with fewer than three faults
 
-Six listed losses needed no anonymous client, no false word and only one or two faults. Three are now narrower. For the other three nothing was built but a test, and the reasons are below.
+Six listed losses needed no anonymous client, no false word and only one or two faults. Four are now narrower. For the other two nothing was built but a test, and the reasons are below.
 
 ## A stray writer beside an idle guest: ended under the hook
 The log sees the same from `qemu-io` as from a migration's destination or a frozen guest's successor, and those must need no command.
@@ -29,10 +29,11 @@ The longest search is twice as long as it was, which was not measured.
 No bound ends it. A host may leave any number of replies unread, and the gateway cannot see that over TCP. To refuse what might have been forgotten would fail a write after every reconnection of a busy guest, and would
 still miss the others that QEMU sends again with it.
 
-## An aborted migration: it stays
+## An aborted migration: it stays for an idle source
 Up to the destination's first write, the log has the same entries whether the source's last write came before the switch or after it was resumed. `known_issue_the_destination_of_an_aborted_migration_takes_over` is that history.
 
-- A handover could wait 1 s and be refused if the source writes, as a process is. That leaves the idle source, and stalls every migration whose source is left paused. It was not built.
+- A handover now waits up to 1 s for a source that has a lock, and is refused if that writes, as a process is. Before, libvirt's hook made this loss wider than it was without. The cost is that a migrated guest's first write waits until libvirt has ended the source, to the next 50 ms. That was not measured with libvirt.
+- Without a lock a handover does not wait. It is then the operator's own word, and the only way to replace a busy guest at the moment of its successor's first write.
 - libvirt calls no hook at the source when it is resumed, so the hook cannot end the handover.
 - The operator can, with a second `claim --handover`. That had been so, and is now tested and documented.
 

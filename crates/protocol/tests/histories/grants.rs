@@ -56,7 +56,7 @@ fn the_first_write_of_a_new_holder_lies_on_top_of_a_busy_former_one() {
     for (from, to) in [(Site::A, Site::B), (Site::B, Site::A)] {
         let mut cluster = with_auto_volume();
         let (old, token) = (claim(&mut cluster, from, false), claim(&mut cluster, to, true));
-        let take = FenceChange::Take { token, taker: Taker::Claimed };
+        let take = FenceChange::Take { token, taker: Taker::Claimed { has_waited: false } };
         let mut rewrites: Vec<Tag> = Vec::new();
         for command in [Command::Date, Command::Change(take.into()), write(token, 2)] {
             let tag = cluster.request(to, command);

@@ -134,11 +134,12 @@ impl Grantee {
         if self.seat != Seat::Unasked && !matches!(self.seat, Seat::Waiting(at) if now >= at) {
             return;
         }
-        let taker = self.record.map_or(Taker::Claimed, |record| Taker::Process {
+        let has_waited = self.held_since.is_some_and(|since| now.since(since) >= QUIET);
+        let taker = self.record.map_or(Taker::Claimed { has_waited }, |record| Taker::Process {
             host: self.applicant.host.clone(),
             seat: self.applicant.seat.clone(),
             first_use: record.first_use.expect("a write is a use"),
-            has_waited: self.held_since.is_some_and(|since| now.since(since) >= QUIET),
+            has_waited,
             is_inherited: record.is_inherited,
             born: record.born.map(|it| it.number),
         });

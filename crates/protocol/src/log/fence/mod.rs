@@ -348,11 +348,14 @@ impl Fences {
         if self.seats.listed(id).map_or(Ok(false), |seat| seat.switch_path(grant, path))? {
             return Ok(());
         }
-        let seat = self.seats.get(id);
-        let Taker::Process { host, seat: name, first_use, has_waited, is_inherited, born } = taker
-        else {
-            return self.seat(now, id, None, seat.heir(grant, path)?);
+        let (Taker::Claimed { has_waited } | Taker::Process { has_waited, .. }) = taker;
+        let Taker::Process { host, seat: name, first_use, is_inherited, born, .. } = taker else {
+            let seat = self.seats.listed(id).ok_or(Fenced::Replaced)?;
+            let heir = seat.heir(grant, path)?;
+            seat.check_handover(now, grant, *has_waited)?;
+            return self.seat(now, id, None, heir);
         };
+        let seat = self.seats.get(id);
         // Its grant may be newer than the process. An inherited one is older than all that have one.
         let born = if *is_inherited { Some(Index(0)) } else { *born };
         if born.is_some_and(|it| seat.has_changed_hands_since(it))

@@ -214,7 +214,7 @@ impl World {
                 }
             }
             (Read, Some(token)) => {
-                host.first_use.get_or_insert(shard.now());
+                host.first_use = host.first_use.or(host.is_process.then(|| shard.now()));
                 let is_served = shard.log.check_read(VOLUME, token).is_ok();
                 require(is_served || host.is_ended, "a reader was refused")?;
                 require(!is_served || !host.is_ended, "a host read after its grant had ended")?;
@@ -290,21 +290,23 @@ impl World {
             inherits_lock |= it.seated.is_some() && it.path == 0;
         }
         let host = &mut self.hosts[at];
-        let first_use = *host.first_use.get_or_insert(self.shard.now());
+        let first_use = host.first_use.unwrap_or(self.shard.now());
+        let must_yield = host.is_process || is_locked && is_held;
+        host.first_use = host.first_use.or(must_yield.then_some(first_use));
         let taker = match host.is_process {
             true => late_taker(who, first_use, host.has_waited, host.arrival.map(|it| it.number)),
-            false => Taker::Claimed,
+            false => Taker::Claimed { has_waited: host.has_waited },
         };
         let is_barred = host.is_ended
             || host.is_replaced
             || host.is_overtaken
-            || host.is_process && (host.has_missed_a_write || is_locked && host.seated.is_none());
+            || host.has_missed_a_write || host.is_process && is_locked && host.seated.is_none();
         match self.shard.change(FenceChange::Take { token, taker }) {
             Ok(_) | Err(Failure::Shared) => {
                 host.oldest_path = host.path;
                 host.locks |= host.is_process && inherits_lock;
                 require(!is_barred, "a host was seated that had no right to")?;
-                require(!is_held || !host.is_process || host.has_waited, "the holder had no time")?;
+                require(!is_held || !must_yield || host.has_waited, "the holder had no time")?;
                 self.note_seated(scenario, at);
             }
             Err(Failure::Held) if !host.has_waited => {
@@ -470,6 +472,10 @@ const SCENARIOS: &[Scenario] = &[
             (None, &[Locking, Handover, Connect, Leave, Connect, Take, Write]),
             (None, STRAY),
         ],
+    },
+    Scenario {
+        access: Access::Auto,
+        actors: &[(None, LOCKED), (None, &[Locking, Handover, Connect, Read, Take, Write, Take])],
     },
 ];
 

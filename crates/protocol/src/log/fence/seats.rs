@@ -40,6 +40,10 @@ impl Occupant {
         Occupant { newest: self.newest.max(path), ..moved }
     }
 
+    fn has_lock(&self) -> bool {
+        self.locks && self.tenant.is_connected
+    }
+
     fn number(&self) -> Index {
         self.tenant.grant.number
     }
@@ -94,6 +98,8 @@ pub(super) struct Seat {
     last_write: Option<LastWrite>,
     holder: Option<Occupant>,
     heir: Option<Occupant>,
+    /// When the heir first found the holder there with a lock.
+    heir_waits_since: Option<Index>,
 }
 
 impl Seat {
@@ -127,9 +133,9 @@ impl Seat {
         self.holder.iter_mut().chain(&mut self.heir).find(|it| it.number() == grant)
     }
 
-    /// Requires that a process has missed no write since its `first_use`, and that the holder has gone
+    /// Requires that a newcomer has missed no write since its `first_use`, and that the holder has gone
     /// or has had time to show that it is at work.
-    pub(super) fn check_free(
+    fn check_quiet(
         &self,
         grant: Index,
         first_use: Index,
@@ -144,11 +150,31 @@ impl Seat {
         let is_held = self.holder.as_ref().is_some_and(|it| it.tenant.is_connected)
             || self.last_write.is_some_and(|it| it.grant.is_none());
         let must_wait = is_held && !has_waited && !mutants::active(Mutant::TakeWithoutWaiting);
-        if must_wait {
-            return Err(Failure::Held);
-        }
+        if must_wait { Err(Failure::Held) } else { Ok(()) }
+    }
+
+    /// A source that still writes when its destination does was resumed, so the migration has been aborted.
+    pub(super) fn check_handover(
+        &mut self,
+        now: Index,
+        grant: Index,
+        has_waited: bool,
+    ) -> Result<(), Failure> {
+        let is_locked = self.holder.as_ref().is_some_and(Occupant::has_lock);
+        self.heir_waits_since = self.heir_waits_since.or(is_locked.then_some(now));
+        self.heir_waits_since.map_or(Ok(()), |since| self.check_quiet(grant, since, has_waited))
+    }
+
+    /// Requires that a process may take the seat.
+    pub(super) fn check_free(
+        &self,
+        grant: Index,
+        first_use: Index,
+        has_waited: bool,
+    ) -> Result<(), Failure> {
+        self.check_quiet(grant, first_use, has_waited)?;
         // A migrated guest is the heir until its first write.
-        let is_locked = self.occupants().any(|it| it.locks && it.tenant.is_connected);
+        let is_locked = self.occupants().any(Occupant::has_lock);
         if is_locked { Err(Fenced::Locked.into()) } else { Ok(()) }
     }
 
@@ -159,7 +185,7 @@ impl Seat {
     }
 
     pub(super) fn promise_to(&mut self, heir: Occupant) {
-        self.heir = Some(heir);
+        (self.heir, self.heir_waits_since) = (Some(heir), None);
     }
 
     /// Moves the holder to a newer path, and says whether `grant` is the holder. It fails if an older

@@ -290,7 +290,7 @@ fn a_second_handover_or_a_claim_ends_the_first() {
         let aborted = shard.claim(&local(), true).unwrap();
         let token = shard.open(&local(), aborted, false).unwrap();
         shard.claim(&local(), is_handover).unwrap();
-        let take = FenceChange::Take { token, taker: Taker::Claimed };
+        let take = FenceChange::Take { token, taker: Taker::Claimed { has_waited: false } };
         assert_eq!(shard.change(take), Err(Fenced::Replaced.into()));
     }
 }

@@ -81,8 +81,9 @@ pub enum FenceChange {
 /// Who asks for a seat.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Taker {
-    /// A host that has shown a claimed grant. The claim was the operator's word, so it never waits.
-    Claimed,
+    /// A host that has shown a claimed grant. The claim was the operator's word, so what it has read does not
+    /// count. A handover waits as a process does if the holder has a lock, and is refused if that writes.
+    Claimed { has_waited: bool },
     /// A local process. It is refused if the seat has been written since `first_use`, and is answered
     /// `Held` while the holder is connected, unless it `has_waited` for [`QUIET`].
     Process {

@@ -305,10 +305,12 @@ pub(crate) fn on_refusal(evidence: &Evidence, request: &Request, fenced: Fenced)
                 || rival_writes().any(|it| may_be_newer(connections.guest(it.connection)))
         }
         Fenced::Outrun => {
-            let is_use = |it: &&Request| it.is_write() || sectors(it.extent).end > 1;
+            let is_use =
+                |it: &&Request| it.is_write() || !guest.has_claimed() && sectors(it.extent).end > 1;
+            let mut others = connections.guests.iter().filter(|it| !std::ptr::eq(*it, guest));
             let first_use =
                 requests(evidence, request, true).find(is_use).map_or(NEVER, |it| it.issued);
-            !guest.has_claimed() && rival_writes().any(|it| !it.acknowledged_before(first_use))
+            (!guest.has_claimed() || others.any(|it| it.locks)) && rival_writes().any(|it| !it.acknowledged_before(first_use))
         }
         Fenced::OldPath => {
             // A connection that its host had left by then must not shut this one out.

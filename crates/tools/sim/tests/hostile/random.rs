@@ -109,7 +109,7 @@ fn any_fence_change(rng: &mut StdRng) -> FenceChange {
         5 => FenceChange::Reopen { applicant, grant },
         6 => FenceChange::Show { applicant, grant },
         7 => FenceChange::Leave { token, was_answered: flag, is_last: !flag },
-        8 => FenceChange::Take { token, taker: Taker::Claimed },
+        8 => FenceChange::Take { token, taker: Taker::Claimed { has_waited: flag } },
         _ => {
             let (Applicant { host, seat, .. }, is_inherited) = (applicant, rng.random_bool(0.2));
             let born = flag.then_some(grant.number);

@@ -23,11 +23,11 @@ impl Fixture {
     }
 
     pub(super) fn claim(&mut self) -> Identity {
-        self.claim_with(false)
+        self.claim_with(false, false)
     }
 
-    fn claim_with(&mut self, locks: bool) -> Identity {
-        let id = self.connect(Identity::Claim { seat: None, is_handover: false, locks });
+    fn claim_with(&mut self, is_handover: bool, locks: bool) -> Identity {
+        let id = self.connect(Identity::Claim { seat: None, is_handover, locks });
         self.tell(id, HostEvent::Gone { answered: true });
         let grant = self.socket(id).greeting.unwrap().unwrap().grant.unwrap();
         Identity::Token { seat: None, grant }
@@ -261,7 +261,7 @@ fn a_write_is_in_doubt_after_a_stop_only_if_its_host_may_have_missed_a_reply() {
 fn a_lock_lasts_until_the_last_connection_of_its_name_has_gone_in_whichever_order() {
     for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
         let mut fixture = Fixture::new(Access::Auto);
-        let name = fixture.claim_with(true);
+        let name = fixture.claim_with(false, true);
         let connections = [(); 3].map(|()| fixture.connect(name.clone()));
         for at in order {
             let stray = fixture.connect(NEW_PROCESS);
@@ -272,5 +272,25 @@ fn a_lock_lasts_until_the_last_connection_of_its_name_has_gone_in_whichever_orde
         }
         let tool = fixture.connect(NEW_PROCESS);
         assert_eq!(fixture.write(tool), DONE, "{order:?}");
+    }
+}
+
+#[test]
+fn a_handover_waits_for_a_source_that_has_a_lock_and_fails_if_that_was_resumed() {
+    for is_resumed in [false, true] {
+        let mut fixture = Fixture::new(Access::Auto);
+        fixture.claim_with(false, true);
+        let source = fixture.connect(NEW_PROCESS);
+        assert_eq!(fixture.write(source), DONE);
+        let name = fixture.claim_with(true, true);
+        let destination = fixture.connect(name);
+        assert_eq!((fixture.request(destination, read_of(1)), fixture.write(source)), (DONE, DONE));
+        let write = fixture.start_write(destination);
+        if is_resumed {
+            assert_eq!(fixture.write(source), DONE);
+        }
+        fixture.tell(source, HostEvent::Gone { answered: true });
+        fixture.wait(4 * TICK);
+        assert_eq!(fixture.deliver(write), if is_resumed { refused(Fenced::Outrun) } else { DONE });
     }
 }

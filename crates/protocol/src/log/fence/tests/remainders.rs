@@ -15,7 +15,7 @@ fn lock(shard: &mut Shard, is_handover: bool) -> GrantId {
 }
 
 fn take_by_claim(shard: &mut Shard, token: FencingToken) -> Result<(), Failure> {
-    shard.change(FenceChange::Take { token, taker: Taker::Claimed }).map(drop)
+    shard.change(FenceChange::Take { token, taker: Taker::Claimed { has_waited: true } }).map(drop)
 }
 
 fn take_as_stray(shard: &mut Shard) -> Result<(), Failure> {
