@@ -300,7 +300,8 @@ impl World {
         let is_barred = host.is_ended
             || host.is_replaced
             || host.is_overtaken
-            || host.has_missed_a_write || host.is_process && is_locked && host.seated.is_none();
+            || host.has_missed_a_write
+            || host.is_process && is_locked && host.seated.is_none();
         match self.shard.change(FenceChange::Take { token, taker }) {
             Ok(_) | Err(Failure::Shared) => {
                 host.oldest_path = host.path;

@@ -135,12 +135,7 @@ impl Seat {
 
     /// Requires that a newcomer has missed no write since its `first_use`, and that the holder has gone
     /// or has had time to show that it is at work.
-    fn check_quiet(
-        &self,
-        grant: Index,
-        first_use: Index,
-        has_waited: bool,
-    ) -> Result<(), Failure> {
+    fn check_quiet(&self, grant: Index, first_use: Index, has_waited: bool) -> Result<(), Failure> {
         // It may have written without the seat, while the volume was shared.
         let missed = self.last_write.filter(|it| it.index > first_use && it.grant != Some(grant));
         if missed.is_some() && !mutants::active(Mutant::TakeAfterStaleRead) {

@@ -290,7 +290,7 @@ pub(crate) fn on_refusal(evidence: &Evidence, request: &Request, fenced: Fenced)
         // One that gets its grant late yields to every holder that the manager had not heard of.
         !it.is_anonymous()
             && (it.granted_late.unwrap_or(it.accepted) > guest.started
-                || guest.granted_late.is_some())
+                || guest.granted_late.is_some() && !guest.was_vouched_after(it))
     };
     let possible = match fenced {
         Fenced::Detached => {
@@ -310,7 +310,8 @@ pub(crate) fn on_refusal(evidence: &Evidence, request: &Request, fenced: Fenced)
             let mut others = connections.guests.iter().filter(|it| !std::ptr::eq(*it, guest));
             let first_use =
                 requests(evidence, request, true).find(is_use).map_or(NEVER, |it| it.issued);
-            (!guest.has_claimed() || others.any(|it| it.locks)) && rival_writes().any(|it| !it.acknowledged_before(first_use))
+            (!guest.has_claimed() || others.any(|it| it.locks))
+                && rival_writes().any(|it| !it.acknowledged_before(first_use))
         }
         Fenced::OldPath => {
             // A connection that its host had left by then must not shut this one out.

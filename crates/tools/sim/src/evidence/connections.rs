@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use twinsite_protocol::gateway::{ConnectionId, Identity};
-use twinsite_protocol::types::fence::{Attachment, AttachmentEpoch, Revocations};
+use twinsite_protocol::types::fence::{Attachment, AttachmentEpoch, ProcessRecord, Revocations};
 use twinsite_protocol::types::ids::{GatewayId, VolumeId};
 
 use super::Verb;
@@ -176,6 +176,18 @@ impl Connections {
 impl Guest {
     pub(crate) fn is_anonymous(&self) -> bool {
         self.identity == Identity::Anonymous
+    }
+
+    /// Whether the manager had heard of `other`, or of a newer holder, when it vouched for this guest.
+    pub(crate) fn was_vouched_after(&self, other: &Guest) -> bool {
+        let Identity::Process { record, .. } = self.identity else { return false };
+        match other.identity {
+            Identity::Process { record: ProcessRecord { grant, .. }, .. }
+            | Identity::Token { grant, .. } => {
+                record.born.is_some_and(|it| it.number >= grant.id.number)
+            }
+            _ => false,
+        }
     }
 
     pub(crate) fn has_claimed(&self) -> bool {
