@@ -14,7 +14,7 @@ use tokio::task::JoinSet;
 use twinsite_api::admin::{CatalogState, FaultKind, ProcessFault};
 use twinsite_identity::{Credential, Role, secret};
 use twinsite_settings::{LocalApi, ManagerSettings};
-use twinsite_storage::{Folder, Owner};
+use twinsite_storage::{Folder, OwnFolder, Owner};
 
 use crate::catalog::{Catalog, CatalogError, Embedded};
 use crate::http::{self, Tokens};
@@ -22,7 +22,7 @@ use crate::leadership::election::{self, ElectionHandle};
 use crate::leadership::{Leader, Leadership};
 use crate::manager::Manager;
 use crate::monitoring::CaptureCache;
-use crate::ops::mover;
+use crate::ops::{mover, preference};
 
 /// The default time for which a node may be silent before its copies are rebuilt elsewhere. It is
 /// long enough for a reboot, after which the node copies only the writes that it missed.
@@ -43,6 +43,7 @@ impl Server {
     /// `command_timeout` is how long a command waits for work that makes no progress.
     pub fn start(settings: ManagerSettings, command_timeout: Duration) -> anyhow::Result<Server> {
         let credential = Credential::load_as(&settings.credential, Role::Manager)?;
+        let own_folder = OwnFolder::check(&settings.dir, &credential.deployment())?;
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
         let leadership = Leadership::without_leader();
@@ -68,6 +69,7 @@ impl Server {
                 None
             }
         };
+        own_folder.mark()?;
         let listener = runtime.block_on(listen(&settings.listen))?;
         let address = listener.local_addr()?;
         if let Some(local) = &settings.local {
@@ -111,6 +113,7 @@ fn start_leader(
     tasks.spawn_on(watch_own_certificate(manager.clone()), runtime);
     let repair_after = settings.repair_after_seconds.map_or(REPAIR_AFTER, Duration::from_secs);
     tasks.spawn_on(mover::run(manager.clone(), repair_after), runtime);
+    tasks.spawn_on(preference::keep_following_writers(manager.clone()), runtime);
     let captures = CaptureCache::new(manager.clone());
     let routes = http::router(manager.clone(), captures.clone());
     let local_routes = http::local_router(manager.clone(), captures.clone());

@@ -11,7 +11,7 @@
 //! A volume is a stack of **layers**, and a read takes each block from the topmost layer that has
 //! it. Resync stages its data in a separate layer, which is pushed onto the stack when the replica
 //! is admitted. Later checkpoints **fold** it into the layer below by merging their index entries.
-//! None of these steps moves any data.
+//! A snapshot pins a layer, and pushes an empty one. None of these steps moves any data.
 //!
 //! A `layer`'s index is divided into `zone`s. New entries wait in a zone's `buffer`, until the `schedule`
 //! has them written to the pages that `leaf` defines. The `allocator` finds room in a `heap` for
@@ -45,6 +45,8 @@ mod saved;
 #[cfg(test)]
 mod scale;
 mod schedule;
+#[cfg(test)]
+mod snapshot_tests;
 mod stacks;
 mod steps;
 #[cfg(test)]
@@ -72,6 +74,7 @@ use self::patches::Patches;
 pub use self::query::PendingRead;
 pub(crate) use self::root::Root;
 pub(crate) use self::saved::SavedRoot;
+pub(crate) use self::stacks::Pins;
 use self::stacks::{LayerId, Stacks};
 pub(crate) use self::steps::{Map as StoreMap, Sweep};
 pub use self::usage::Usage;
@@ -100,7 +103,9 @@ pub struct Store {
     flushed: FlushedGeneration,
     root: Arc<Root>,
     /// Where the root's map is stored, if it is not in the checkpoint file itself.
-    chain: Option<Chain>,
+    pub(crate) chain: Option<Chain>,
+    /// Whether a scrub has found one of the checkpoint's files bad since a checkpoint last began.
+    pub(crate) has_damaged_file: bool,
     /// The parts of the durable state that the root's checkpoint has outside its file.
     pub(crate) filed_parts: Arc<FiledParts>,
     /// The previous root, whose blocks a slow read may still need.
@@ -144,6 +149,7 @@ impl Store {
             space: Some(space),
             root: Arc::new(root),
             chain,
+            has_damaged_file: false,
             filed_parts: Arc::default(),
         }
     }
@@ -156,12 +162,25 @@ impl Store {
                 self.patch(top, [piece]);
             }
             Change::Stage { volume, pieces } => {
-                if let Some(earlier) = self.stacks.last_set_aside(volume) {
-                    self.patch(earlier, pieces.iter().filter_map(zeros_for_whole_blocks));
-                }
                 let layer = self.stacks.staged(volume);
                 let layer = layer.unwrap_or_else(|| self.stacks_mut().begin_staged(volume));
-                self.patch(layer, pieces);
+                self.stage(volume, layer, pieces);
+            }
+            Change::StageSnapshot { volume, snapshot, pieces } => {
+                if let Some(layer) = self.stacks.staged_for(volume, snapshot) {
+                    self.stage(volume, layer, pieces);
+                }
+            }
+            Change::Pin { volume, snapshot } => self.stacks_mut().pin(volume, snapshot),
+            Change::Unpin { snapshot } => {
+                self.unsaved_drop = true;
+                self.stacks_mut().unpin(snapshot);
+            }
+            Change::PinStaged { volume, snapshot } => {
+                self.stacks_mut().pin_staged(volume, snapshot)
+            }
+            Change::UnpinStaged { volume, snapshot } => {
+                self.stacks_mut().unpin_staged(volume, snapshot)
             }
             Change::AdmitStaged { group } => self.stacks_mut().admit(group),
             Change::DiscardStaged { group } => self.stacks_mut().discard(group),
@@ -195,9 +214,11 @@ impl Store {
         self.unsaved_drop
     }
 
-    /// Whether a checkpoint would fold a layer, merge a zone, mend a page or give space back, even with nothing unsaved.
+    /// Whether a checkpoint would fold a layer, merge a zone, mend a page or a file, or give space back, even with nothing unsaved.
     pub fn has_cleanup_work(&self) -> bool {
         self.root.has_cleanup_work()
+            || self.has_damaged_file
+            || self.chain.is_some_and(|chain| chain.is_damaged())
     }
 
     /// Whether a read still uses the previous root. No checkpoint may be saved meanwhile,
@@ -225,7 +246,7 @@ impl Store {
     pub(crate) fn begin_checkpoint(&mut self) -> FrozenStore {
         let generation = Arc::new(std::mem::take(&mut self.active));
         assert!(self.frozen.replace(generation.clone()).is_none(), "one checkpoint at a time");
-        (self.unsaved, self.unsaved_drop) = (0, false);
+        (self.unsaved, self.unsaved_drop, self.has_damaged_file) = (0, false, false);
         self.frozen_keeping = Arc::new(std::mem::take(&mut self.keeping));
         let (stacks, root) = (self.stacks.clone(), self.root.clone());
         FrozenStore {
@@ -264,6 +285,13 @@ impl Store {
         top
     }
 
+    fn stage(&mut self, volume: ImageId, layer: LayerId, pieces: Vec<Piece>) {
+        if let Some(earlier) = self.stacks.last_set_aside(volume) {
+            self.patch(earlier, pieces.iter().filter_map(zeros_for_whole_blocks));
+        }
+        self.patch(layer, pieces);
+    }
+
     fn stacks_mut(&mut self) -> &mut Stacks {
         self.tops.clear();
         Arc::make_mut(&mut self.stacks)
@@ -286,6 +314,11 @@ fn zeros_for_whole_blocks(piece: &Piece) -> Option<Piece> {
 }
 
 impl FrozenStore {
+    /// Takes over what a scrub has reported since the checkpoint began.
+    pub(crate) fn learn_of_damage(&mut self, store: &Store) {
+        (self.chain, self.filed_parts) = (store.chain, store.filed_parts.clone());
+    }
+
     /// An estimate of the data bytes that saving it will write.
     pub(crate) fn data_bytes(&self) -> u64 {
         self.generation.values().map(Patches::data_bytes).sum()
