@@ -27,13 +27,13 @@ pub trait Exports {
         caller: Caller<'_>,
     ) -> impl Future<Output = Result<Export<Self::Volume>, Refusal>>;
 
-    /// The same, for an option whose answer does not include the size.
+    /// The same, for an option whose answer does not include the size. Returns the export's bitmaps.
     fn check_name(
         &self,
         name: &str,
         caller: Caller<'_>,
-    ) -> impl Future<Output = Result<(), Refusal>> {
-        async move { self.find(name, caller).await.map(drop) }
+    ) -> impl Future<Output = Result<Vec<Bitmap>, Refusal>> {
+        async move { self.find(name, caller).await.map(|_| Vec::new()) }
     }
 
     /// The same, for a client that has chosen the export. The handshake completes when this future does.
@@ -176,6 +176,14 @@ impl<V> Export<V> {
     }
 }
 
+/// An earlier state of an export, which it offers as the context `qemu:dirty-bitmap:NAME`.
+#[derive(Clone, Debug)]
+pub struct Bitmap {
+    pub name: String,
+    /// The backend's own.
+    pub id: u64,
+}
+
 /// What a claim asks for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Terms {
@@ -256,6 +264,8 @@ impl Chunk {
 pub struct Run {
     pub len: u64,
     pub hole: bool,
+    /// A bit for each of the client's [bitmaps](Client::bitmaps) in which the run is dirty.
+    pub written: u8,
 }
 
 /// Why a request failed. The connection stays open. Clients that use structured replies are also

@@ -21,8 +21,8 @@ mod transmission;
 pub mod wire;
 
 pub use backend::{
-    Answer, Backend, Caller, Chunk, Command, Export, Exports, Failure, OVERDUE_MIN, Origin, Proof,
-    Refusal, RequestInfo, Run, Terms,
+    Answer, Backend, Bitmap, Caller, Chunk, Command, Export, Exports, Failure, OVERDUE_MIN, Origin,
+    Proof, Refusal, RequestInfo, Run, Terms,
 };
 pub use error::ConnectionError;
 pub use process::Process;

@@ -68,7 +68,8 @@ impl Volume {
                 Answer::Written
             }
             Command::Map { offset, len } => {
-                let run = |c: &Chunk| Run { len: c.len(), hole: matches!(c, Chunk::Zero(_)) };
+                let run =
+                    |c: &Chunk| Run { len: c.len(), hole: matches!(c, Chunk::Zero(_)), written: 0 };
                 Answer::Map(read(&sectors, offset, len).iter().map(run).collect())
             }
         }

@@ -73,6 +73,13 @@ pub struct Client {
     pub(crate) places: Option<Places>,
 }
 
+impl Client {
+    /// The ids of the bitmaps that it has selected, and whether it has selected `base:allocation` too.
+    pub fn bitmaps(&self) -> (&[u64], bool) {
+        (&self.session.bitmaps, self.session.negotiated.contexts.allocation)
+    }
+}
+
 /// A connection's places among all connections, and among its host's.
 pub(crate) type Places = (OwnedSemaphorePermit, Arc<()>);
 

@@ -51,6 +51,7 @@ pub mod option_reply {
     pub const INVALID: u32 = ERROR | 3;
     pub const TLS_REQUIRED: u32 = ERROR | 5;
     pub const UNKNOWN: u32 = ERROR | 6;
+    pub const TOO_BIG: u32 = ERROR | 9;
 }
 
 pub mod info {
@@ -101,7 +102,7 @@ pub mod chunk {
     pub const ERROR: u16 = (1 << 15) | 1;
 }
 
-/// The one metadata context that is served.
+/// The metadata context that every export has.
 pub mod allocation {
     pub const NAME: &str = "base:allocation";
     pub const NAMESPACE: &str = "base:";
@@ -109,6 +110,15 @@ pub mod allocation {
     pub const ID: u32 = 1;
     pub const HOLE: u32 = 1 << 0;
     pub const ZERO: u32 = 1 << 1;
+}
+
+/// The metadata contexts that say what has been written since some earlier state.
+pub mod dirty_bitmap {
+    pub const NAMESPACE: &str = "qemu:";
+    pub const PREFIX: &str = "qemu:dirty-bitmap:";
+    /// That of the first which a client has selected. The others follow it.
+    pub const FIRST_ID: u32 = 2;
+    pub const DIRTY: u32 = 1 << 0;
 }
 
 pub mod errno {

@@ -14,6 +14,7 @@ use crate::types::extent::{Extent, Piece, SECTOR};
 use crate::types::fence::{Attachment, Grant, GrantId, ProcessRecord};
 use crate::types::ids::newtype;
 use crate::types::outcome::{Failure, Outcome};
+use crate::types::snapshot::Bitmaps;
 use crate::types::time::Instant;
 
 newtype! {
@@ -107,6 +108,8 @@ pub enum HostRequest {
     Write(Piece),
     /// Asks which ranges of the extent hold data.
     Map(Extent),
+    /// The same for a snapshot's image, with the blocks that have been written since older ones.
+    MapWritten(Extent, Box<Bitmaps>),
 }
 
 impl HostRequest {
@@ -115,7 +118,9 @@ impl HostRequest {
         let (bytes, writes, is_glance) = match self {
             HostRequest::Read(extent) => (extent.len, false, extent.end() <= SECTOR),
             HostRequest::Write(piece) => (piece.payload(), true, false),
-            HostRequest::Map(extent) => (0, false, extent.end() <= SECTOR),
+            HostRequest::Map(extent) | HostRequest::MapWritten(extent, _) => {
+                (0, false, extent.end() <= SECTOR)
+            }
         };
         Demand { bytes, writes, is_glance, is_unseen: false, since }
     }

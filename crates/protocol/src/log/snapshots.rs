@@ -105,6 +105,13 @@ impl Snapshots {
         self.chain(volume).filter_map(|link| link.parent)
     }
 
+    /// Whether `older` names the same volume in an earlier snapshot, even one from before its creation.
+    pub(crate) fn precedes(&self, older: VolumeId, image: VolumeId) -> bool {
+        let volume = self.volume_of(image);
+        let images = self.marks().map(|mark| mark.id.image_of(volume));
+        images.take_while(|it| *it != image).any(|it| it == older)
+    }
+
     /// The newest link that is not above `level`.
     pub(crate) fn link_at(&self, volume: VolumeId, level: Index) -> Link {
         let links = self.chain(volume).take_while(|link| link.level <= level);

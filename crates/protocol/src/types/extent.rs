@@ -128,4 +128,6 @@ impl Piece {
 pub struct Run {
     pub len: u64,
     pub hole: bool,
+    /// A bit for each of the [`Bitmaps`](super::snapshot::Bitmaps) that were asked for.
+    pub written: u8,
 }

@@ -37,6 +37,24 @@ pub struct SnapshotMark {
     pub id: SnapshotId,
 }
 
+/// Asks a map of an image to say which blocks have been written since each of some older images of the
+/// same volume. A block that has been repaired, or given up by a promotion, may count as written too.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Bitmaps {
+    /// At most [`Bitmaps::MAX`].
+    pub since: Vec<VolumeId>,
+    /// Whether it must find the holes among the other blocks too, which takes the whole index.
+    pub has_all_holes: bool,
+}
+
+impl Bitmaps {
+    pub const MAX: usize = u8::BITS as usize;
+
+    pub fn since(older: VolumeId) -> Bitmaps {
+        Bitmaps { since: vec![older], has_all_holes: false }
+    }
+}
+
 /// What the manager wants of a group's snapshots. One that it does not mention stays.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SnapshotOrders {

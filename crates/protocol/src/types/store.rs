@@ -17,6 +17,7 @@ use twox_hash::XxHash3_64;
 
 use crate::types::extent::{Extent, Piece, Run};
 use crate::types::ids::{GroupId, Lsn, VolumeId, newtype};
+use crate::types::snapshot::Bitmaps;
 use crate::types::summed::Summed;
 
 newtype! {
@@ -160,11 +161,10 @@ pub enum Query<Volume = ImageId> {
     /// Lists those blocks as [`Query::Digest`] does, but from the index wherever it can. So the
     /// fingerprints mean nothing, and a block that has rotted may have one too.
     Inventory { volume: Volume, from: u64, limit: u32 },
-    /// Like [`Query::Digest`], but only for the blocks that [`Query::Written`] would list.
+    /// Like [`Query::Digest`], but only for the blocks that have been written since an older image.
     DigestWritten { volume: Volume, since: VolumeId, from: u64, limit: u32 },
-    /// Finds, from the index, the blocks that have been written or repaired since an older snapshot.
-    /// The answer covers at least the first block that `extent` touches.
-    Written { volume: Volume, since: VolumeId, extent: Extent },
+    /// Like [`Query::Map`], but also says which blocks have been written. It reads no data.
+    Written { volume: Volume, extent: Extent, bitmaps: Bitmaps },
 }
 
 impl Query<VolumeId> {
@@ -190,8 +190,8 @@ impl Query<VolumeId> {
             Query::DigestWritten { volume, since, from, limit } => {
                 Query::DigestWritten { volume: image(volume), since, from, limit }
             }
-            Query::Written { volume, since, extent } => {
-                Query::Written { volume: image(volume), since, extent }
+            Query::Written { volume, extent, bitmaps } => {
+                Query::Written { volume: image(volume), extent, bitmaps }
             }
         }
     }
@@ -206,16 +206,6 @@ pub enum Answer {
     ReadWithSums(Vec<Piece>, Vec<LostSum>),
     Map(Vec<Run>),
     Digest(Digests),
-    Written(WrittenBlocks),
-}
-
-/// The answer to a [`Query::Written`].
-#[derive(Clone, Debug, Default)]
-pub struct WrittenBlocks {
-    /// Whole blocks in ascending order, each run with whether it is now a hole.
-    pub runs: Vec<(Extent, bool)>,
-    /// The first block that was not looked at.
-    pub next: u64,
 }
 
 impl Answer {
@@ -233,7 +223,7 @@ impl Answer {
                 let lost = digests.blocks.iter().filter(|(_, it)| it.is_none());
                 lost.map(|(block, _)| Extent::of_blocks(*block..block + 1)).reduce(span)
             }
-            Answer::Map(_) | Answer::Written(_) => None,
+            Answer::Map(_) => None,
         }
     }
 }

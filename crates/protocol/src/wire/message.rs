@@ -25,7 +25,7 @@ use crate::types::outcome::{Failure, Outcome};
 use crate::types::position::{Index, Position, RequestId, View};
 use crate::types::resync::{Attempt, Basis, ChunkId, ResumePoint, StagingId};
 use crate::types::scrub::LostSectors;
-use crate::types::snapshot::SnapshotMark;
+use crate::types::snapshot::{Bitmaps, SnapshotMark};
 use crate::types::stages::NodeTimes;
 use crate::types::status::Exposure;
 use crate::types::store::{Digests, LostSum};
@@ -234,6 +234,8 @@ pub enum Request {
     Date(VolumeId),
     /// A read that may do without a lease check of its own, with the gateway's clock as it is sent.
     LocalRead(VolumeId, Extent, FencingToken, Instant),
+    /// A map of a snapshot's image.
+    MapWritten(VolumeId, Extent, FencingToken, Box<Bitmaps>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -20,6 +20,7 @@ use crate::types::ids::{NodeId, Peer};
 use crate::types::layout::PLACEMENTS_MAX;
 use crate::types::outcome::Outcome;
 use crate::types::resync::{Basis, ChunkId, ResumePoint};
+use crate::types::snapshot::Bitmaps;
 use crate::types::store::LostSum;
 use crate::types::validate::{
     ITEMS_MAX, PART_MAX, SHARD_MEMBERS_MAX, SPAN_MAX, SUMS_MAX, VOLUMES_MAX, Validate, Validity,
@@ -62,6 +63,7 @@ impl GroupMessage {
                 Request::Read(..)
                 | Request::LocalRead(..)
                 | Request::Map(..)
+                | Request::MapWritten(..)
                 | Request::Describe(_)
                 | Request::Date(_) => {
                     matches!(sender, Peer::Gateway(_))
@@ -115,6 +117,7 @@ impl Validate for GroupMessage {
             // A host may ask for a range that no volume has, so a node answers such a request with
             // an error. It validates the entry of a write before it queues it.
             GroupMessage::Request(_, request) => match request {
+                Request::MapWritten(_, _, _, bitmaps) => at_most(bitmaps.since.len(), Bitmaps::MAX),
                 Request::Read(_, _, _)
                 | Request::LocalRead(_, _, _, _)
                 | Request::Map(_, _, _)

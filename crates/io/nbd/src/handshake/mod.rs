@@ -24,6 +24,7 @@ pub(crate) struct Session {
     pub(crate) name: String,
     pub(crate) fences_late_writes: bool,
     pub(crate) negotiated: Negotiated,
+    pub(crate) bitmaps: Vec<u64>,
 }
 
 /// The export's size in bytes and the negotiated features, against which requests are validated.
@@ -32,7 +33,20 @@ pub(crate) struct Negotiated {
     pub(crate) is_read_only: bool,
     pub(crate) size: u64,
     pub(crate) structured: bool,
-    pub(crate) block_status: bool,
+    pub(crate) contexts: Selected,
+}
+
+/// The contexts for which block status is answered.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Selected {
+    pub(crate) allocation: bool,
+    pub(crate) bitmaps: u8,
+}
+
+impl Selected {
+    pub(crate) fn count(self) -> u64 {
+        u64::from(self.allocation) + u64::from(self.bitmaps)
+    }
 }
 
 /// Whether TLS is available, required or already started on a connection.

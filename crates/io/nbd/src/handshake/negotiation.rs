@@ -3,11 +3,11 @@
 use bytes::BufMut;
 
 use super::options::{ClientOption, Contexts, InfoRequest};
-use super::{Ending, Negotiated, Security, Session};
-use crate::wire::{allocation, export_flag, info, magic, option, option_reply};
+use super::{Ending, Negotiated, Security, Selected, Session};
+use crate::wire::{allocation, dirty_bitmap, export_flag, info, magic, option, option_reply};
 use crate::{
-    BLOCK_MIN, BLOCK_PREFERRED, Caller, ConnectionError, Export, Exports, Origin, PAYLOAD_MAX,
-    Refusal,
+    BLOCK_MIN, BLOCK_PREFERRED, Bitmap, Caller, ConnectionError, Export, Exports, Origin,
+    PAYLOAD_MAX, Refusal,
 };
 
 /// The reserved bytes that the oldest clients expect after `EXPORT_NAME`.
@@ -23,9 +23,20 @@ pub(super) struct Negotiation<'a, B> {
     origin: Origin,
     security: Security<'a>,
     structured: bool,
-    /// The export for which the client selected block status.
-    block_status_of: Option<String>,
+    selection: Option<Selection>,
     idle_options: u32,
+}
+
+/// The contexts that the client has selected for one export.
+#[derive(Clone, Default)]
+struct Selection {
+    export: String,
+    has_allocation: bool,
+    bitmaps: Vec<u64>,
+}
+
+fn context_of(bitmap: &Bitmap) -> String {
+    format!("{}{}", dirty_bitmap::PREFIX, bitmap.name)
 }
 
 impl<'a, B: Exports> Negotiation<'a, B> {
@@ -41,7 +52,7 @@ impl<'a, B: Exports> Negotiation<'a, B> {
             origin,
             security,
             structured: false,
-            block_status_of: None,
+            selection: None,
             idle_options: 0,
         }
     }
@@ -59,7 +70,7 @@ impl<'a, B: Exports> Negotiation<'a, B> {
         let mut ending = None;
         if code == option::SET_META_CONTEXT {
             // Even a selection that fails replaces the last one.
-            self.block_status_of = None;
+            self.selection = None;
         }
         match ClientOption::decode(code, data) {
             _ if self.security == Security::Required
@@ -159,12 +170,17 @@ impl<'a, B: Exports> Negotiation<'a, B> {
     }
 
     async fn list_contexts(&self, asked: &Contexts<'_>, out: &mut Replies) {
-        if !self.check_name(asked.export, out).await {
-            return;
+        let Some(bitmaps) = self.check_name(asked.export, out).await else { return };
+        let is_asked = |names: &[&str]| {
+            asked.queries.is_empty() || asked.queries.iter().any(|query| names.contains(query))
+        };
+        if is_asked(&[allocation::NAME, allocation::NAMESPACE]) {
+            out.context(0, allocation::NAME);
         }
-        let matches = |query| [allocation::NAME, allocation::NAMESPACE].contains(query);
-        if asked.queries.is_empty() || asked.queries.iter().any(matches) {
-            out.allocation_context(0);
+        for name in bitmaps.iter().map(context_of) {
+            if is_asked(&[&name, dirty_bitmap::PREFIX, dirty_bitmap::NAMESPACE]) {
+                out.context(0, &name);
+            }
         }
         out.ack();
     }
@@ -173,19 +189,27 @@ impl<'a, B: Exports> Negotiation<'a, B> {
         if !self.structured {
             return out.error(option_reply::INVALID, "block status needs structured replies");
         }
-        if !self.check_name(asked.export, out).await {
-            return;
+        let Some(mut bitmaps) = self.check_name(asked.export, out).await else { return };
+        bitmaps.retain(|bitmap| asked.queries.contains(&&*context_of(bitmap)));
+        if bitmaps.len() > u8::BITS as usize {
+            return out.error(option_reply::TOO_BIG, "a connection has at most 8 dirty bitmaps");
         }
-        if asked.queries.contains(&allocation::NAME) {
-            self.block_status_of = Some(asked.export.to_owned());
-            out.allocation_context(allocation::ID);
+        let has_allocation = asked.queries.contains(&allocation::NAME);
+        if has_allocation {
+            out.context(allocation::ID, allocation::NAME);
         }
+        (dirty_bitmap::FIRST_ID..)
+            .zip(&bitmaps)
+            .for_each(|(id, it)| out.context(id, &context_of(it)));
+        let bitmaps = bitmaps.iter().map(|bitmap| bitmap.id).collect();
+        self.selection =
+            Some(Selection { export: asked.export.to_owned(), has_allocation, bitmaps });
         out.ack();
     }
 
-    /// Whether the client may use the export. If not, it adds an error reply to `out`.
-    async fn check_name(&self, name: &str, out: &mut Replies) -> bool {
-        out.accept(name, self.backend.check_name(name, self.caller()).await).is_some()
+    /// The export's bitmaps, if the client may use it. If not, it adds an error reply to `out`.
+    async fn check_name(&self, name: &str, out: &mut Replies) -> Option<Vec<Bitmap>> {
+        out.accept(name, self.backend.check_name(name, self.caller()).await)
     }
 
     fn export_flags(&self, export: &Export<B::Volume>) -> u16 {
@@ -201,16 +225,17 @@ impl<'a, B: Exports> Negotiation<'a, B> {
     }
 
     fn session(&self, name: &str, export: Export<B::Volume>) -> Ending<B::Volume> {
-        let block_status = self.block_status_of.as_deref() == Some(name);
+        let selection = self.selection.clone().filter(|it| it.export == name);
+        let Selection { has_allocation, bitmaps, .. } = selection.unwrap_or_default();
         let negotiated = Negotiated {
             size: export.size,
             is_read_only: export.is_read_only,
             structured: self.structured,
-            block_status,
+            contexts: Selected { allocation: has_allocation, bitmaps: bitmaps.len() as u8 },
         };
         let Export { volume, alias_of, fences_late_writes, .. } = export;
         let name = alias_of.unwrap_or_else(|| name.into());
-        Ending::Transmit(volume, Session { name, fences_late_writes, negotiated })
+        Ending::Transmit(volume, Session { name, fences_late_writes, negotiated, bitmaps })
     }
 }
 
@@ -271,7 +296,7 @@ impl Replies {
         self.add(kind, &[message.as_bytes()]);
     }
 
-    fn allocation_context(&mut self, id: u32) {
-        self.add(option_reply::META_CONTEXT, &[&id.to_be_bytes(), allocation::NAME.as_bytes()]);
+    fn context(&mut self, id: u32, name: &str) {
+        self.add(option_reply::META_CONTEXT, &[&id.to_be_bytes(), name.as_bytes()]);
     }
 }

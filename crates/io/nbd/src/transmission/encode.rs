@@ -4,7 +4,7 @@ use bytes::{BufMut, BytesMut};
 
 use super::frames::Frames;
 use super::request::{RUN_BYTES, ReplyContext};
-use crate::wire::{allocation, chunk, command, command_flag, errno, magic};
+use crate::wire::{allocation, chunk, command, command_flag, dirty_bitmap, errno, magic};
 use crate::{Answer, Chunk, Failure, Run};
 
 /// Appends the reply to one request.
@@ -31,7 +31,9 @@ pub(super) fn data_len(context: &ReplyContext, answer: &Answer) -> u64 {
         Answer::Read(chunks) => {
             chunks.iter().filter(|chunk| matches!(chunk, Chunk::Data(_))).map(Chunk::len).sum()
         }
-        Answer::Map(runs) => context.data_bytes.min(RUN_BYTES * runs.len() as u64),
+        Answer::Map(runs) => {
+            context.data_bytes.min(RUN_BYTES * context.contexts.count() * runs.len() as u64)
+        }
         Answer::Written => 0,
     }
 }
@@ -59,7 +61,10 @@ pub(super) fn rest_of_reply(
         Ok(Answer::Written) if context.structured => {
             chunk_header(whole.header(), context, chunk::NONE, true, 0);
         }
-        // Only a read can have several chunks, and the client has been told that this is the last.
+        // These can have several chunks, and the client has been told that this is the last.
+        Ok(Answer::Map(_)) if sent >= FLAGS_END && context.contexts.count() > 1 => {
+            reply(whole, context, Err(Failure::Io("ask for the block status again")));
+        }
         result @ Ok(Answer::Read(_)) if sent >= FLAGS_END => {
             let mut context = *context;
             context.header.flags |= command_flag::DONT_FRAGMENT;
@@ -133,21 +138,32 @@ fn map(frames: &mut Frames, context: &ReplyContext, mut runs: Vec<Run>) {
     let covered: u64 = runs.iter().map(|run| run.len).sum();
     assert!((1..=context.header.len.into()).contains(&covered), "a map must cover a prefix");
     runs.dedup_by(|next, run| {
-        let alike = next.hole == run.hole;
+        let alike = (next.hole, next.written) == (run.hole, run.written);
         run.len += if alike { next.len } else { 0 };
         alike
     });
-    runs.truncate((context.data_bytes / RUN_BYTES) as usize);
-    let len = RUN_BYTES * runs.len() as u64;
-    chunk_header(frames.header(), context, chunk::BLOCK_STATUS, true, 4 + len);
-    frames.header().put_u32(allocation::ID);
-    // The buffer for headers never shrinks, so the runs get one that is freed when they are sent.
-    let mut out = BytesMut::with_capacity(len as usize);
-    for run in runs {
-        out.put_u32(run.len as u32);
-        out.put_u32(if run.hole { allocation::HOLE | allocation::ZERO } else { 0 });
+    let selected = context.contexts;
+    runs.truncate((context.data_bytes / RUN_BYTES / selected.count()) as usize);
+    let mut add = |id, is_last, flags: &dyn Fn(&Run) -> u32| {
+        let len = RUN_BYTES * runs.len() as u64;
+        chunk_header(frames.header(), context, chunk::BLOCK_STATUS, is_last, 4 + len);
+        frames.header().put_u32(id);
+        // The buffer for headers never shrinks, so the runs get one that is freed when they are sent.
+        let mut out = BytesMut::with_capacity(len as usize);
+        for run in &runs {
+            out.put_u32(run.len as u32);
+            out.put_u32(flags(run));
+        }
+        frames.data(out.freeze());
+    };
+    if selected.allocation {
+        let flags = |run: &Run| if run.hole { allocation::HOLE | allocation::ZERO } else { 0 };
+        add(allocation::ID, selected.bitmaps == 0, &flags);
     }
-    frames.data(out.freeze());
+    for bit in 0..selected.bitmaps {
+        let flags = |run: &Run| if run.written >> bit & 1 == 1 { dirty_bitmap::DIRTY } else { 0 };
+        add(dirty_bitmap::FIRST_ID + u32::from(bit), bit + 1 == selected.bitmaps, &flags);
+    }
 }
 
 fn simple_header(out: &mut Vec<u8>, context: &ReplyContext, error: u32) {

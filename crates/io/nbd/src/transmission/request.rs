@@ -2,7 +2,7 @@
 
 use tokio::time::Instant;
 
-use crate::handshake::Negotiated;
+use crate::handshake::{Negotiated, Selected};
 use crate::wire::{RequestHeader, command, command_flag};
 use crate::{BLOCK_MIN, Failure, PAYLOAD_MAX, RequestInfo};
 
@@ -39,6 +39,7 @@ impl Action {
 pub(super) struct ReplyContext {
     pub(super) header: RequestHeader,
     pub(super) structured: bool,
+    pub(super) contexts: Selected,
     /// The number of data bytes that the request holds in memory. For block status it is the most
     /// that the reply may take.
     pub(super) data_bytes: u64,
@@ -51,8 +52,13 @@ impl Request {
         let action = action(header, negotiated);
         let data_bytes = match action {
             Ok(Action::Read | Action::Write) => header.len.into(),
-            Ok(Action::Map) if header.flags & command_flag::ONE_RUN != 0 => RUN_BYTES,
-            Ok(Action::Map) => RUN_BYTES * u64::from(RUNS_MAX.min(header.len / BLOCK_MIN)),
+            Ok(Action::Map) if header.flags & command_flag::ONE_RUN != 0 => {
+                RUN_BYTES * negotiated.contexts.count()
+            }
+            Ok(Action::Map) => {
+                let runs = negotiated.contexts.count() * u64::from(header.len / BLOCK_MIN);
+                RUN_BYTES * runs.min(RUNS_MAX.into())
+            }
             _ => 0,
         };
         Request {
@@ -60,6 +66,7 @@ impl Request {
             context: ReplyContext {
                 header: *header,
                 structured: negotiated.structured,
+                contexts: negotiated.contexts,
                 data_bytes,
                 since,
             },
@@ -90,7 +97,7 @@ fn action(header: &RequestHeader, negotiated: Negotiated) -> Result<Action, Fail
         command::TRIM => (Action::Zero, 0),
         // Exports are thin and reserve no space, so there is nothing for NO_HOLE to change.
         command::WRITE_ZEROES => (Action::Zero, NO_HOLE | FAST_ZERO),
-        command::BLOCK_STATUS if negotiated.block_status => (Action::Map, ONE_RUN),
+        command::BLOCK_STATUS if negotiated.contexts.count() > 0 => (Action::Map, ONE_RUN),
         command::BLOCK_STATUS => return Err(Failure::Invalid("block status was not negotiated")),
         _ => return Err(Failure::Invalid("the command is not supported")),
     };

@@ -188,7 +188,7 @@ const STATUS: RequestHeader =
     RequestHeader { flags: 0, command: BLOCK_STATUS, cookie: 0, offset: 0, len: 1 << 30 };
 
 fn fragmented() -> Answer {
-    Answer::Map((0..4096).map(|n| Run { len: 4096, hole: n % 2 == 0 }).collect())
+    Answer::Map((0..4096).map(|n| Run { len: 4096, hole: n % 2 == 0, written: 0 }).collect())
 }
 
 /// Sends `request` 1,000 times and reads no reply. Returns how many the server has taken.

@@ -1,12 +1,14 @@
 //! Answers the node's queries: reads, maps of holes, and digests for scrubbing.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use twinsite_protocol::types::extent::{
     BLOCK, Content, Extent, Piece, Run, SECTOR, VOLUME_SIZE_MAX,
 };
+use twinsite_protocol::types::snapshot::Bitmaps;
 use twinsite_protocol::types::store::{
-    Answer, Asker, Digests, Fingerprint, ImageId, KeptId, Query, WrittenBlocks,
+    Answer, Asker, Digests, Fingerprint, ImageId, KeptId, Query,
 };
 use twinsite_protocol::types::validate::PART_MAX;
 
@@ -32,8 +34,8 @@ pub struct PendingRead {
     /// The extents to read. They are shortened if they contain more than [`PATCHES_MAX`] patches.
     extents: Vec<Extent>,
     stack: Vec<LayerId>,
-    /// If it asks what has been written since a snapshot, how many of those layers that one has.
-    since: Option<usize>,
+    /// For each snapshot since which it asks what has been written, how many of those layers that has.
+    since: Vec<usize>,
     /// A copy of the part of the active generation that lies in `extents`.
     active: Generation,
     frozen: Option<Arc<Generation>>,
@@ -48,7 +50,7 @@ enum QueryKind {
     Map,
     Digest { limit: u32 },
     Inventory { limit: u32 },
-    Written,
+    Written { extent: Extent, has_all_holes: bool },
 }
 
 impl PendingRead {
@@ -56,12 +58,7 @@ impl PendingRead {
         let is_staged = matches!(query, Query::ReadStaged { .. });
         let (mut kept, end) = (None, VOLUME_SIZE_MAX / BLOCK);
         let rest = |from: u64| vec![Extent::of_blocks(from.min(end)..end)];
-        let since = match query {
-            Query::DigestWritten { volume, since, .. } | Query::Written { volume, since, .. } => {
-                Some(store.stacks.image(ImageId { volume: since, ..volume }).len())
-            }
-            _ => None,
-        };
+        let mut older = Vec::new();
         let (volume, mut extents, kind) = match query {
             Query::Read { volume, extents, budget }
             | Query::ReadStaged { volume, extents, budget } => {
@@ -72,11 +69,16 @@ impl PendingRead {
                 (volume, extents, QueryKind::Read { budget })
             }
             Query::Map { volume, extent } => (volume, vec![extent], QueryKind::Map),
-            Query::Written { volume, extent, .. } => {
-                (volume, vec![Extent::of_blocks(extent.blocks())], QueryKind::Written)
+            Query::Written { volume, extent, bitmaps: Bitmaps { since, has_all_holes } } => {
+                older = since;
+                let kind = QueryKind::Written { extent, has_all_holes };
+                (volume, vec![Extent::of_blocks(extent.blocks())], kind)
             }
-            Query::Digest { volume, from, limit }
-            | Query::DigestWritten { volume, from, limit, .. } => {
+            Query::Digest { volume, from, limit } => {
+                (volume, rest(from), QueryKind::Digest { limit })
+            }
+            Query::DigestWritten { volume, since, from, limit } => {
+                older.push(since);
                 (volume, rest(from), QueryKind::Digest { limit })
             }
             Query::Inventory { volume, from, limit } => {
@@ -98,6 +100,8 @@ impl PendingRead {
         let gathered = stack.iter().filter_map(|id| patches.get_key_value(id));
         let active = gathered.map(|(id, all)| (*id, copy_patches(all, &mut extents))).collect();
         let root = store.root.clone();
+        let depth = |older| store.stacks.image(ImageId { volume: older, ..volume }).len();
+        let since = older.into_iter().map(depth).collect();
         PendingRead { kind, extents, stack, since, active, frozen, root, kept, asker: Asker::Node }
     }
 
@@ -120,7 +124,7 @@ impl PendingRead {
         match self.kind {
             QueryKind::Read { budget } => budget.min(self.reach()),
             QueryKind::Digest { limit } => u64::from(limit) * BLOCK,
-            QueryKind::Map | QueryKind::Inventory { .. } | QueryKind::Written => 0,
+            QueryKind::Map | QueryKind::Inventory { .. } | QueryKind::Written { .. } => 0,
         }
     }
 
@@ -132,7 +136,7 @@ impl PendingRead {
         depth: usize,
     ) -> ReadAhead<'a, D> {
         let plans = all.filter(|it| it.cost() > 0).map(|it| Plan {
-            lookup: it.lookup(it.since.unwrap_or(0)),
+            lookup: it.lookup(it.since.first().copied().unwrap_or(0)),
             extents: it.extents.clone(),
             budget: it.cost(),
             checks_copies: matches!(it.kind, QueryKind::Digest { .. }),
@@ -171,7 +175,7 @@ impl PendingRead {
 
     fn look_up(&self, disk: &mut impl ReadDisk) -> Result<Answer, DiskError> {
         let lookup = &mut self.lookup(0);
-        let mut upper = self.since.map(|lowest| self.lookup(lowest));
+        let mut upper = self.since.iter().map(|lowest| self.lookup(*lowest));
         match self.kind {
             QueryKind::Read { budget } => {
                 lookup.lost_sums = (self.asker == Asker::Source).then(Vec::new);
@@ -185,11 +189,14 @@ impl PendingRead {
                 })
             }
             QueryKind::Map => holes(disk, lookup, self.extents[0]).map(Answer::Map),
-            QueryKind::Written => written(disk, upper.as_mut().unwrap_or(lookup), self.extents[0])
-                .map(Answer::Written),
+            QueryKind::Written { extent, has_all_holes } => {
+                let bytes = extent.offset..extent.end().min(self.extents[0].end());
+                written(disk, has_all_holes.then_some(lookup), upper.collect(), bytes)
+                    .map(Answer::Map)
+            }
             QueryKind::Digest { limit } | QueryKind::Inventory { limit } => {
                 let trusts_index = matches!(self.kind, QueryKind::Inventory { .. });
-                digest(disk, lookup, upper, self.extents[0], limit, trusts_index)
+                digest(disk, lookup, upper.next(), self.extents[0], limit, trusts_index)
                     .map(Answer::Digest)
             }
         }
@@ -254,44 +261,50 @@ fn holes(
         }
         let span = lookup.span(disk, offset..extent.end())?;
         let (len, hole) = (span.bytes.end - offset, span.is_hole());
-        match runs.last_mut() {
-            Some(last) if last.hole == hole => last.len += len,
-            _ => runs.push(Run { len, hole }),
-        }
+        add_run(&mut runs, Run { len, hole, written: 0 });
         offset += len;
     }
     Ok(runs)
 }
 
-/// Every block of a page that cannot be read counts as written.
+/// Each of `uppers` reads the layers above one snapshot. Every block of a page that cannot be read counts
+/// as written.
 fn written(
     disk: &mut impl ReadDisk,
-    upper: &mut Lookup,
-    extent: Extent,
-) -> Result<WrittenBlocks, DiskError> {
-    let (mut runs, mut offset) = (Vec::<(Extent, bool)>::new(), extent.offset);
+    mut whole: Option<&mut Lookup>,
+    mut uppers: Vec<Lookup>,
+    Range { start: mut offset, end }: Range<u64>,
+) -> Result<Vec<Run>, DiskError> {
+    let mut runs = Vec::new();
     for _ in 0..MAP_STEPS_MAX {
-        if offset == extent.end() {
+        if offset == end {
             break;
         }
-        let mut bytes = offset..extent.end();
-        let span = upper.find(disk, &mut bytes)?;
-        let whole = bytes.end / BLOCK * BLOCK - offset;
-        let run = Extent { offset, len: whole.max(BLOCK) };
-        offset = run.end();
-        // Only a write ends a span inside a block.
-        let Some(is_hole) = (if whole == 0 { Some(false) } else { span.map(|it| it.is_hole()) })
-        else {
-            continue;
-        };
-        match runs.last_mut() {
-            Some((last, was_hole)) if (last.end(), *was_hole) == (run.offset, is_hole) => {
-                last.len += run.len
-            }
-            _ => runs.push((run, is_hole)),
+        let (block, mut stop, mut hole, mut written) = (offset / BLOCK * BLOCK, end, false, 0);
+        for (bit, upper) in uppers.iter_mut().enumerate() {
+            let mut bytes = block..stop.next_multiple_of(BLOCK);
+            let span = upper.find(disk, &mut bytes)?;
+            // Only a write ends a span inside a block.
+            let is_partial = bytes.end < block + BLOCK;
+            written |= u8::from(is_partial || span.is_some()) << bit;
+            hole |= !is_partial && span.is_some_and(|it| it.is_hole());
+            stop = stop.min((bytes.end / BLOCK * BLOCK).max(block + BLOCK));
         }
+        if let Some(whole) = &mut whole {
+            let span = whole.span(disk, offset..stop)?;
+            (stop, hole) = (span.bytes.end, span.is_hole());
+        }
+        add_run(&mut runs, Run { len: stop - offset, hole, written });
+        offset = stop;
     }
-    Ok(WrittenBlocks { runs, next: offset / BLOCK })
+    Ok(runs)
+}
+
+fn add_run(runs: &mut Vec<Run>, run: Run) {
+    match runs.last_mut() {
+        Some(last) if (last.hole, last.written) == (run.hole, run.written) => last.len += run.len,
+        _ => runs.push(run),
+    }
 }
 
 /// With `upper`, it skips the blocks of which those layers have nothing.

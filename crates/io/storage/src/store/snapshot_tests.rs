@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use twinsite_protocol::types::extent::{BLOCK, Content, Extent, Piece};
 use twinsite_protocol::types::ids::{NodeId, VolumeId};
+use twinsite_protocol::types::snapshot::Bitmaps;
 use twinsite_protocol::types::store::{Answer, Change, Query};
 
 use super::tests::{GROUP, image, random, save};
@@ -111,9 +112,17 @@ impl Model {
             let Some(since) = older.replace(VolumeId(*id)) else { continue };
             let mut blocks = Vec::from_iter(writes.keys().map(|half| half / 2));
             blocks.dedup();
-            let written = ask(Query::Written { volume, since, extent: WHOLE });
-            let Answer::Written(written) = written else { panic!("{written:?}") };
-            assert_eq!(Vec::from_iter(written.runs.iter().flat_map(|it| it.0.blocks())), blocks);
+            let extent = Extent { offset: HALF, len: WHOLE.len - HALF };
+            let bitmaps = Bitmaps { since: vec![since; 2], has_all_holes: id % 2 == 0 };
+            let Answer::Map(runs) = ask(Query::Written { volume, extent, bitmaps }) else {
+                panic!("no map")
+            };
+            let halves = runs.iter().flat_map(|run| vec![run; (run.len / HALF) as usize]);
+            assert_eq!(halves.clone().count() as u64, HALVES - 1);
+            for (half, run) in (1..).zip(halves) {
+                assert_eq!(run.written, if blocks.contains(&(half / 2)) { 0b11 } else { 0 });
+                assert!(!run.hole || expected[half as usize] == 0);
+            }
             let digests = [
                 Query::Digest { volume, from: 0, limit: 1000 },
                 Query::DigestWritten { volume, since, from: 0, limit: 1000 },

@@ -63,10 +63,10 @@ fn the_largest_volume_is_thin_and_zeroing_it_is_quick() {
     rig.tidy_up();
     assert_eq!(rig.disk.bytes_used(FileKind::Data), 2 * BLOCK);
     let whole = Extent { offset: 0, len: VOLUME_SIZE_MAX };
-    let data = Run { len: BLOCK, hole: false };
+    let data = Run { len: BLOCK, hole: false, written: 0 };
     assert_eq!(
         holes(&mut rig, whole),
-        [data, Run { len: whole.len - 2 * BLOCK, hole: true }, data]
+        [data, Run { len: whole.len - 2 * BLOCK, hole: true, written: 0 }, data]
     );
 
     rig.run([write(0..LAST_SECTOR - 7, Sector::Zero)]);
@@ -74,7 +74,7 @@ fn the_largest_volume_is_thin_and_zeroing_it_is_quick() {
     assert_eq!(rig.disk.bytes_used(FileKind::Data), BLOCK);
     rig.run([stage(0..LAST_SECTOR + 1, Sector::Zero), Op::Admit { group: 0 }]);
     rig.tidy_up();
-    assert_eq!(holes(&mut rig, whole), [Run { len: whole.len, hole: true }]);
+    assert_eq!(holes(&mut rig, whole), [Run { len: whole.len, hole: true, written: 0 }]);
     assert_eq!(rig.disk.bytes_used(FileKind::Data) + rig.disk.bytes_used(FileKind::Index), 0);
 }
 

@@ -243,6 +243,7 @@ impl Connection {
             HostRequest::Read(extent) => Command::Read(extent, token),
             HostRequest::Write(piece) => Command::Write(piece, token),
             HostRequest::Map(extent) => Command::Map(extent, token),
+            HostRequest::MapWritten(extent, bitmaps) => Command::MapWritten(extent, token, bitmaps),
         };
         self.writes += usize::from(demand.writes);
         shared.running.start(tag, self.link.id, permit, probes);

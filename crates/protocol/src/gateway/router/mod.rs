@@ -48,6 +48,7 @@ use crate::types::fence::{FenceChange, FencingToken, WriterStamp};
 use crate::types::ids::{GatewayId, GroupId, Incarnation, NodeId, Peer, ShardIndex, Site};
 use crate::types::layout::Placement;
 use crate::types::outcome::{Failure, Outcome};
+use crate::types::snapshot::Bitmaps;
 use crate::types::stages::WriteTimes;
 use crate::types::time::{Instant, LEASE, REQUEST_LIFE, with_drift};
 use crate::types::validate::{Validity, require};
@@ -68,6 +69,7 @@ pub enum Command {
     Write(Piece, FencingToken),
     /// Asks which ranges of the extent hold data.
     Map(Extent, FencingToken),
+    MapWritten(Extent, FencingToken, Box<Bitmaps>),
     /// Asks for what a new connection must know of the volume. It is as fresh as a read.
     Describe,
     /// The same, once every write that may have been acknowledged is committed where it is answered.
@@ -87,7 +89,9 @@ impl Command {
     fn validate_outcome(&self, outcome: &Outcome) -> Validity {
         match self {
             Command::Read(extent, _) => outcome.validate_read(*extent),
-            Command::Map(extent, _) => outcome.validate_map(*extent),
+            Command::Map(extent, _) | Command::MapWritten(extent, ..) => {
+                outcome.validate_map(*extent)
+            }
             Command::Write(..) => outcome.validate_written(),
             Command::Change(change) if !change.is_described() => outcome.validate_written(),
             Command::Describe | Command::Date | Command::Change(_) => {

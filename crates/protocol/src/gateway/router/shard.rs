@@ -144,7 +144,11 @@ impl Pending {
         match &self.part.command {
             Command::Read(extent, _) => extent.len,
             Command::Write(piece, _) => piece.payload(),
-            Command::Map(..) | Command::Describe | Command::Date | Command::Change(_) => 0,
+            Command::Map(..)
+            | Command::MapWritten(..)
+            | Command::Describe
+            | Command::Date
+            | Command::Change(_) => 0,
         }
     }
 
@@ -627,6 +631,9 @@ impl Shard {
             Command::Describe => Request::Describe(volume),
             Command::Date => Request::Date(volume),
             Command::Map(extent, token) => Request::Map(volume, extent, token),
+            Command::MapWritten(extent, token, bitmaps) => {
+                Request::MapWritten(volume, extent, token, bitmaps)
+            }
             Command::Write(piece, token) => Request::Write {
                 write: Write {
                     origin,

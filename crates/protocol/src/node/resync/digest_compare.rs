@@ -13,10 +13,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::dirty::DirtyLogStep;
 use crate::dirty::blocks::BlockKind;
 use crate::log::snapshots::{Link, Snapshots};
-use crate::types::extent::{BLOCK, Extent, VOLUME_SIZE_MAX};
+use crate::types::extent::{BLOCK, Extent, Run, VOLUME_SIZE_MAX};
 use crate::types::ids::VolumeId;
 use crate::types::position::Index;
-use crate::types::store::{Digests, Query, WrittenBlocks};
+use crate::types::snapshot::Bitmaps;
+use crate::types::store::{Digests, Query};
 use crate::types::time::Instant;
 
 /// The query that the source and the joiner both send to their stores for one step.
@@ -45,13 +46,14 @@ pub(super) fn next_link(
 /// One step of the comparison, which covers a range of one image.
 pub(super) struct DigestCompare {
     volume: VolumeId,
+    from: u64,
     /// Set while the source has not asked its store, because it expects the joiner to have nothing.
     unasked_from: Option<u64>,
     pub(super) began: Instant,
     pub(super) ours: Option<Digests>,
     theirs: Option<Digests>,
     /// It takes the place of both in a step that lists a layer.
-    pub(super) listed: Option<WrittenBlocks>,
+    pub(super) listed: Option<Vec<Run>>,
 }
 
 impl DigestCompare {
@@ -64,6 +66,7 @@ impl DigestCompare {
         let unasked_from = expects_blank.then_some(from);
         let step = DigestCompare {
             volume,
+            from,
             unasked_from,
             began: now,
             ours: None,
@@ -79,7 +82,11 @@ impl DigestCompare {
         (volume, from): (VolumeId, u64),
         since: VolumeId,
     ) -> (DigestCompare, Option<Query<VolumeId>>) {
-        let query = Query::Written { volume, since, extent: Extent::of_blocks(from..LAYER_END) };
+        let query = Query::Written {
+            volume,
+            extent: Extent::of_blocks(from..LAYER_END),
+            bitmaps: Bitmaps::since(since),
+        };
         (DigestCompare::begin(now, (volume, from), false).0, Some(query))
     }
 
@@ -98,10 +105,18 @@ impl DigestCompare {
     /// Once both stores have answered, returns the step that marks every block that is not known to
     /// be equal in both.
     pub(super) fn result(&self) -> Option<DirtyLogStep> {
-        if let Some(WrittenBlocks { runs, next }) = &self.listed {
-            let kind = |is_hole| if is_hole { BlockKind::Zeros } else { BlockKind::Data };
-            let differing = runs.iter().map(|&(run, is_hole)| (kind(is_hole), run)).collect();
-            return Some(DirtyLogStep::Compared { volume: self.volume, differing, next: *next });
+        if let Some(runs) = &self.listed {
+            let (mut differing, mut offset) = (Vec::new(), self.from * BLOCK);
+            for &Run { len, hole, written } in runs {
+                let kind = if hole { BlockKind::Zeros } else { BlockKind::Data };
+                differing.extend((written != 0).then_some((kind, Extent { offset, len })));
+                offset += len;
+            }
+            return Some(DirtyLogStep::Compared {
+                volume: self.volume,
+                differing,
+                next: offset / BLOCK,
+            });
         }
         let (ours, theirs) = (self.ours.as_ref()?, self.theirs.as_ref()?);
         let next = ours.next.min(theirs.next);

@@ -398,7 +398,7 @@ impl Joiner {
                     search.handle_read(cx, pieces, false);
                 }
             }
-            Answer::Map(_) | Answer::Written(_) => {
+            Answer::Map(_) => {
                 unreachable!("the answer does not match the query")
             }
         }

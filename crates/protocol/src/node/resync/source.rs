@@ -540,7 +540,7 @@ impl Source {
             (SourceQuery::DigestCompare, Answer::Digest(ours), Some(comparison)) => {
                 comparison.ours = Some(ours)
             }
-            (SourceQuery::DigestCompare, Answer::Written(listed), Some(comparison)) => {
+            (SourceQuery::DigestCompare, Answer::Map(listed), Some(comparison)) => {
                 comparison.listed = Some(listed)
             }
             (SourceQuery::Chunk(id), Answer::Read(pieces), _) => {

@@ -15,6 +15,7 @@ use crate::types::fence::FencingToken;
 use crate::types::ids::{NodeId, VolumeId};
 use crate::types::outcome::{Failure, Outcome};
 use crate::types::position::{Index, View};
+use crate::types::snapshot::Bitmaps;
 use crate::types::store::{Answer, Query};
 use crate::types::time::Instant;
 use crate::types::validate::PART_MAX;
@@ -24,10 +25,9 @@ use crate::wire::message::{FetchId, Reply};
 /// The most fetches that may wait at a replica. Each other member sends only a few at a time.
 const FETCHES_MAX: usize = 64;
 
-#[derive(Clone, Copy)]
 pub(super) enum Wanted {
     Data(Extent, FencingToken),
-    Map(Extent, FencingToken),
+    Map(Extent, FencingToken, Option<Box<Bitmaps>>),
     Description { follows_writes: bool },
 }
 
@@ -110,7 +110,7 @@ impl Reads {
         for read in self.new.drain(..) {
             let barrier = match read.wanted {
                 _ if mutants::active(Mutant::ReadPastTail) => Index(0),
-                Wanted::Data(extent, _) | Wanted::Map(extent, _) => {
+                Wanted::Data(extent, _) | Wanted::Map(extent, ..) => {
                     cx.durable.log.barrier(read.volume, &[extent])
                 }
                 Wanted::Description { follows_writes } => {
@@ -131,7 +131,6 @@ impl OpenView {
         wanted: Wanted,
         is_checked: bool,
     ) {
-        let read = ClientQuery { caller, volume, wanted, check: None };
         let bytes = match wanted {
             Wanted::Data(extent, _) if extent.len > PART_MAX => {
                 return cx.reply(caller, Reply::Failed(Failure::OutOfRange));
@@ -140,6 +139,7 @@ impl OpenView {
             Wanted::Map(..) => PART_MAX,
             Wanted::Description { .. } => 0,
         };
+        let read = ClientQuery { caller, volume, wanted, check: None };
         if is_checked || mutants::active(Mutant::ReadOnLease) {
             self.reads.begin(read, None);
         } else if Checks::may_read_ahead(cx) {
@@ -173,7 +173,7 @@ impl ClientQuery {
     fn next_step(&self, cx: &Cx) -> Result<Query<VolumeId>, Reply> {
         let (log, volume) = (&cx.durable.log, self.volume);
         let out_of_range = Reply::Failed(Failure::OutOfRange);
-        if let Wanted::Data(extent, token) | Wanted::Map(extent, token) = self.wanted {
+        if let Wanted::Data(extent, token) | Wanted::Map(extent, token, _) = self.wanted {
             log.check_read(volume, token).map_err(Reply::Failed)?;
             if !log.holds(volume, extent) {
                 return Err(out_of_range);
@@ -181,7 +181,13 @@ impl ClientQuery {
         }
         match self.wanted {
             Wanted::Data(extent, _) => Ok(read_query(volume, vec![extent])),
-            Wanted::Map(extent, _) => Ok(Query::Map { volume, extent }),
+            Wanted::Map(extent, _, None) => Ok(Query::Map { volume, extent }),
+            Wanted::Map(extent, _, Some(ref bitmaps)) => {
+                let are_older =
+                    bitmaps.since.iter().all(|it| log.snapshots().precedes(*it, volume));
+                let bitmaps = Bitmaps::clone(bitmaps);
+                are_older.then_some(Query::Written { volume, extent, bitmaps }).ok_or(out_of_range)
+            }
             Wanted::Description { .. } => {
                 Err(log.describe(volume).map(Outcome::Described).map_or(out_of_range, Reply::Done))
             }
@@ -232,10 +238,7 @@ pub(in crate::node) fn answer_caller(
         }
         Answer::Read(pieces) => Outcome::Read(pieces),
         Answer::Map(runs) => Outcome::Map(runs),
-        Answer::Digest(_)
-        | Answer::Written(_)
-        | Answer::ReadInPart(_)
-        | Answer::ReadWithSums(..) => {
+        Answer::Digest(_) | Answer::ReadInPart(_) | Answer::ReadWithSums(..) => {
             unreachable!("the answer does not match the query")
         }
     };

@@ -253,6 +253,7 @@ impl OpenView {
             Request::Read(..)
             | Request::LocalRead(..)
             | Request::Map(..)
+            | Request::MapWritten(..)
             | Request::Describe(_)
             | Request::Date(_) => false,
         };
@@ -313,7 +314,11 @@ impl OpenView {
                 self.accept_read(cx, caller, volume, Wanted::Data(extent, token), is_checked)
             }
             Request::Map(volume, extent, token) => {
-                self.accept_read(cx, caller, volume, Wanted::Map(extent, token), is_checked)
+                self.accept_read(cx, caller, volume, Wanted::Map(extent, token, None), is_checked)
+            }
+            Request::MapWritten(volume, extent, token, bitmaps) => {
+                let wanted = Wanted::Map(extent, token, Some(bitmaps));
+                self.accept_read(cx, caller, volume, wanted, is_checked)
             }
             Request::Describe(volume) | Request::Date(volume) => {
                 let follows_writes = matches!(request, Request::Date(_));

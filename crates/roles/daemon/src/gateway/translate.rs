@@ -3,16 +3,27 @@
 use twinsite_nbd as nbd;
 use twinsite_protocol::gateway::HostRequest;
 use twinsite_protocol::types::extent::{Content, Extent, Piece};
+use twinsite_protocol::types::ids::VolumeId;
 use twinsite_protocol::types::outcome::{Failure, Outcome};
+use twinsite_protocol::types::snapshot::Bitmaps;
 
-pub(super) fn request(command: nbd::Command) -> HostRequest {
+pub(super) fn request(command: nbd::Command, bitmaps: Option<&Bitmaps>) -> HostRequest {
     let write = |offset, content| HostRequest::Write(Piece { offset, content });
     match command {
         nbd::Command::Read { offset, len } => HostRequest::Read(Extent { offset, len }),
         nbd::Command::Write { offset, data } => write(offset, Content::Data(data)),
         nbd::Command::Zero { offset, len } => write(offset, Content::Zero(len)),
-        nbd::Command::Map { offset, len } => HostRequest::Map(Extent { offset, len }),
+        nbd::Command::Map { offset, len } => match bitmaps {
+            None => HostRequest::Map(Extent { offset, len }),
+            Some(it) => HostRequest::MapWritten(Extent { offset, len }, Box::new(it.clone())),
+        },
     }
+}
+
+pub(super) fn bitmaps(client: &nbd::Client) -> Option<Box<Bitmaps>> {
+    let (ids, has_all_holes) = client.bitmaps();
+    let since = ids.iter().copied().map(VolumeId).collect();
+    (!ids.is_empty()).then(|| Box::new(Bitmaps { since, has_all_holes }))
 }
 
 /// Returns whether the command writes, and how many data bytes it transfers.
@@ -33,7 +44,9 @@ pub(super) fn answer(result: Result<Outcome, Failure>) -> Result<nbd::Answer, nb
             nbd::Answer::Read(pieces.into_iter().map(chunk).collect::<Result<_, _>>()?)
         }
         Outcome::Map(runs) => nbd::Answer::Map(
-            runs.iter().map(|run| nbd::Run { len: run.len, hole: run.hole }).collect(),
+            runs.iter()
+                .map(|run| nbd::Run { len: run.len, hole: run.hole, written: run.written })
+                .collect(),
         ),
     })
 }

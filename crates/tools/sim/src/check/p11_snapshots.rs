@@ -104,6 +104,7 @@ pub(crate) fn at_end(world: &mut World, evidence: &mut Evidence, group: GroupId)
                 }),
             )?;
         }
+        lists_what_differs(&mut salvage, node, &images)?;
         // A repair may copy a block into a later layer.
         if evidence.rot.is_empty() {
             shares_blocks(evidence, &mut salvage, node, &images)?;
@@ -136,6 +137,29 @@ fn has_the_right_ones(
     Ok(())
 }
 
+/// A backup that copies only the blocks in a dirty bitmap misses nothing.
+fn lists_what_differs(salvage: &mut Salvage, node: NodeId, images: &[SnapshotImage]) -> Verdict {
+    let mut parents = BTreeMap::new();
+    for image in images {
+        let Some(parent) = parents.insert(image.volume, image) else { continue };
+        let listed = salvage.written(image.id, parent.id.volume);
+        let before = parent.sectors.iter().chain(std::iter::repeat(&Value::Zero));
+        let missed = (0..).zip(before.zip(&image.sectors)).find(|(sector, (old, new))| {
+            old != new
+                && ![*old, *new].contains(&&Value::Lost)
+                && !listed.contains(&(sector * SECTOR / BLOCK))
+        });
+        require!(
+            missed.is_none(),
+            "P11 a bitmap misses a change",
+            "{} {:?} {missed:?}",
+            Name::from(node),
+            image.id
+        );
+    }
+    Ok(())
+}
+
 /// An image has blocks of its own only where hosts have written since the snapshot before it.
 fn shares_blocks(
     evidence: &Evidence,
@@ -159,7 +183,7 @@ fn shares_blocks(
                 })
         };
         let own = salvage.written(child, parent.id.volume);
-        let copied = own.iter().flat_map(|run| run.blocks()).find(|block| !is_written(block));
+        let copied = own.into_iter().find(|block| !is_written(block));
         unless(
             "P11 snapshots do not share a block",
             copied.map(|it| {

@@ -3,10 +3,11 @@
 use twinsite_protocol::log::snapshots::Snapshots;
 use twinsite_protocol::node::{Node, NodeOptions, Record, Step};
 use twinsite_protocol::types::config::TailLimit;
-use twinsite_protocol::types::extent::{Extent, Piece, VOLUME_SIZE_MAX};
+use twinsite_protocol::types::extent::{Extent, Piece, Run, VOLUME_SIZE_MAX};
 use twinsite_protocol::types::fence::FencePolicy;
 use twinsite_protocol::types::ids::{GroupId, NodeId, VolumeId};
 use twinsite_protocol::types::position::Index;
+use twinsite_protocol::types::snapshot::Bitmaps;
 use twinsite_protocol::types::store::{Answer, ImageId, Query};
 use twinsite_protocol::types::time::Instant;
 use twinsite_storage::{DiskError, Geometry, Recovered, SimDisk, Store};
@@ -60,13 +61,20 @@ impl Salvage {
     }
 
     /// The blocks that an image does not share with an older one.
-    pub(crate) fn written(&mut self, volume: ImageId, since: VolumeId) -> Vec<Extent> {
-        let query =
-            Query::Written { volume, since, extent: Extent { offset: 0, len: VOLUME_SIZE_MAX } };
-        match self.recovered.store.read(query).answer(&mut self.disk) {
-            Ok(Answer::Written(written)) => written.runs.into_iter().map(|(run, _)| run).collect(),
-            other => panic!("a query of a sound disk was answered with {other:?}"),
+    pub(crate) fn written(&mut self, volume: ImageId, since: VolumeId) -> Vec<u64> {
+        let (extent, bitmaps) = (Extent { offset: 0, len: VOLUME_SIZE_MAX }, Bitmaps::since(since));
+        let query = self.recovered.store.read(Query::Written { volume, extent, bitmaps });
+        let Ok(Answer::Map(runs)) = query.answer(&mut self.disk) else {
+            panic!("the disk is sound")
+        };
+        let (mut blocks, mut offset) = (Vec::new(), 0);
+        for Run { len, written, .. } in runs {
+            if written != 0 {
+                blocks.extend(Extent { offset, len }.blocks());
+            }
+            offset += len;
         }
+        blocks
     }
 
     pub(super) fn limit_tail(&mut self, group: GroupId, limit: TailLimit) {

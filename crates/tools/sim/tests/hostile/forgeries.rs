@@ -120,7 +120,7 @@ fn two_groups_with_the_same_volume_id_keep_their_data_apart() {
 #[test]
 fn a_reply_that_does_not_fit_its_request_costs_the_node_its_connection() {
     let zeros = |offset, len| Outcome::Read(vec![Piece { offset, content: Content::Zero(len) }]);
-    let holes = |len| Outcome::Map(vec![Run { len, hole: true }]);
+    let holes = |len| Outcome::Map(vec![Run { len, hole: true, written: 0 }]);
     for (command, outcome) in [
         (Command::Read(FIRST_BLOCK, <_>::default()), Outcome::Written),
         (Command::Read(FIRST_BLOCK, <_>::default()), zeros(0, 512)),

@@ -106,7 +106,7 @@ impl Fixture {
             Command::Describe | Command::Date => {
                 Ok(Outcome::Described(self.log.describe(volume).unwrap()))
             }
-            Command::Read(_, token) | Command::Map(_, token) => {
+            Command::Read(_, token) | Command::Map(_, token) | Command::MapWritten(_, token, _) => {
                 self.log.check_read(volume, token).map(|()| Outcome::Read(Vec::new()))
             }
             Command::Write(piece, token) => {

@@ -17,7 +17,7 @@ use twinsite_protocol::gateway::{
 use twinsite_protocol::types::fence::{Attachment, ProcessRecord};
 use twinsite_protocol::types::ids::Lane;
 use twinsite_protocol::types::outcome::Failure;
-use twinsite_protocol::types::snapshot::SnapshotId;
+use twinsite_protocol::types::snapshot::{Bitmaps, SnapshotId};
 
 use super::NbdBackend;
 use super::listings::listing_of;
@@ -63,6 +63,8 @@ pub(super) struct Connection {
 /// An NBD connection's handle on a volume. Dropping it tells the state machine that the host has gone.
 pub(in crate::gateway) struct ExportHandle {
     pub(super) connection: Rc<Connection>,
+    /// Set if the client has selected any.
+    pub(super) bitmaps: Option<Box<Bitmaps>>,
     all: Connections,
     volumes: Volumes,
 }
@@ -108,6 +110,7 @@ impl NbdBackend {
         connection.tell(HostEvent::Connected(Box::new(handshake)));
         let handle = ExportHandle {
             connection,
+            bitmaps: None,
             all: self.connections.clone(),
             volumes: self.volumes.clone(),
         };

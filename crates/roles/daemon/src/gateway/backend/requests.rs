@@ -47,7 +47,8 @@ fn demand(
 }
 
 impl NbdBackend {
-    pub(super) fn serve(&self, handle: ExportHandle, client: Client) {
+    pub(super) fn serve(&self, mut handle: ExportHandle, client: Client) {
+        handle.bitmaps = translate::bitmaps(&client);
         self.hosts.borrow_mut().table.insert(client, |key| {
             handle.connection.key.get_or_init(|| key);
             handle
@@ -159,7 +160,11 @@ impl nbd::Backend for Events<'_> {
         let (writes, data_bytes) = translate::work(&command);
         self.running
             .insert(tag, Running { ticket, arrived: now.before(waited), writes, data_bytes });
-        self.tell(now, handle, HostEvent::Sent(tag, translate::request(command), waited));
+        self.tell(
+            now,
+            handle,
+            HostEvent::Sent(tag, translate::request(command, handle.bitmaps.as_deref()), waited),
+        );
     }
 
     fn seen(&mut self, handle: &ExportHandle, check: u64, is_there: bool, checks: usize) {

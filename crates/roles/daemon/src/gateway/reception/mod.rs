@@ -6,7 +6,7 @@ mod snapshots;
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use twinsite_nbd::{Caller, Client, Export, Exports, Refusal, Terms};
+use twinsite_nbd::{Bitmap, Caller, Client, Export, Exports, Refusal, Terms};
 use twinsite_protocol::gateway::{Accepted, Identity, Owners};
 use twinsite_protocol::types::outcome::Failure;
 
@@ -74,10 +74,10 @@ impl Exports for Reception {
         }
     }
 
-    async fn check_name(&self, name: &str, caller: Caller<'_>) -> Result<(), Refusal> {
+    async fn check_name(&self, name: &str, caller: Caller<'_>) -> Result<Vec<Bitmap>, Refusal> {
         match SnapshotExport::parse(name) {
-            Some(name) => self.resolve_snapshot(name, caller).await.map(drop),
-            None => self.resolve(name, caller).await.map(drop),
+            Some(name) => self.older_snapshots(name, caller).await,
+            None => self.resolve(name, caller).await.map(|_| Vec::new()),
         }
     }
 

@@ -1,6 +1,6 @@
 //! Opens the read-only export `VOLUME@SNAPSHOT`, for whoever may use the volume.
 
-use twinsite_nbd::{Caller, Export, Refusal};
+use twinsite_nbd::{Bitmap, Caller, Export, Refusal};
 use twinsite_protocol::gateway::Identity;
 use twinsite_protocol::types::outcome::Failure;
 
@@ -25,7 +25,7 @@ impl SnapshotExport<'_> {
 }
 
 impl Reception {
-    pub(super) async fn resolve_snapshot(
+    async fn resolve_snapshot(
         &self,
         SnapshotExport(volume, snapshot): SnapshotExport<'_>,
         caller: Caller<'_>,
@@ -34,6 +34,21 @@ impl Reception {
         let snapshot = self.volumes.find_snapshot(target.address, snapshot).await;
         snapshot.ok_or_else(|| Refusal::Other(NO_SUCH_SNAPSHOT.into()))?;
         Ok(Target { snapshot, ..target })
+    }
+
+    /// The id of each is that of its image of the volume.
+    pub(super) async fn older_snapshots(
+        &self,
+        name: SnapshotExport<'_>,
+        caller: Caller<'_>,
+    ) -> Result<Vec<Bitmap>, Refusal> {
+        let Target { address, snapshot, .. } = self.resolve_snapshot(name, caller).await?;
+        let directory = self.volumes.current();
+        let older =
+            directory.snapshots_of(address.group).iter().take_while(|it| Some(it.1) != snapshot);
+        let bitmaps = older
+            .map(|(name, id)| Bitmap { name: name.to_string(), id: id.image_of(address.volume).0 });
+        Ok(bitmaps.collect())
     }
 
     pub(super) async fn open_snapshot(
