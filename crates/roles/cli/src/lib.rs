@@ -1,6 +1,7 @@
 //! The administration commands. Each makes a few calls to the manager, and prints the answer as
 //! text or JSON.
 
+mod capacity;
 mod catalog;
 mod confirm;
 mod doctor;
@@ -20,6 +21,7 @@ mod target;
 mod text_block;
 mod top;
 mod volume;
+mod volume_show;
 mod wait;
 
 use output::Format;
@@ -40,6 +42,8 @@ pub enum Command {
     Group(group::Args),
     /// Manage volumes.
     Volume(volume::Args),
+    /// Show the space that each site, node and group has, uses and has been promised.
+    Capacity(capacity::Args),
     /// Manage named sets of hosts, to which whole groups are attached.
     Hosts(hosts::Args),
     /// Watch and steer the copying that brings a site back in sync.
@@ -68,6 +72,7 @@ pub fn run(target: &Target, command: Command) -> anyhow::Result<()> {
         Command::Doctor { format } => doctor::run(&client, format),
         Command::Group(args) => group::run(&client, args),
         Command::Volume(args) => volume::run(&client, args),
+        Command::Capacity(args) => capacity::run(&client, args),
         Command::Hosts(args) => hosts::run(&client, args),
         Command::Resync(args) => resync::run(&client, args),
         Command::Catalog(command) => catalog::run(&client, command),

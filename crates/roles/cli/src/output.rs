@@ -86,6 +86,10 @@ pub(crate) fn moment(rfc3339: &str) -> String {
     format!("{} ({} ago)", time_of_day.unwrap_or(&full), roughly(age))
 }
 
+pub(crate) fn milliseconds(seconds: f64) -> String {
+    format!("{:.1} ms", seconds * 1e3)
+}
+
 pub(crate) fn sites(sites: &[Site]) -> String {
     let names: Vec<_> = sites.iter().map(Site::to_string).collect();
     if names.is_empty() { "-".to_owned() } else { names.join(",") }

@@ -2,7 +2,7 @@
 
 use twinsite_api::admin::{Client, TopVolumes};
 
-use crate::output::{Format, table};
+use crate::output::{Format, some_of, table};
 use crate::size;
 
 pub(crate) fn run(client: &Client, limit: Option<usize>, format: Format) -> anyhow::Result<()> {
@@ -23,7 +23,12 @@ fn list_top(top: &TopVolumes) -> String {
             format!("{:.0}", volume.reads_per_s),
             size::show(volume.written_bytes_per_s),
             size::show(volume.read_bytes_per_s),
+            volume.used_bytes.map_or("-".to_owned(), size::show),
+            some_of(volume.open_at.iter().map(String::as_str)),
         ]
     });
-    table(["VOLUME", "GROUP", "WRITES/S", "READS/S", "WRITTEN/S", "READ/S"], rows)
+    table(
+        ["VOLUME", "GROUP", "WRITES/S", "READS/S", "WRITTEN/S", "READ/S", "USED", "OPEN AT"],
+        rows,
+    )
 }

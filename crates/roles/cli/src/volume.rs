@@ -16,7 +16,7 @@ use crate::confirm::Confirmation;
 use crate::output::{Format, count, some_of, table};
 use crate::progress::{self, BAR};
 use crate::selection::Selection;
-use crate::{group, import, size, top};
+use crate::{group, import, size, top, volume_show};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -47,6 +47,8 @@ enum Command {
         #[arg(long)]
         group: Option<Name>,
     },
+    /// Show a volume: its used space, its traffic, and who has it open.
+    Show { name: Name },
     /// List the volumes that are in use, busiest first, with their traffic of the last few seconds.
     Top {
         /// List at most this many. The default is 20, or all with --json.
@@ -157,6 +159,7 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
                 format!("Created volume {name}, of {}, in group {group}.", size::show(size))
             })
         }
+        Command::Show { name } => volume_show::run(client, &name, format),
         Command::Top { limit } => top::run(client, limit, format),
         Command::List { group } => {
             let volumes = client.volumes(group.as_ref())?;
@@ -254,15 +257,16 @@ fn list(volumes: &[VolumeView]) -> String {
             volume.name.to_string(),
             volume.group.to_string(),
             size::show(volume.size_bytes),
+            volume.used_bytes.map_or("-".to_owned(), size::show),
             if volume.pending { "change pending" } else { "ready" }.to_owned(),
             some_of(volume.hosts.iter().map(Name::as_str)),
             access(volume),
         ]
     });
-    table(["VOLUME", "GROUP", "SIZE", "STATE", "HOSTS", "ACCESS"], rows)
+    table(["VOLUME", "GROUP", "SIZE", "USED", "STATE", "HOSTS", "ACCESS"], rows)
 }
 
-fn access(VolumeView { access, holders, fenced, .. }: &VolumeView) -> String {
+pub(crate) fn access(VolumeView { access, holders, fenced, .. }: &VolumeView) -> String {
     let held = holders.iter().map(|Holder { seat, gateway, host, connected }| {
         let seat = seat.as_ref().map_or(String::new(), |seat| format!("seat {seat} "));
         let host = host.as_ref().map_or(String::new(), |host| format!(" by {host}"));

@@ -2,47 +2,31 @@
 
 import { byId, html, prose, show } from "./dom.js";
 import { bytes, count, span } from "./format.js";
+import { pager } from "./pager.js";
 
 const TONES = { unavailable: "critical", "single-site": "warning", resyncing: "warning", degraded: "warning", "in-sync": "good" };
 
-let chosen = { state: "", search: "", offset: 0 };
-let pageSize = 0;
+const list = pager("", "group", { state: "" });
+export const { onChange } = list;
 
 const filters = ["", ...Object.keys(TONES)].map((state) => ({ state, button: html("button") }));
 show(byId("filters"), filters.map(({ button }) => button));
+for (const { state, button } of filters) button.addEventListener("click", () => list.choose({ state }));
 
 export function query() {
-  const { state, ...rest } = chosen;
+  const { state, ...rest } = list.chosen;
   return { ...rest, ...(state && { state }) };
 }
 
-export function onChange(refresh) {
-  const choose = (change) => {
-    chosen = { ...chosen, offset: 0, ...change };
-    byId("rows").closest(".scroll").scrollTop = 0;
-    refresh();
-  };
-  for (const { state, button } of filters) button.addEventListener("click", () => choose({ state }));
-  byId("search").addEventListener("input", (event) => choose({ search: event.target.value.trim() }));
-  byId("previous").addEventListener("click", () => choose({ offset: Math.max(0, chosen.offset - pageSize) }));
-  byId("next").addEventListener("click", () => choose({ offset: chosen.offset + pageSize }));
-}
-
-export function render({ totals, page: { groups, offset, size, matched } }) {
-  pageSize = size;
-  chosen.offset = offset;
+export function render({ totals, page }) {
   for (const { state, button } of filters) {
     const number = state ? totals.states[state] : totals.groups;
     button.textContent = `${count(number)} ${state || "in all"}`;
     button.className = TONES[state] ?? "";
-    button.hidden = number === 0 && state !== chosen.state && state !== "";
-    button.setAttribute("aria-pressed", state === chosen.state);
+    button.hidden = number === 0 && state !== list.chosen.state && state !== "";
+    button.setAttribute("aria-pressed", state === list.chosen.state);
   }
-  show(byId("rows"), groups.map(row));
-  const end = offset + groups.length;
-  byId("shown").textContent = matched ? `${count(offset + 1)} to ${count(end)} of ${count(matched)}` : "No such group";
-  byId("previous").disabled = offset === 0;
-  byId("next").disabled = end >= matched;
+  list.render(page, row);
 }
 
 function row({ name, state, serving_sites, needs_both_sites, held_sites, fenced_volumes, at_risk, resync, reason, waiting_for, warnings }) {

@@ -1,10 +1,12 @@
 // Signs in, asks the manager for an overview every second, and hands it to the panels.
 
+import * as capacity from "./capacity.js";
 import { byId, html, prose, show } from "./dom.js";
 import { bytes, plural, span, time } from "./format.js";
 import * as groups from "./groups.js";
 import * as panels from "./panels.js";
 import * as plots from "./plots.js";
+import * as volumes from "./volumes.js";
 
 const PERIOD_MS = 1000;
 const TIMEOUT_MS = 4000;
@@ -26,7 +28,7 @@ async function refresh() {
   if (!sessionStorage.token) return askForToken(false);
   const mine = (asking = new AbortController());
   try {
-    const query = new URLSearchParams({ ...groups.query(), ...plots.query() });
+    const query = new URLSearchParams({ ...groups.query(), ...volumes.query(), ...plots.query() });
     const response = await fetch(`/console/overview?${query}`, {
       headers: { authorization: `Bearer ${sessionStorage.token}` },
       signal: AbortSignal.any([mine.signal, AbortSignal.timeout(TIMEOUT_MS)]),
@@ -53,7 +55,7 @@ function render(overview) {
   byId("pulse").textContent = `Live, as of ${time(overview.now)}`;
   byId("inventory").textContent =
     [plural(totals.groups, "group"), plural(totals.volumes, "volume"), bytes(totals.size_bytes)].join(" · ");
-  for (const part of [panels, plots, groups]) part.render(overview);
+  for (const part of [panels, plots, groups, volumes, capacity]) part.render(overview);
 }
 
 /** An old picture of health must never pass for a current one. */
@@ -87,4 +89,5 @@ byId("sign-in").addEventListener("submit", (event) => {
 });
 addEventListener("hashchange", takeTokenFromAddress);
 groups.onChange(refresh);
+volumes.onChange(refresh);
 takeTokenFromAddress();

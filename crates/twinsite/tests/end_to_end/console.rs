@@ -43,6 +43,10 @@ fn it_follows_a_cut_from_the_split_to_the_end_of_the_resync() {
     page.wait_for("#site-a", "Serves 1 of 2 groups");
     page.wait_for("#risk", "only at b 64 MiB");
     page.wait_for("#rows", "single-site");
+    page.wait_for("#volume-rows tr:first-child", "open at a-gateway-0");
+    page.wait_for("#space", "a resync needs");
+    page.type_into("#volume-search", "DISP");
+    page.wait_for("#volume-rows tr:only-child", "w\tdispatch\t64 MiB\t1 GiB");
     page.wait_for("#events", "site b carries on alone");
 
     load.wait_for_writes();
@@ -165,6 +169,8 @@ fn twelve_thousand_groups_are_searched_and_paged_by_the_manager() {
     page.open(&address);
     page.wait_for("#filters", "12,000 in-sync");
     page.wait_for("#shown", "1 to 50 of 12,000");
+    page.click("#volume-next");
+    page.wait_for("#volume-shown", "51 to 100 of 12,000");
     page.click("#next");
     page.wait_for("#shown", "51 to 100 of 12,000");
     page.type_into("#search", "DB-1199");

@@ -73,3 +73,29 @@ fn a_copy_that_is_out_frees_a_deleted_volume_and_keeps_its_old_image_of_the_othe
     });
     lab.expect_contents("b", "v", &old);
 }
+
+#[test]
+fn used_space_is_shown_and_status_warns_while_writes_still_succeed() {
+    let lab = Lab::with_volume("1GiB");
+    lab.control("disk-fault b-node-0 small").succeeds();
+    let used = || lab.report("volume list")["volumes"][0]["used_bytes"].clone();
+    let at_b = || lab.report("capacity")["sites"][1].clone();
+    assert_eq!(used(), 0);
+    lab.fill("a", "v", 0, 16 * MIB);
+    eventually("the data is counted", || used() == 16 * MIB && at_b()["used_bytes"] == 16 * MIB);
+    assert_eq!(at_b()["provisioned_bytes"], 1024 * MIB);
+    assert_eq!(lab.report("status")["filling_nodes"], json!([]));
+
+    lab.control("kill witness").succeeds();
+    lab.control("start witness").succeeds();
+    let _host = lab.connect("b", "v");
+    eventually("a new manager shows the idle volume", || {
+        let shown = String::from_utf8(lab.admin("volume show v").output().unwrap().stdout).unwrap();
+        shown.contains("of which 16.0 MiB is used") && shown.contains("open at: b-gateway-0")
+    });
+
+    lab.fill("a", "v", 16 * MIB, 64 * MIB);
+    lab.expect_status_says(&["Make room on b-node-0 before"]);
+    lab.fill("b", "v", 0, MIB);
+    assert_eq!(lab.group("g")["state"], "in-sync");
+}

@@ -21,6 +21,9 @@ pub struct MetricsView {
     /// then, since it started.
     pub sync_p50_seconds: Option<f64>,
     pub sync_p99_seconds: Option<f64>,
+    /// The median time of the writes that a gateway has served in the last minute or two.
+    pub write_p50_seconds: Option<f64>,
+    pub write_p99_seconds: Option<f64>,
     pub disk_stalled: bool,
 }
 

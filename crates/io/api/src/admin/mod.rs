@@ -2,6 +2,7 @@
 
 mod access;
 mod bulk;
+mod capacity;
 mod client;
 mod host_sets;
 mod metrics;
@@ -14,6 +15,7 @@ mod view;
 
 pub use access::{Access, AccessError};
 pub use bulk::*;
+pub use capacity::*;
 pub use client::{Client, Error, OVERVIEW_PATH};
 pub use host_sets::*;
 pub use metrics::*;

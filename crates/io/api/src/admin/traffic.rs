@@ -20,6 +20,9 @@ pub struct VolumeTraffic {
     pub reads_per_s: f64,
     pub written_bytes_per_s: u64,
     pub read_bytes_per_s: u64,
+    pub used_bytes: Option<u64>,
+    /// The gateways at which a client has it open.
+    pub open_at: Vec<String>,
 }
 
 /// The operator's settings for moving copies off hot nodes.

@@ -17,6 +17,9 @@ pub struct Status {
     /// The nodes that have only their reserved space left, so that writes to them fail with
     /// `ENOSPC`.
     pub full_nodes: Vec<String>,
+    /// The other nodes on which writes or a resync may soon find no room.
+    #[serde(default)]
+    pub filling_nodes: Vec<String>,
     /// What is wrong with processes that report.
     #[serde(default)]
     pub faults: Vec<ProcessFault>,
@@ -372,6 +375,10 @@ pub struct VolumeView {
     pub group: Name,
     pub shard: u16,
     pub size_bytes: u64,
+    /// An estimate of its data, which lacks the writes of up to a minute. Null until a current copy has reported.
+    pub used_bytes: Option<u64>,
+    /// The gateways at which a client has it open.
+    pub open_at: Vec<String>,
     /// The hosts to which the volume is attached.
     pub hosts: Vec<Name>,
     pub access: Access,

@@ -72,6 +72,7 @@ pub fn of(status: &Status, context: ClusterContext) -> Vec<Advice> {
     if advice.is_empty() {
         advice.extend(processes::advise(status, [FaultKind::PeerUnreachable]));
     }
+    advice.extend(processes::filling_nodes(status));
     advice.extend(volumes::advise(status));
     advice.extend(processes::lack_of_redundancy(status));
     advice

@@ -59,9 +59,17 @@ pub struct Connectivity {
 pub struct Requests {
     /// The latency of every answered request, whether it succeeded or failed.
     pub latency: Histogram,
-    pub errors: u64,
+    /// The latency of those that failed.
+    pub failed: Histogram,
     /// The bytes that the successful requests transferred.
     pub bytes: u64,
+}
+
+impl Requests {
+    /// The latency of the requests that succeeded.
+    pub fn served(&self) -> Histogram {
+        self.latency.since(&self.failed)
+    }
 }
 
 /// The shared cell in which a process's main thread publishes its latest [`ProcessMetrics`].

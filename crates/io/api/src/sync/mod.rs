@@ -37,7 +37,7 @@ pub use roles::{LaneStatus, NodeStatus, WitnessSync, gateway, node, witness};
 pub use tracker::Update;
 pub use vouchers::Vouchers;
 pub use wire::GatewayStatus;
-pub use wire::{DiskUse, LaneTraffic, NodeOrder, WitnessOrder};
+pub use wire::{CopyUsage, DiskUse, NodeOrder, WitnessOrder};
 
 /// A cut link drops packets silently, so this timeout also bounds how soon a process reconnects
 /// after a heal.

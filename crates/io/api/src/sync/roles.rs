@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use twinsite_protocol::types::ids::{GatewayId, GroupId, Lane, NodeId, WitnessId};
 use twinsite_protocol::types::status::{Arbitration, GroupStatus, ReplicaStatus};
+use twinsite_protocol::types::traffic::TrafficSample;
 use twinsite_protocol::witness::PromotionRefused;
 
 use super::Contact;
@@ -14,7 +15,7 @@ use super::wire::{
     self, GatewayOrder, GatewayReport, GatewayStatus, LaneReport, NodeOrder, NodeReport, Notice,
     WitnessOrder, WitnessReport,
 };
-use super::{Directory, DiskUse, DivergedStatus, LaneTraffic, OrderId};
+use super::{CopyUsage, Directory, DiskUse, DivergedStatus, OrderId};
 
 /// The most notices that a witness queues while the manager is unreachable. It is enough for a few
 /// stampedes.
@@ -33,7 +34,9 @@ pub struct NodeStatus {
 pub struct LaneStatus {
     pub copies: Update<ReplicaStatus>,
     pub diverged: Vec<DivergedStatus>,
-    pub traffic: LaneTraffic,
+    pub traffic: TrafficSample,
+    /// `None` if it has not been measured since the previous status.
+    pub usage: Option<Vec<CopyUsage>>,
 }
 
 /// Starts a node's sync thread.
@@ -140,6 +143,7 @@ struct Node {
 struct LaneTracker {
     copies: Tracker<ReplicaStatus>,
     diverged: Tracker<DivergedStatus>,
+    usage: Tracker<CopyUsage>,
 }
 
 impl Role for Node {
@@ -154,11 +158,15 @@ impl Role for Node {
         self.lanes.resize_with(lanes.len(), || LaneTracker {
             copies: Tracker::new(|status: &ReplicaStatus| status.group),
             diverged: Tracker::new(|status: &DivergedStatus| status.group),
+            usage: Tracker::new(|usage: &CopyUsage| usage.group),
         });
         let lanes = self.lanes.iter_mut().zip(lanes).map(|(tracker, status)| LaneReport {
             copies: tracker.copies.changes(status.copies, full),
             diverged: tracker.diverged.changes(status.diverged, full),
             traffic: status.traffic,
+            usage: tracker
+                .usage
+                .changes(status.usage.map_or(Update::Since(Default::default()), Update::All), full),
         });
         Some(NodeReport { lanes: lanes.collect(), disk })
     }

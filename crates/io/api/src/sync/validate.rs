@@ -58,7 +58,7 @@ impl ValidateBody for NodeReport {
         require((1..=u8::MAX.into()).contains(&lanes.len()), "no node has that many lanes")?;
         let diverged = lanes
             .iter()
-            .flat_map(|LaneReport { copies: _, diverged, traffic: _ }| &diverged.changed);
+            .flat_map(|LaneReport { copies: _, diverged, traffic: _, usage: _ }| &diverged.changed);
         for DivergedStatus { group: _, key: _, sets, revision: _, trouble } in diverged {
             let paths = sets
                 .iter()

@@ -6,7 +6,7 @@
 //! base, such as after a restart. A lost reply is harmless, because the next call repeats the
 //! cursor and the unacknowledged changes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
@@ -108,15 +108,16 @@ pub struct NodeReport {
 pub struct LaneReport {
     pub copies: Changes<ReplicaStatus>,
     pub diverged: Changes<DivergedStatus>,
-    pub traffic: LaneTraffic,
+    /// The requests that the lane has taken since its previous report. If a report is lost, so are they.
+    pub traffic: TrafficSample,
+    pub usage: Changes<CopyUsage>,
 }
 
-/// The requests that a lane has taken since its previous report. If a report is lost, so are they.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct LaneTraffic {
-    pub sample: TrafficSample,
-    /// An estimate of the data in the lane's copy of each group in the sample.
-    pub used_bytes: Vec<(GroupId, u64)>,
+/// An estimate of the bytes of data in each volume that a lane has of one group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyUsage {
+    pub group: GroupId,
+    pub volumes: BTreeMap<VolumeId, u64>,
 }
 
 /// The space in the file system that holds a node's folder.

@@ -30,6 +30,11 @@ impl Usage {
         self.0.stacks.image(volume).iter().map(|layer| self.blocks_in(*layer) * BLOCK).sum()
     }
 
+    /// The volumes that have been written, in order.
+    pub fn volumes(&self) -> impl Iterator<Item = ImageId> {
+        self.0.stacks.images().map(|(volume, _)| volume)
+    }
+
     fn blocks_in(&self, layer: LayerId) -> u64 {
         self.0.layers.get(&layer).map_or(0, |layer| estimate_entries(&layer.zones))
     }

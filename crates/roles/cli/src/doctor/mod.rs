@@ -15,7 +15,7 @@ use serde_json::json;
 use twinsite_api::admin::Client;
 use twinsite_protocol::types::ids::Site;
 
-use crate::output::{Format, count};
+use crate::output::{Format, count, milliseconds};
 use crate::text_block::TermSize;
 
 /// The number of samples of which the best round trip is used, since one heartbeat may be delayed
@@ -108,8 +108,4 @@ fn lines(Check { name, finding }: &Check, term: TermSize) -> Vec<String> {
         Verdict::Failed => style("FAIL").red(),
     };
     term.wrap(&format!("{verdict}  {name:<14}  "), &finding.detail)
-}
-
-fn milliseconds(seconds: f64) -> String {
-    format!("{:.1} ms", seconds * 1e3)
 }

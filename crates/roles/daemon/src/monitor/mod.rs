@@ -137,7 +137,7 @@ impl Monitor {
         requests.latency.record(self.now.since(arrived));
         match bytes {
             Some(bytes) => requests.bytes += bytes,
-            None => requests.errors += 1,
+            None => requests.failed.record(self.now.since(arrived)),
         }
     }
 

@@ -88,7 +88,7 @@ fn requests(page: &mut Page, vitals: &ProcessMetrics) {
         let help = "From reading a host's request until its answer is known, good or bad.";
         page.histogram("request_seconds", help, &labels, &requests.latency);
         page.counter("request_errors", "Requests that failed.")
-            .set(&labels, requests.errors as f64);
+            .set(&labels, requests.failed.count() as f64);
         page.counter("request_bytes", "Data that hosts have read or written.")
             .set(&labels, requests.bytes as f64);
     }

@@ -60,7 +60,7 @@ fn add(total: &mut ProcessMetrics, lane: &ProcessMetrics) {
     }
     for (total, requests) in [(&mut total.reads, reads), (&mut total.writes, writes)] {
         total.latency = total.latency.plus(&requests.latency);
-        total.errors += requests.errors;
+        total.failed = total.failed.plus(&requests.failed);
         total.bytes += requests.bytes;
     }
     for (total, stage) in total.write_stages.iter_mut().zip(write_stages) {

@@ -20,6 +20,7 @@ use super::engines::{Engines, Storage};
 use super::orders::LaneHandle;
 use super::shutdown::Handover;
 use super::space::SpaceWatcher;
+use super::usage::UsageMeter;
 use super::{NodeEnvironment, addresses, compression};
 use crate::mailbox::mailbox;
 use crate::monitor::Monitor;
@@ -58,7 +59,7 @@ impl Lanes {
         self.running.push(LaneHandle {
             sender,
             diverged_data: diverged_data.clone(),
-            usage: engine.usage_reader(),
+            usage: UsageMeter::new(engine.usage_reader()),
         });
         let environment = NodeEnvironment {
             engine: ManuallyDrop::new(engine),

@@ -21,7 +21,7 @@ mod lanes;
 mod orders;
 mod shutdown;
 mod space;
-mod traffic;
+mod usage;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;

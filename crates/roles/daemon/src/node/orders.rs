@@ -6,11 +6,11 @@ use twinsite_api::sync::{self, LaneStatus, NodeOrder, NodeStatus, SyncThread, Up
 use twinsite_protocol::node::NodeInput;
 use twinsite_protocol::types::status::{Changes, ReplicaStatus};
 use twinsite_protocol::types::traffic::TrafficSample;
-use twinsite_storage::Usage;
 
 use super::diverged::DivergedHandle;
 use super::lanes::Lanes;
 use super::space::Space;
+use super::usage::UsageMeter;
 use crate::mailbox::MailboxSender;
 
 /// What has happened in a lane since it was last asked.
@@ -20,7 +20,7 @@ pub(super) type News = (Changes<ReplicaStatus>, TrafficSample);
 pub(super) struct LaneHandle {
     pub sender: MailboxSender<NodeInput, News>,
     pub diverged_data: DivergedHandle,
-    pub usage: Arc<dyn Fn() -> Usage + Send + Sync>,
+    pub usage: UsageMeter,
 }
 
 pub(super) fn follow_manager(lanes: Lanes, space: Space) -> SyncThread {
@@ -29,8 +29,8 @@ pub(super) fn follow_manager(lanes: Lanes, space: Space) -> SyncThread {
     let ordered = Arc::new(Mutex::new(lanes));
     let asked = ordered.clone();
     let status = move || {
-        let running = &asked.lock().expect("a panic ends the process").running;
-        let lanes = running.iter().map(LaneHandle::status).collect::<Option<_>>()?;
+        let running = &mut asked.lock().expect("a panic ends the process").running;
+        let lanes = running.iter_mut().map(LaneHandle::status).collect::<Option<_>>()?;
         Some(NodeStatus { lanes, disk: space.last_seen() })
     };
     sync::node(&manager, id, status, move |lane, orders| {
@@ -41,13 +41,13 @@ pub(super) fn follow_manager(lanes: Lanes, space: Space) -> SyncThread {
 }
 
 impl LaneHandle {
-    fn status(&self) -> Option<LaneStatus> {
-        let (copies, sample) = self.sender.status()?;
-        let traffic = super::traffic::with_sizes(sample, &copies.changed, &(self.usage)());
+    fn status(&mut self) -> Option<LaneStatus> {
+        let (copies, traffic) = self.sender.status()?;
         Some(LaneStatus {
             copies: Update::Since(copies),
             diverged: self.diverged_data.status(),
             traffic,
+            usage: self.usage.measure_if_due(),
         })
     }
 

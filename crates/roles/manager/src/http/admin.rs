@@ -66,6 +66,7 @@ pub(super) fn routes_that_need_reports() -> ApiRouter<Manager> {
         get_with "/host-sets" list_host_sets: "List the sets of hosts",
         post_with "/host-sets/{set}" change_host_set: "Change a set's hosts, or the groups that are attached to it",
         delete_with "/host-sets/{set}" delete_host_set: "Delete a set that has no hosts or no groups",
+        get_with "/capacity" capacity: "The space of each site, node and group",
         get_with "/nodes" list_nodes: "List the nodes",
         post_with "/nodes" add_node: "Let a new node take copies",
         delete_with "/nodes/{node}" remove_node: "Remove a node that is empty or lost, and refuse its credential",
@@ -221,6 +222,10 @@ async fn change_host_set(
 
 async fn delete_host_set(Acting(manager): Acting, name: NamePath) -> Answer<()> {
     run_detached(host_sets::delete(manager, name?.0)).await
+}
+
+async fn capacity(State(manager): State<Manager>) -> Json<Capacity> {
+    Json(crate::rules::capacity::of(&manager.state()))
 }
 
 async fn list_nodes(State(manager): State<Manager>) -> Json<Nodes> {

@@ -31,16 +31,19 @@ macro_rules! file_at {
     };
 }
 
-const FILES: [(&str, &str, &str); 9] = [
+const FILES: [(&str, &str, &str); 12] = [
     ("/", "text/html; charset=utf-8", include_str!("../../console/index.html")),
     file_at!("icon.svg", "image/svg+xml"),
     file_at!("style.css", "text/css; charset=utf-8"),
+    file_at!("capacity.js", SCRIPT),
     file_at!("dom.js", SCRIPT),
     file_at!("format.js", SCRIPT),
     file_at!("groups.js", SCRIPT),
     file_at!("main.js", SCRIPT),
+    file_at!("pager.js", SCRIPT),
     file_at!("panels.js", SCRIPT),
     file_at!("plots.js", SCRIPT),
+    file_at!("volumes.js", SCRIPT),
 ];
 
 /// Serves the console's static files without authentication. They reveal nothing about the cluster,
@@ -84,9 +87,7 @@ async fn overview(
     let Query(query) = query?;
     inspect::await_first_reports(&captures.manager).await;
     // Building a capture is slow, so it must not occupy a thread that handles reports.
-    let look = move || {
-        let points = captures.manager.state().metrics.traffic_history.after(query.after);
-        Json(Overview::new(&captures.capture(), points, &query)).into_response()
-    };
+    let look =
+        move || Json(Overview::new(&captures.capture(), &captures.manager, &query)).into_response();
     Ok(joined(tokio::task::spawn_blocking(look)).await)
 }

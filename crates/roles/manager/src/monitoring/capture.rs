@@ -6,16 +6,21 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use serde::Serialize;
-use twinsite_api::admin::{GroupState, GroupView, NodeView, ResyncPhase, Status};
+use twinsite_api::admin::{
+    Capacity, GroupState, GroupView, NodeSpace, NodeView, ResyncPhase, Status,
+};
 use twinsite_protocol::types::ids::Site;
 
 use super::map::Map;
 use super::{digest, notices};
 use crate::manager::Manager;
 use crate::ops::{inspect, nodes};
+use crate::rules::capacity;
 
 /// How long a capture is reused. Building one holds the state's lock and so delays reports.
 const CAPTURE_TTL: Duration = Duration::from_millis(900);
+
+const CAPACITY_ROWS: usize = 10;
 
 const STATES: [GroupState; 5] = {
     use GroupState::*;
@@ -27,6 +32,8 @@ pub(crate) struct StatusCapture {
     pub status: Status,
     pub totals: Totals,
     pub nodes: Vec<NodeView>,
+    /// Of the nodes and the groups, only the fullest and the largest.
+    pub capacity: Capacity,
     pub map: Map,
     pub notices: Vec<notices::Notice>,
     pub events: Vec<digest::Entry>,
@@ -98,7 +105,16 @@ impl StatusCapture {
         let (mut status, metrics) = (inspect::status(&state), inspect::metrics(&state));
         let nodes = nodes::list(&state).nodes;
         let events = digest::of(state.history.events().rev());
+        let mut capacity = capacity::of(&state);
         drop(state);
+
+        let fullness =
+            |it: &NodeSpace| it.space.used_bytes as f64 / it.space.usable_bytes().max(1) as f64;
+        capacity.nodes.sort_by(|one, other| {
+            other.filling.cmp(&one.filling).then(fullness(other).total_cmp(&fullness(one)))
+        });
+        capacity.nodes.truncate(CAPACITY_ROWS);
+        capacity.groups.truncate(CAPACITY_ROWS);
         let rank = |group: &GroupView| {
             Reverse((group.state, !group.warnings.is_empty(), group.at_risk.is_some()))
         };
@@ -108,7 +124,8 @@ impl StatusCapture {
         status.groups.iter().for_each(|group| totals.add(group));
         totals.resync.seconds_left = seconds_left(&totals.resync, &status.groups);
         let map = Map::draw(&nodes, &metrics);
-        let capture = StatusCapture { status, totals, nodes, map, notices: Vec::new(), events };
+        let capture =
+            StatusCapture { status, totals, nodes, capacity, map, notices: Vec::new(), events };
         StatusCapture { notices: notices::of(&capture), ..capture }
     }
 }

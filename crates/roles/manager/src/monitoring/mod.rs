@@ -6,6 +6,7 @@ mod map;
 mod notices;
 mod overview;
 mod scrape;
+mod volumes;
 
 pub(crate) use capture::CaptureCache;
 pub(crate) use overview::{Overview, OverviewQuery};

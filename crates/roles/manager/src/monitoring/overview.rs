@@ -1,16 +1,17 @@
-//! The response that the console polls. It holds one page of groups, so its size does not grow with
-//! their number.
+//! The response that the console polls. It holds one page of groups and one of volumes, so its size
+//! does not grow with their number.
 //!
 //! Only the console of the same binary reads it, so it is not part of the stable API.
 
 use serde::{Deserialize, Serialize};
-use twinsite_api::admin::{GroupState, GroupView, ResyncControl};
+use twinsite_api::admin::{Capacity, GroupState, GroupView, ResyncControl};
 use twinsite_protocol::types::time::WallTime;
 
 use super::capture::{StatusCapture, Totals};
 use super::map::Map;
-use super::{digest, notices};
+use super::{digest, notices, volumes};
 use crate::clock;
+use crate::manager::Manager;
 use crate::state::Point;
 
 const PAGE: usize = 50;
@@ -23,6 +24,10 @@ pub(crate) struct OverviewQuery {
     /// Part of the name of a group, or of a node that has a copy of it.
     search: String,
     offset: usize,
+    /// Part of the name of a volume, or of its group.
+    volume_search: String,
+    volume_order: volumes::Order,
+    volume_offset: usize,
     /// The console already has the traffic history up to this time.
     pub after: WallTime,
 }
@@ -35,46 +40,62 @@ pub(crate) struct Overview<'a> {
     totals: &'a Totals,
     resync_control: ResyncControl,
     points: Vec<Point>,
-    page: GroupPage<'a>,
+    page: Page<&'a GroupView>,
+    volumes: Page<volumes::Row>,
+    capacity: &'a Capacity,
     events: &'a [digest::Entry],
 }
 
 #[derive(Serialize)]
-struct GroupPage<'a> {
-    groups: Vec<&'a GroupView>,
+pub(super) struct Page<Row> {
+    rows: Vec<Row>,
     offset: usize,
     size: usize,
     matched: usize,
 }
 
+impl<Row> Page<Row> {
+    pub(super) fn of<T>(matches: &[T], offset: usize, row: impl Fn(&T) -> Row) -> Page<Row> {
+        // The filtered list may have shrunk since the last request, so clamp to its last page.
+        let offset = offset.min(matches.len().saturating_sub(1)) / PAGE * PAGE;
+        let rows = matches[offset..].iter().take(PAGE).map(row).collect();
+        Page { rows, offset, size: PAGE, matched: matches.len() }
+    }
+}
+
 impl<'a> Overview<'a> {
     pub(crate) fn new(
         capture: &'a StatusCapture,
-        points: Vec<Point>,
+        manager: &Manager,
         query: &OverviewQuery,
-    ) -> Overview<'a> {
+    ) -> Self {
+        let page = groups(&capture.status.groups, query);
+        let (state, is_found) = (manager.state(), search(&query.volume_search));
         Overview {
             now: clock::wall_time(),
             notices: &capture.notices,
             map: &capture.map,
             totals: &capture.totals,
             resync_control: capture.status.resync,
-            points,
-            page: page(&capture.status.groups, query),
+            points: state.metrics.traffic_history.after(query.after),
+            page,
+            volumes: volumes::page(&state, is_found, query.volume_order, query.volume_offset),
+            capacity: &capture.capacity,
             events: &capture.events,
         }
     }
 }
 
-fn page<'a>(groups: &'a [GroupView], query: &OverviewQuery) -> GroupPage<'a> {
-    let sought = query.search.to_lowercase();
-    let is_found = |name: &str| sought.is_empty() || name.to_lowercase().contains(&sought);
+fn search(text: &str) -> impl Fn(&str) -> bool {
+    let sought = text.to_lowercase();
+    move |name| sought.is_empty() || name.to_lowercase().contains(&sought)
+}
+
+fn groups<'a>(groups: &'a [GroupView], query: &OverviewQuery) -> Page<&'a GroupView> {
+    let is_found = search(&query.search);
     let matches = Vec::from_iter(groups.iter().filter(|group| {
         query.state.is_none_or(|state| state == group.state)
             && (is_found(group.name.as_str()) || group.copies.iter().any(|it| is_found(&it.node)))
     }));
-    // The filtered list may have shrunk since the last request, so clamp to its last page.
-    let offset = query.offset.min(matches.len().saturating_sub(1)) / PAGE * PAGE;
-    let groups = matches[offset..].iter().copied().take(PAGE).collect();
-    GroupPage { groups, offset, size: PAGE, matched: matches.len() }
+    Page::of(&matches, query.offset, |group| *group)
 }

@@ -20,7 +20,7 @@ use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::health::{self, GroupHealth};
 use crate::rules::unlisted::{self, UnlistedGroup};
-use crate::rules::{fences, names};
+use crate::rules::{capacity, fences, guests, names};
 use crate::state::{Measured, REPORT_TTL, State};
 
 /// Enough time for a running process to reconnect to a manager that has just started.
@@ -52,15 +52,18 @@ pub(crate) fn status(state: &State) -> Status {
             && state.reports.disk(node).is_some_and(|disk| disk.refuses_writes)
     };
     let full = state.fleet.present().filter(|node| is_full(node.id));
-    let full_nodes = full.map(|node| node.name.clone()).collect();
+    let full_nodes = Vec::from_iter(full.map(|node| node.name.clone()));
+    let filling = capacity::nodes(state).into_iter().filter(|node| node.filling);
+    let filling_nodes = filling.map(|it| it.name).filter(|it| !full_nodes.contains(it)).collect();
     let attached_at_one_site = crate::rules::faults::attached_at_one_site(state);
     let named: HashSet<_> = attached_at_one_site.iter().collect();
-    let mut served_at_one_site = crate::rules::guests::served_at_one_site(state);
+    let mut served_at_one_site = guests::served_at_one_site(state);
     served_at_one_site.retain(|volume| !named.contains(volume));
     Status {
         groups,
         resync: state.resync_control,
         full_nodes,
+        filling_nodes,
         faults: crate::rules::faults::of(state),
         catalog_is_incomplete,
         awaited_node: names::may_hide_a_group(state).map(|node| state.fleet.name(node)),
@@ -118,6 +121,7 @@ pub(crate) fn metrics(state: &State) -> Vec<MetricsView> {
             Peer::Witness(_) => RoleKind::Witness,
         };
         let (metrics, syncs) = (&process.latest, process.recent_syncs());
+        let writes = process.recent_writes();
         MetricsView {
             name: state.name_of(peer),
             role,
@@ -128,6 +132,8 @@ pub(crate) fn metrics(state: &State) -> Vec<MetricsView> {
             to_witnesses: connectivity(metrics.witnesses),
             sync_p50_seconds: syncs.quantile(0.5).map(|it| it.as_secs_f64()),
             sync_p99_seconds: syncs.quantile(0.99).map(|it| it.as_secs_f64()),
+            write_p50_seconds: writes.quantile(0.5).map(|it| it.as_secs_f64()),
+            write_p99_seconds: writes.quantile(0.99).map(|it| it.as_secs_f64()),
             disk_stalled: metrics.disk_stalled,
         }
     };
@@ -154,7 +160,11 @@ pub(super) fn loss_of(state: &State, group: &Group) -> Loss {
 
 pub(crate) fn volume(state: &State, name: &Name) -> Result<VolumeView, Error> {
     let (group, volume) = state.wanted.volume(name)?;
-    Ok(volume_view(state, group, volume, &fences::statuses(state, group), &group.bundles()))
+    Ok(volume_of(state, group, volume))
+}
+
+pub(crate) fn volume_of(state: &State, group: &Group, volume: &Volume) -> VolumeView {
+    volume_view(state, group, volume, &fences::statuses(state, group), &group.bundles())
 }
 
 pub(crate) fn volumes(state: &State, group: Option<&Name>) -> Result<Vec<VolumeView>, Error> {
@@ -256,6 +266,8 @@ fn volume_view(
         group: group.name.clone(),
         shard: bundles.of(volume.spec.shard),
         size_bytes: volume.spec.size,
+        used_bytes: state.used_by_volume(group, volume),
+        open_at: guests::open_at(state, volume),
         hosts: volume.hosts.keys().cloned().collect(),
         access: volume.fence.access.access,
         shared_by_default: volume.is_shared_by_default(),

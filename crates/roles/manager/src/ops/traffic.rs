@@ -6,6 +6,7 @@ use super::record;
 use crate::catalog::{Edit, Record};
 use crate::error::Error;
 use crate::manager::Manager;
+use crate::rules::guests;
 use crate::state::State;
 
 pub(crate) fn top_volumes(state: &State) -> TopVolumes {
@@ -21,6 +22,8 @@ pub(crate) fn top_volumes(state: &State) -> TopVolumes {
             reads_per_s: to_hundredths(rates.reads),
             written_bytes_per_s: rates.written_bytes as u64,
             read_bytes_per_s: rates.read_bytes as u64,
+            used_bytes: state.used_by_volume(group, volume),
+            open_at: guests::open_at(state, volume),
         })
     }));
     let requests = |volume: &VolumeTraffic| volume.writes_per_s + volume.reads_per_s;

@@ -20,18 +20,26 @@ fn holders<'a>(
     seats.filter_map(|seat| seat.holder.as_ref())
 }
 
+/// The gateways that report the volume as open.
+pub(crate) fn open_at(state: &State, volume: &Volume) -> Vec<String> {
+    let open = state
+        .reports
+        .gateway_statuses(state.now)
+        .filter(|(_, it)| it.status.open.contains(&volume.spec.id));
+    open.map(|(gateway, _)| state.name_of(Peer::Gateway(gateway))).collect()
+}
+
 /// Fails if the volume is open, or attached other than with its whole group. The log speaks for a
 /// gateway that is silent.
 pub(crate) fn require_unused(state: &State, name: &Name) -> Result<(), Error> {
     let (group, volume) = state.wanted.volume(name)?;
     let heard = || state.reports.gateway_statuses(state.now);
-    let open = heard().filter(|(_, it)| it.status.open.contains(&volume.spec.id));
     let connected = holders(&fences::statuses(state, group), volume).filter(|it| it.is_connected);
     let unheard = connected
         .filter_map(|holder| Some(holder.client.as_ref()?.gateway))
         .filter(|gateway| heard().all(|(other, _)| other != *gateway));
-    let gateways = open.map(|(gateway, _)| gateway).chain(unheard);
-    let gateways = Vec::from_iter(gateways.map(|it| state.name_of(Peer::Gateway(it))));
+    let mut gateways = open_at(state, volume);
+    gateways.extend(unheard.map(|it| state.name_of(Peer::Gateway(it))));
     let inherited = attachments::hosts_of_sets(state.host_sets.values(), group.id);
     let hosts = Vec::from_iter(volume.hosts.keys().filter(|host| !inherited.contains(host)));
     let how = if !gateways.is_empty() {

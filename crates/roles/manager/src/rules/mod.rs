@@ -2,6 +2,7 @@
 
 pub(crate) mod attachments;
 pub(crate) mod balancing;
+pub(crate) mod capacity;
 pub(crate) mod diverged;
 pub(crate) mod faults;
 pub(crate) mod fences;

@@ -18,7 +18,7 @@ use twinsite_protocol::types::layout::Placement;
 use super::health::GroupHealth;
 use super::placement::moves::{Move, MoveReason};
 use super::placement::{NodeInfo, Placer};
-use super::revisions;
+use super::{capacity, revisions};
 use crate::catalog::Group;
 use crate::clock;
 use crate::state::{REPORT_TTL, State};
@@ -29,6 +29,7 @@ const FREE_PARTS_MIN: u64 = 10;
 
 /// Returns a placer that is loaded with the placements of every group.
 pub(crate) fn placer(state: &State) -> Placer {
+    let claims = capacity::claims(state);
     let infos = state.fleet.nodes().iter().map(|node| {
         let disk = state.reports.disk(node.id).unwrap_or_default();
         NodeInfo {
@@ -38,7 +39,9 @@ pub(crate) fn placer(state: &State) -> Placer {
             host: node.host.as_deref(),
             lanes: state.reports.lanes(node.id),
             capacity_bytes: disk.capacity_bytes,
-            free_bytes: disk.free_bytes,
+            free_bytes: disk
+                .free_bytes
+                .saturating_sub(claims.get(&node.id).map_or(0, |it| it.resync_bytes)),
             short_of_room: disk.free_bytes < disk.capacity_bytes / FREE_PARTS_MIN,
             open: state.is_open(node.id),
         }
@@ -143,7 +146,10 @@ pub(crate) fn moves(state: &State) -> Vec<(Group, Vec<Move>)> {
                 room_wanted(state, &GroupHealth::of(state, original), original, placement)
                     .and_then(|bytes| placer.relocate_for_room(group, placement, bytes, &former))
             }
-            (None, _) => placer.relocate(group, placement, reason, &former),
+            (None, _) => {
+                let bytes = state.used_by_placements(group, placement.node);
+                placer.relocate(group, placement, reason, bytes, &former)
+            }
         };
         let Some(step) = step else { continue };
         let (group, steps) =
@@ -270,7 +276,7 @@ pub(crate) fn relocate_lost_shard(
     let (mut placer, former) = (placer(state), Vec::from_iter(state.reports.former(&group)));
     let step = placements
         .iter()
-        .find_map(|it| placer.relocate(&group, *it, MoveReason::Repair, &former))?;
+        .find_map(|it| placer.relocate(&group, *it, MoveReason::Repair, 0, &former))?;
     let config = state.config(group.id)?;
     group.replace_placement(step.from, lane_for(&group, step.from, step.to));
     group.vacating = vacating(&group.placements, &group.vacating, config);

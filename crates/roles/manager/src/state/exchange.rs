@@ -96,16 +96,19 @@ impl Role for Nodes {
             || lanes.iter().any(|it| !it.copies.gone.is_empty() || !it.diverged.gone.is_empty());
         if report.full {
             state.reports.forget_diverged(call.id);
+            state.usage.forget_node(call.id);
         }
         let (mut changed, mut routine) = (Vec::new(), 0);
-        for (node, LaneReport { copies, diverged, traffic }) in ids().zip(lanes) {
+        for (node, LaneReport { copies, diverged, traffic, usage }) in ids().zip(lanes) {
             state.hear_traffic(node, traffic);
+            state.usage.forget_copies(node, &copies.gone);
             let report_cache = &mut state.reports.nodes[&call.id];
             routine +=
                 copies.changed.iter().filter(|it| report_cache.differs_only_in_scrub(it)).count();
             let mut groups =
                 report_cache.merge(copies, |copy| copy.group, |it| (it, node.lane()))?;
             groups.extend(state.reports.merge_diverged(node, diverged)?);
+            state.hear_usage(node, usage);
             changed.extend(groups.into_iter().map(|group| (group, node)));
         }
         if has_large {

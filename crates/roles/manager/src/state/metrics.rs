@@ -38,6 +38,8 @@ pub(crate) struct Measured {
     /// The histogram of journal syncs at the start of the previous window, and at the start of the
     /// current one.
     earlier_syncs: [Histogram; 2],
+    /// Likewise, of the writes that succeeded.
+    earlier_writes: [Histogram; 2],
     window_began: Moment,
     /// The count of unserved requests when they were last looked into, and when that was.
     examined: (u64, Moment),
@@ -101,6 +103,7 @@ impl Measured {
             run,
             heard_at: now,
             earlier_syncs,
+            earlier_writes: Default::default(),
             window_began: now,
             examined,
             unexplained,
@@ -118,6 +121,8 @@ impl Measured {
         if now - self.window_began >= SYNC_WINDOW {
             self.earlier_syncs.swap(0, 1);
             self.earlier_syncs[1] = self.latest.syncs.clone();
+            self.earlier_writes.swap(0, 1);
+            self.earlier_writes[1] = self.latest.writes.served();
             self.window_began = now;
         }
         if metrics.site.is_none_or(|site| metrics.nodes[site.index()].down == 0) {
@@ -146,6 +151,10 @@ impl Measured {
 
     pub(crate) fn is_fresh(&self, now: Moment) -> bool {
         now - self.heard_at <= REPORT_TTL
+    }
+
+    pub(crate) fn recent_writes(&self) -> Histogram {
+        self.latest.writes.served().since(&self.earlier_writes[0])
     }
 
     /// The journal syncs of the last one or two windows or, if there were none, all since the

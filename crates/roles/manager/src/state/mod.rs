@@ -18,6 +18,7 @@ mod reports;
 mod resync;
 mod traffic;
 mod traffic_history;
+mod usage;
 mod wanted;
 mod writers;
 
@@ -85,6 +86,7 @@ pub(crate) struct State {
     /// True from `twinsite rebalance` until no move would improve the balance.
     pub rebalancing: bool,
     pub traffic: traffic::Traffic,
+    pub usage: usage::Usage,
     pub writers: writers::Writers,
     pub hot_nodes: HotSpots,
     pub hot_lanes: HotSpots,
@@ -118,6 +120,7 @@ impl State {
             metrics: Default::default(),
             rebalancing: false,
             traffic: Default::default(),
+            usage: Default::default(),
             writers: Default::default(),
             hot_nodes: HotSpots::default(),
             hot_lanes: HotSpots::default(),
@@ -189,6 +192,7 @@ impl State {
                 node.removal().into_iter().for_each(|it| self.removals.insert(node.id, it));
                 if node.duty == AdminState::Removed {
                     self.reports.forget_node(node.id);
+                    self.usage.forget_node(node.id);
                 }
                 self.fleet.put(node);
                 self.share_resync_cap();

@@ -5,9 +5,9 @@
 
 use std::time::Duration;
 
-use twinsite_api::sync::wire::{LONG_POLL_MAX, LaneTraffic};
+use twinsite_api::sync::wire::LONG_POLL_MAX;
 use twinsite_protocol::types::ids::{GroupId, NodeId, ShardIndex, Site, VolumeId};
-use twinsite_protocol::types::traffic::RequestCounts;
+use twinsite_protocol::types::traffic::{RequestCounts, TrafficSample};
 use twinsite_protocol::util::tables::Map;
 
 use super::{Moment, State};
@@ -25,8 +25,6 @@ const SAMPLED_VOLUMES_MAX: usize = 1 << 15;
 #[derive(Default)]
 pub(crate) struct Traffic {
     volumes: Map<(GroupId, VolumeId), MovingAverage>,
-    /// For each shard with traffic, the estimate of its bytes of data, and when that was reported.
-    used_bytes: Map<(GroupId, ShardIndex), (u64, Moment)>,
 }
 
 /// One volume's rates at the nodes of each site.
@@ -71,20 +69,13 @@ impl Traffic {
             let shard = shards.entry((*group, average.shard)).or_default();
             shard.sites.iter_mut().zip(average.at(now)).for_each(|(sum, rates)| *sum += rates);
         }
-        for (key, shard) in &mut shards {
-            shard.used_bytes = self.used_bytes.get(key).map_or(0, |(bytes, _)| *bytes);
-        }
         shards
     }
 }
 
 impl State {
     /// Adds a lane's sample. A lane is believed only about the shards that are placed on it.
-    pub(super) fn hear_traffic(
-        &mut self,
-        node: NodeId,
-        LaneTraffic { sample, used_bytes }: LaneTraffic,
-    ) {
+    pub(super) fn hear_traffic(&mut self, node: NodeId, sample: TrafficSample) {
         let placed = |id| {
             let group = self.wanted.get(id)?;
             Some((group, *group.holders().find(|placement| placement.node == node)?))
@@ -105,17 +96,17 @@ impl State {
             let average = self.traffic.volumes.entry((id, volume)).or_insert(idle);
             average.add(self.now, placement.site, counts, sample.span);
         }
-        for (id, bytes) in used_bytes {
-            let Some((_, placement)) = placed(id) else { continue };
-            self.traffic.used_bytes.insert((id, placement.shard), (bytes, self.now));
-        }
     }
 
     /// The loads that the nodes will have once the moves that are under way have ended.
     pub(crate) fn loads(&self) -> Loads {
         let open = self.fleet.nodes().iter().filter(|node| self.is_open(node.id));
+        let mut shards = self.traffic.by_shard(self.now);
+        for ((group, shard), traffic) in &mut shards {
+            traffic.used_bytes = self.used_by_shard(*group, *shard);
+        }
         Loads::new(
-            self.traffic.by_shard(self.now),
+            shards,
             |group| self.wanted.get(group).map_or(&[], |group| &group.placements),
             open.map(|node| (node.id, node.site)),
             self.load_balancing.threshold,
@@ -126,7 +117,6 @@ impl State {
     pub(crate) fn review_traffic(&mut self) {
         let now = self.now;
         self.traffic.volumes.retain(|_, average| now - average.updated < IDLE_AFTER);
-        self.traffic.used_bytes.retain(|_, (_, reported)| now - *reported < IDLE_AFTER);
         let loads = self.loads();
         self.hot_nodes.update(now, loads.of_nodes());
         self.hot_lanes.update(now, loads.of_lanes(|node| self.reports.lanes(node)));

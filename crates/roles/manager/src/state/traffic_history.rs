@@ -49,14 +49,14 @@ impl TrafficHistory {
                 count(later).saturating_sub(count(earlier)) as f32 / seconds
             };
             let (traffic, writes) = sites[site.index()].get_or_insert_default();
-            let failed = rate(&|it| it.reads.errors) + rate(&|it| it.writes.errors);
+            let failed = rate(&|it| it.reads.failed.count()) + rate(&|it| it.writes.failed.count());
             let all = rate(&|it| it.reads.latency.count()) + rate(&|it| it.writes.latency.count());
             traffic.served += all - failed;
             traffic.failed += failed;
             traffic.written_bytes += rate(&|it| it.writes.bytes);
             traffic.read_bytes += rate(&|it| it.reads.bytes);
             traffic.link_bytes += rate(&|it| it.nodes[site.other().index()].sent_bytes);
-            *writes = writes.plus(&later.writes.latency.since(&earlier.writes.latency));
+            *writes = writes.plus(&later.writes.served().since(&earlier.writes.served()));
         }
         let finish = |(traffic, writes): (Traffic, Histogram)| Traffic {
             write_p50_seconds: writes.quantile(0.5).map(|it| it.as_secs_f32()),
@@ -92,7 +92,7 @@ mod tests {
             ..ProcessMetrics::default()
         };
         (0..writes).for_each(|_| metrics.writes.latency.record(Duration::from_micros(2048)));
-        metrics.writes.errors = errors;
+        (0..errors).for_each(|_| metrics.writes.failed.record(Duration::from_micros(2048)));
         metrics
     }
 
@@ -108,6 +108,16 @@ mod tests {
         let [Some(a), None] = &traffic_history.after(WallTime(0))[0].sites else { panic!() };
         assert_eq!((a.served, a.failed), (110.0, 5.0));
         assert!((0.0018..=0.0021).contains(&a.write_p99_seconds.unwrap()));
+    }
+
+    #[test]
+    fn a_site_that_fails_every_write_has_no_latency() {
+        let mut history = TrafficHistory::default();
+        history.add(WallTime(1), [(&gateway(0, 5, 0), &gateway(1000, 15, 10))].into_iter());
+        assert_eq!(
+            history.after(WallTime(0))[0].sites[0].as_ref().unwrap().write_p99_seconds,
+            None
+        );
     }
 
     #[test]

@@ -78,7 +78,12 @@ fn a_node_is_not_believed_about_a_group_that_it_has_no_placement_in() {
     let status = move || {
         let (copies, diverged) = (vec![forged.clone()].into(), vec![diverged.clone()]);
         Some(NodeStatus {
-            lanes: vec![LaneStatus { copies, diverged, traffic: Default::default() }],
+            lanes: vec![LaneStatus {
+                copies,
+                diverged,
+                traffic: Default::default(),
+                usage: Default::default(),
+            }],
             disk: Some(disk),
         })
     };

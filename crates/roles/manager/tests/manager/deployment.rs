@@ -135,6 +135,7 @@ impl Deployment {
                     copies,
                     diverged: Vec::new(),
                     traffic: world.traffic(id),
+                    usage: None,
                 }],
                 disk: None,
             })

@@ -660,7 +660,12 @@ fn a_replaced_survivor_that_the_catalog_has_forgotten_is_kept_and_awaited() {
 
     let copies = vec![old_copy].into();
     let status = NodeStatus {
-        lanes: vec![LaneStatus { copies, diverged: Vec::new(), traffic: Default::default() }],
+        lanes: vec![LaneStatus {
+            copies,
+            diverged: Vec::new(),
+            traffic: Default::default(),
+            usage: Default::default(),
+        }],
         disk: None,
     };
     let contact = lab.contact(Role::Node(A, survivor));
@@ -885,6 +890,7 @@ fn move_to_a_node_that_falls_silent(lab: &mut Deployment) -> Name {
                 copies: Vec::new().into(),
                 diverged: Vec::new(),
                 traffic: Default::default(),
+                usage: Default::default(),
             }],
             disk: None,
         };

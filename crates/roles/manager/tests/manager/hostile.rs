@@ -102,6 +102,7 @@ fn node_report(copies: Vec<ReplicaStatus>, diverged: Vec<DivergedStatus>) -> Nod
             copies: Changes { changed: copies, gone: Vec::new() },
             diverged: Changes { changed: diverged, gone: Vec::new() },
             traffic: Default::default(),
+            usage: Default::default(),
         }],
         disk: Some(DiskUse::default()),
     }

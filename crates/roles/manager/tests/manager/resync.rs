@@ -267,6 +267,7 @@ fn diverged_data_is_neither_complete_nor_discarded_while_a_former_copy_is_being_
                 copies,
                 diverged: diverged.clone(),
                 traffic: Default::default(),
+                usage: Default::default(),
             }],
             disk: None,
         })
@@ -319,7 +320,12 @@ fn a_discard_that_a_node_may_have_carried_out_is_not_to_be_repeated_blindly() {
     let status = move || {
         let (copies, diverged) = (vec![copy.clone()].into(), diverged.clone());
         (!is_silent.load(SeqCst)).then_some(NodeStatus {
-            lanes: vec![LaneStatus { copies, diverged, traffic: Default::default() }],
+            lanes: vec![LaneStatus {
+                copies,
+                diverged,
+                traffic: Default::default(),
+                usage: Default::default(),
+            }],
             disk: None,
         })
     };
@@ -349,7 +355,12 @@ fn what_a_node_saves_in_the_room_that_a_discard_has_made_is_not_discarded_too() 
             reports.fetch_add(seen.load(SeqCst), SeqCst);
             let (copies, diverged) = (vec![copy.clone()].into(), diverged.clone());
             Some(NodeStatus {
-                lanes: vec![LaneStatus { copies, diverged, traffic: Default::default() }],
+                lanes: vec![LaneStatus {
+                    copies,
+                    diverged,
+                    traffic: Default::default(),
+                    usage: Default::default(),
+                }],
                 disk: None,
             })
         };
@@ -399,6 +410,7 @@ fn report_diverged(lab: &mut Deployment, salvaged_at: Option<Index>) -> NodeId {
                 copies: Vec::new().into(),
                 diverged: diverged.clone(),
                 traffic: Default::default(),
+                usage: Default::default(),
             }],
             disk: None,
         })
@@ -441,6 +453,7 @@ fn a_new_manager_knows_of_the_diverged_data_of_a_node_that_it_has_not_heard() {
                 copies: Vec::new().into(),
                 diverged: Vec::new(),
                 traffic: Default::default(),
+                usage: Default::default(),
             }],
             disk: None,
         })
@@ -469,7 +482,12 @@ fn keep_unsaved(lab: &mut Deployment, is_former: bool) -> NodeId {
         let unsaved = unsaved.filter(|_| !has_given_up.load(SeqCst));
         let copies = vec![ReplicaStatus { unsaved, ..copy.clone() }].into();
         Some(NodeStatus {
-            lanes: vec![LaneStatus { copies, diverged: Vec::new(), traffic: Default::default() }],
+            lanes: vec![LaneStatus {
+                copies,
+                diverged: Vec::new(),
+                traffic: Default::default(),
+                usage: Default::default(),
+            }],
             disk: None,
         })
     };
@@ -589,6 +607,7 @@ fn a_replaced_copy_is_named_and_kept_while_the_members_have_lost_blocks() {
                 copies: vec![copy.clone()].into(),
                 diverged: Vec::new(),
                 traffic: Default::default(),
+                usage: Default::default(),
             }],
             disk: None,
         })

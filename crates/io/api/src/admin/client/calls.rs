@@ -107,6 +107,10 @@ impl Client {
         self.delete(&format!("host-sets/{set}"))
     }
 
+    pub fn capacity(&self) -> Result<Capacity, Error> {
+        self.get("capacity")
+    }
+
     pub fn nodes(&self) -> Result<Nodes, Error> {
         self.get("nodes")
     }

@@ -379,6 +379,7 @@ fn reported_fences_reach_the_nodes_without_being_saved() {
             copies: Changes { changed: copies, gone: Vec::new() },
             diverged: Changes { changed: Vec::new(), gone: Vec::new() },
             traffic: Default::default(),
+            usage: Default::default(),
         }],
         disk: None,
     };

@@ -99,6 +99,8 @@ struct PlacementRequest<'a> {
     site: Site,
     weight: f64,
     load: f64,
+    /// The data that has to be copied.
+    bytes: u64,
     /// The nodes that hold the shard's other copies.
     peers: &'a [usize],
     copies_per_site: u8,
@@ -213,6 +215,7 @@ impl Placer {
                 site,
                 weight,
                 load: 0.0,
+                bytes: 0,
                 peers: &replica_set,
                 copies_per_site,
                 reason: None,

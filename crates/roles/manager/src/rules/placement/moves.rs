@@ -39,7 +39,7 @@ pub(crate) struct Move {
 impl Placer {
     /// Chooses a new node for a placement of a group that has been counted, and updates the loads.
     /// Returns `None` if no node should take it now. `former` are the nodes that still hold a copy
-    /// of the group without a placement.
+    /// of the group without a placement. A node with room for its `bytes` of data comes first.
     ///
     /// Callers should pass all of one node's placements in a row, because those tend to give their
     /// destination the same partners.
@@ -48,6 +48,7 @@ impl Placer {
         group: &Group,
         from: Placement,
         reason: MoveReason,
+        bytes: u64,
         former: &[NodeId],
     ) -> Option<Move> {
         let (old, peers) = (self.index(from.node), self.peers(group, from.node));
@@ -68,6 +69,7 @@ impl Placer {
             site: from.site,
             weight,
             load,
+            bytes,
             peers: &peers,
             copies_per_site,
             reason: Some(reason),
@@ -88,6 +90,7 @@ impl Placer {
         let new = new.map(|(node, _)| node);
         new.or(old).inspect(|node| self.add_placement(*node, &peers, weight));
         self.add_incoming(new?, weight);
+        self.nodes[new?].free_bytes = self.nodes[new?].free_bytes.saturating_sub(bytes);
         self.loads.shift(from.node, self.nodes[new?].node, load);
         Some(Move { from, to: self.nodes[new?].node, reason })
     }
@@ -104,10 +107,7 @@ impl Placer {
         let least = self.nodes[self.index(from.node)?].free_bytes.saturating_add(bytes);
         let tight = self.nodes.iter().filter(|it| it.free_bytes <= least).map(|it| it.node);
         let barred = Vec::from_iter(tight.chain(former.iter().copied()));
-        let step = self.relocate(group, from, MoveReason::NoRoom, &barred)?;
-        let to = self.index(step.to)?;
-        self.nodes[to].free_bytes -= bytes;
-        Some(step)
+        self.relocate(group, from, MoveReason::NoRoom, bytes, &barred)
     }
 
     /// Updates the loads for a placement that goes back to the node that it was to replace.

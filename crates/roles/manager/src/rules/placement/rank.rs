@@ -67,7 +67,7 @@ impl Placer {
         let scatter = SCATTER_WIDTH * (2 * usize::from(request.copies_per_site) - 1);
         Rank {
             shared_domain: self.shared_domain(node, request.peers),
-            short_of_room: usage.short_of_room,
+            short_of_room: usage.short_of_room || usage.free_bytes < request.bytes,
             partners_over_max: self.partners_over(PARTNERS_MAX, node, request.peers),
             busy: request.reason.is_some() && usage.is_busy(),
             excess_load: (self.load(node) + request.load - self.loads.target(request.site))

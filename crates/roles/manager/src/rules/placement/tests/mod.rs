@@ -79,7 +79,7 @@ impl Cluster {
             placements.filter(|(placement, _)| picks(*placement)).collect();
         placements.sort_by_key(|(placement, _)| placement.node);
         for (placement, index) in placements {
-            let Some(step) = placer.relocate(&self.groups[index], placement, reason, &[]) else {
+            let Some(step) = placer.relocate(&self.groups[index], placement, reason, 0, &[]) else {
                 continue;
             };
             self.groups[index].replace_placement(placement, step.to);
@@ -253,7 +253,7 @@ fn no_node_gets_a_second_placement_or_one_where_it_has_a_former_copy() {
     let target = |former: &[NodeId]| {
         cluster
             .placer()
-            .relocate(group, group.placements[0], MoveReason::Repair, former)
+            .relocate(group, group.placements[0], MoveReason::Repair, 0, former)
             .map(|it| it.to)
     };
     assert_eq!([target(&[]), target(&[spare])], [Some(spare), None]);

@@ -1,0 +1,116 @@
+//! Adds up the space of sites, nodes and groups.
+
+use std::cmp::Reverse;
+use std::collections::HashMap;
+
+use twinsite_api::admin::{Capacity, GroupSpace, NodeSpace, SiteSpace, Space};
+use twinsite_protocol::types::ids::{NodeId, Site};
+
+use crate::catalog::{Group, Node};
+use crate::state::State;
+
+/// A node is filling once less than one in so many parts is free, of what it could hold or of its whole
+/// file system.
+const USABLE_PARTS: u64 = 5;
+const DISK_PARTS: u64 = 10;
+
+pub(crate) fn of(state: &State) -> Capacity {
+    let nodes = nodes(state);
+    let sites = Site::BOTH.map(|site| {
+        let there = nodes.iter().filter(|node| node.site == site).map(|node| node.space);
+        SiteSpace { site, space: there.fold(Space::default(), Space::plus) }
+    });
+    let mut groups = Vec::from_iter(state.wanted.groups().map(|group| GroupSpace {
+        name: group.name.clone(),
+        volumes: group.volumes.len(),
+        copies_per_site: group.options.copies_per_site,
+        used_bytes: sum(group.shards().map(|shard| state.used_by_shard(group.id, shard))),
+        provisioned_bytes: sum(group.volumes.iter().map(|volume| volume.spec.size)),
+        resync_bytes: sum(resync_needs(state, group).map(|(_, bytes)| bytes)),
+    }));
+    groups.sort_by_key(|group| Reverse(group.used_bytes));
+    Capacity { sites: sites.into(), nodes, groups }
+}
+
+pub(crate) fn nodes(state: &State) -> Vec<NodeSpace> {
+    let claims = claims(state);
+    let view = |node: &Node| {
+        let disk = state.reports.disk(node.id);
+        let space = Space {
+            capacity_bytes: disk.map_or(0, |disk| disk.capacity_bytes),
+            free_bytes: disk.map_or(0, |disk| disk.free_bytes),
+            ..claims.get(&node.id).copied().unwrap_or_default()
+        };
+        let reporting = state.reports.hears(node.id, state.now);
+        let filling = reporting && disk.is_some() && is_filling(&space);
+        NodeSpace { name: node.name.clone(), site: node.site, reporting, filling, space }
+    };
+    state.fleet.present().map(view).collect()
+}
+
+/// What the copies on each node use, have been promised, and need for their resyncs.
+pub(super) fn claims(state: &State) -> HashMap<NodeId, Space> {
+    let mut claims = HashMap::<_, Space>::new();
+    let mut claim = |node: NodeId, more| {
+        let space = claims.entry(node.disk()).or_default();
+        *space = space.plus(more);
+    };
+    for group in state.wanted.groups() {
+        for copy in group.holders() {
+            let volumes = group.volumes.iter().filter(|it| it.spec.shard == copy.shard);
+            let provisioned_bytes = sum(volumes.map(|volume| volume.spec.size));
+            let used_bytes = state.usage.of_copy(copy.node, group.id);
+            claim(copy.node, Space { provisioned_bytes, used_bytes, ..Space::default() });
+        }
+        for (node, resync_bytes) in resync_needs(state, group) {
+            claim(node, Space { resync_bytes, ..Space::default() });
+        }
+    }
+    claims
+}
+
+/// What each copy that is behind has yet to stage. Holes and trims take no room, so that is at most its
+/// source's data.
+fn resync_needs<'a>(
+    state: &'a State,
+    group: &'a Group,
+) -> impl Iterator<Item = (NodeId, u64)> + 'a {
+    let config = state.config(group.id);
+    let is_member = move |node| config.is_some_and(|config| config.has(node));
+    let copies = state.reports.copies(group).map(|copy| copy.status);
+    copies.filter(move |source| is_member(source.placement.node)).flat_map(move |source| {
+        let most = move || state.usage.of_copy(source.placement.node, group.id);
+        (source.resyncs.iter())
+            .filter(move |it| !is_member(it.joiner) && group.wants(it.joiner))
+            .map(move |it| (it.joiner, it.remaining_bytes.min(most())))
+    })
+}
+
+fn is_filling(space: &Space) -> bool {
+    let margin = (space.usable_bytes() / USABLE_PARTS).max(space.capacity_bytes / DISK_PARTS);
+    let may_grow_by = space.provisioned_bytes.saturating_sub(space.used_bytes);
+    space.free_bytes < space.resync_bytes.max(margin.min(may_grow_by))
+}
+
+fn sum(bytes: impl Iterator<Item = u64>) -> u64 {
+    bytes.fold(0, u64::saturating_add)
+}
+
+#[test]
+fn a_node_is_filling_only_if_something_could_take_what_is_left() {
+    let check = |free_bytes, used_bytes, provisioned_bytes, resync_bytes| {
+        let capacity_bytes = 1000;
+        is_filling(&Space {
+            capacity_bytes,
+            free_bytes,
+            used_bytes,
+            provisioned_bytes,
+            resync_bytes,
+        })
+    };
+    assert!(!check(200, 700, 50_000, 0));
+    assert!(check(170, 730, 50_000, 0));
+    assert!(!check(170, 730, 900, 0), "the volumes are nearly all written");
+    assert!(check(90, 10, 500, 0), "other files fill the disk");
+    assert!(check(300, 600, 600, 400), "a cut has outgrown the room for its resync");
+}

@@ -1,0 +1,75 @@
+//! How much data each volume holds, as the nodes last measured it.
+
+use std::collections::BTreeMap;
+
+use twinsite_api::sync::CopyUsage;
+use twinsite_api::sync::wire::Changes;
+use twinsite_protocol::types::ids::{GroupId, NodeId, ShardIndex, VolumeId};
+use twinsite_protocol::util::tables::Map;
+
+use super::State;
+use crate::catalog::{Group, Volume};
+
+/// The usage of each lane's copy of each group.
+#[derive(Default)]
+pub(crate) struct Usage(Map<(NodeId, GroupId), Sizes>);
+
+struct Sizes {
+    volumes: BTreeMap<VolumeId, u64>,
+    total: u64,
+}
+
+impl Usage {
+    pub(crate) fn of_copy(&self, node: NodeId, group: GroupId) -> u64 {
+        self.0.get(&(node, group)).map_or(0, |sizes| sizes.total)
+    }
+
+    pub(super) fn forget_node(&mut self, disk: NodeId) {
+        self.0.retain(|(node, _), _| node.disk() != disk);
+    }
+
+    pub(super) fn forget_copies(&mut self, node: NodeId, groups: &[GroupId]) {
+        groups.iter().for_each(|group| _ = self.0.swap_remove(&(node, *group)));
+    }
+}
+
+impl State {
+    /// A lane is believed only about the volumes in its accepted statuses, whose size is bounded.
+    pub(super) fn hear_usage(&mut self, node: NodeId, changes: Changes<CopyUsage>) {
+        self.usage.forget_copies(node, &changes.gone);
+        for CopyUsage { group, volumes } in changes.changed {
+            let Some(copy) = self.reports.copy_at(node, group) else { continue };
+            let capped = |(id, size): &(VolumeId, u64)| Some((*id, *volumes.get(id)?.min(size)));
+            let volumes = BTreeMap::from_iter(copy.status.volumes.iter().filter_map(capped));
+            let total = volumes.values().copied().fold(0, u64::saturating_add);
+            self.usage.0.insert((node, group), Sizes { volumes, total });
+        }
+    }
+
+    /// `None` until a member of the volume's shard has reported.
+    pub(crate) fn used_by_volume(&self, group: &Group, volume: &Volume) -> Option<u64> {
+        let bytes = |sizes: &Sizes| sizes.volumes.get(&volume.spec.id).copied().unwrap_or(0);
+        self.most_at_a_member(group.id, volume.spec.shard, bytes)
+    }
+
+    pub(crate) fn used_by_shard(&self, group: GroupId, shard: ShardIndex) -> u64 {
+        self.most_at_a_member(group, shard, |sizes| sizes.total).unwrap_or(0)
+    }
+
+    /// The data that the group's placements on the node hold, or will once they are in sync.
+    pub(crate) fn used_by_placements(&self, group: &Group, node: NodeId) -> u64 {
+        let shards = group.placements_on(node).map(|it| self.used_by_shard(group.id, it.shard));
+        shards.fold(0, u64::saturating_add)
+    }
+
+    fn most_at_a_member(
+        &self,
+        group: GroupId,
+        shard: ShardIndex,
+        bytes: impl Fn(&Sizes) -> u64,
+    ) -> Option<u64> {
+        let members = self.config(group)?.members.iter().filter(|it| it.shard == shard);
+        let heard = members.filter(|it| self.reports.has_heard(it.node));
+        heard.map(|it| self.usage.0.get(&(it.node, group)).map_or(0, &bytes)).max()
+    }
+}
