@@ -21,7 +21,7 @@ struct Cli {
     target: Target,
     /// How logs are written to stderr.
     #[arg(long, global = true, value_name = "FORMAT", env = "TWINSITE_LOG_FORMAT")]
-    #[arg(value_enum, default_value_t)]
+    #[arg(value_enum, default_value_t, help_heading = "Global options")]
     log_format: logging::Format,
     #[command(subcommand)]
     command: Command,

@@ -46,6 +46,8 @@ pub enum NodeInput {
     ResyncLimit(ResyncLimit),
     /// The best bid of the node's other lanes has changed.
     RivalResync(Option<super::ResyncBid>),
+    /// Keep dialling these nodes, instead of those of the last such input, so that their paths are measured.
+    Probe(Vec<NodeId>),
     /// How many more bytes staging may take. Until it is told, the node assumes plenty.
     FreeSpace(u64),
     /// Whether the disk is nearly full. While it is, hosts may read and trim but not write. Mirrors

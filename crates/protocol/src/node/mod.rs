@@ -36,7 +36,7 @@ use self::traffic::TrafficCounter;
 use crate::connections::{Change, Heard};
 use crate::machine::{GROUPS_PER_POLL, Rejection};
 use crate::mutants::{self, Mutant};
-use crate::types::ids::{GroupId, Lsn, Peer, VolumeId};
+use crate::types::ids::{GroupId, Lsn, NodeId, Peer, VolumeId};
 use crate::types::layout::{Layout, ResyncLimit};
 use crate::types::report::Report;
 use crate::types::status::{Changes, ReplicaState, ReplicaStatus, ResyncState};
@@ -60,6 +60,7 @@ pub struct Node {
     /// The groups whose status may have changed.
     changed: Set<GroupId>,
     traffic: TrafficCounter,
+    probed: Vec<NodeId>,
     report: Option<Report<ReplicaStatus>>,
     /// Set once the node is shutting down.
     shutdown: Option<Shutdown>,
@@ -76,6 +77,7 @@ impl Node {
             shared,
             changed: Set::default(),
             traffic: TrafficCounter::new(now),
+            probed: Vec::new(),
             report: None,
             shutdown: None,
             last_tick: now,
@@ -157,6 +159,14 @@ impl Node {
             self.with(now, group, Replica::meet_peers);
         }
         self.touch(now, group, |replica, _| replica.request_reconcile());
+    }
+
+    fn probe(&mut self, now: Instant, mut nodes: Vec<NodeId>) {
+        nodes.retain(|node| *node > self.shared.id);
+        nodes.iter().for_each(|node| self.shared.connections.dial(now, Peer::Node(*node)));
+        for node in std::mem::replace(&mut self.probed, nodes) {
+            self.shared.connections.release(now, Peer::Node(node));
+        }
     }
 
     fn wake_all(&mut self, now: Instant) {
@@ -352,6 +362,7 @@ impl Node {
             // A node with a stalled disk goes silent, since its peers already handle that failure.
             NodeInput::DiskStalled(stalled) => self.shared.connections.withdraw(now, stalled),
             NodeInput::ResyncLimit(limit) => self.limit_resync(now, limit),
+            NodeInput::Probe(nodes) => self.probe(now, nodes),
             NodeInput::RivalResync(bid) => self.shared.resync.set_rival(bid),
             NodeInput::Shutdown => self.shutdown = Some(Shutdown::of(self.durable_state.groups())),
             NodeInput::FreeSpace(bytes) => self.shared.space.staging.free = bytes,

@@ -1,5 +1,6 @@
 //! `twinsite events`.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
@@ -11,7 +12,7 @@ use crate::output::{Format, table};
 
 const ROWS: usize = 40;
 
-/// If more arbitrations than this in one burst have the same outcome, they share one row.
+/// If more groups than this in one burst have the same outcome, they share one row.
 const FOLD_THRESHOLD: usize = 3;
 /// Arbitrations that are at most this far apart belong to one burst.
 const GAP: Duration = Duration::from_secs(5);
@@ -63,7 +64,7 @@ fn digest(events: &[Event]) -> String {
 #[derive(Clone, Copy)]
 struct Row<'a> {
     first: &'a Event,
-    /// How many other events this row stands for.
+    /// How many other groups this row stands for.
     others: usize,
 }
 
@@ -79,7 +80,8 @@ fn fold(burst: &[Event]) -> Vec<Row<'_>> {
     let mut rows = Vec::<Row>::new();
     for event in burst {
         if !rows.iter().any(|row| row.others > 0 && is_alike(row.first, event)) {
-            let alike = burst.iter().filter(|other| is_alike(event, other)).count();
+            let alike = burst.iter().filter(|other| is_alike(event, other));
+            let alike = BTreeSet::from_iter(alike.map(|it| &it.group)).len();
             rows.push(Row {
                 first: event,
                 others: if alike > FOLD_THRESHOLD { alike - 1 } else { 0 },
@@ -102,7 +104,8 @@ fn rows(rows: &[Row]) -> String {
         let group =
             if others == 0 { group.to_owned() } else { format!("{group} and {others} more") };
         let by = first.by.as_deref().unwrap_or("-");
-        [first.at.clone(), group, by.to_owned(), first.message.clone()]
+        let message = if others == 0 { first.message.clone() } else { first.message_for_many() };
+        [first.at.clone(), group, by.to_owned(), message]
     };
     table(["TIME", "GROUP", "BY", "EVENT"], rows.iter().map(cells))
 }

@@ -8,14 +8,26 @@ use twinsite_api::admin::Client;
 #[derive(Debug, clap::Args)]
 pub struct Target {
     /// Administer the lab in this folder.
-    #[arg(long, global = true, value_name = "DIR", conflicts_with = "api")]
+    #[arg(
+        long,
+        global = true,
+        help_heading = "Global options",
+        value_name = "DIR",
+        conflicts_with = "api"
+    )]
     pub lab: Option<PathBuf>,
     /// Administer the deployment whose manager is at this address. Put commas between several.
     /// The default is TWINSITE_API.
-    #[arg(long, global = true, value_name = "URL")]
+    #[arg(long, global = true, help_heading = "Global options", value_name = "URL")]
     api: Option<String>,
     /// For --api: an admin's or a viewer's credential, or for a plain URL on loopback the file with its token.
-    #[arg(long, global = true, value_name = "FILE", env = "TWINSITE_CREDENTIAL")]
+    #[arg(
+        long,
+        global = true,
+        help_heading = "Global options",
+        value_name = "FILE",
+        env = "TWINSITE_CREDENTIAL"
+    )]
     credential: Option<PathBuf>,
 }
 

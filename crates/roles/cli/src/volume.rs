@@ -89,6 +89,9 @@ enum Command {
         /// A gateway's name, which admits all its clients, or the name in a client's certificate.
         #[arg(long)]
         host: Name,
+        /// Accept a name that looks like a misspelling of a gateway's.
+        #[arg(long)]
+        unheard: bool,
     },
     /// Stop a host from using a volume, even on connections that it has open.
     ///
@@ -192,8 +195,12 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
             let volume = client.release(&name, &ReleaseVolume { seat })?;
             format.print(&volume, |_| format!("Released {what}."))
         }
-        Command::Attach { name, host } => format
-            .print(&client.attach(&name, &host)?, |_| format!("Attached volume {name} to {host}.")),
+        Command::Attach { name, host, unheard } => {
+            let attach = if unheard { Client::attach_unheard } else { Client::attach };
+            format.print(&attach(client, &name, &host)?, |_| {
+                format!("Attached volume {name} to {host}.")
+            })
+        }
         Command::Detach { name, host, confirmation } => {
             confirmation.ask(&name, || {
                 Ok(format!("Whatever uses volume {name} on {host} will get I/O errors at once."))

@@ -99,13 +99,15 @@ function resync({ totals, resync_control: control }) {
     if (behind === 0) return [html("div.figure.good", "Nothing to copy"), remarks("Every copy is current")];
     return [html("div.figure.warning", "Waiting"), remarks(`${plural(behind, "group")} will catch up once their nodes are in reach`)];
   }
+  // The bytes of a group that has finished are no longer counted, so progress is measured in groups.
+  const [done, catchingUp] = [totals.states["in-sync"], Object.values(phases).reduce((sum, groups) => sum + groups)];
   const outlook = seconds_left === null ? "time left unknown" : `about ${span(seconds_left)} left`;
   return [
     html("div.figure.warning", `${phases.comparing ? "At least " : ""}${bytes(left)} to go, ${outlook}`),
-    withAttributes(html("progress"), { value: copied, max: copied + left || 1 }),
+    withAttributes(html("progress"), { value: done + (catchingUp * copied) / (copied + left || 1), max: totals.groups }),
     remarks(
-      `${bytes(copied)} copied`,
-      byteRate(pace),
+      `${count(done)} of ${plural(totals.groups, "group")} in sync`,
+      pace > 0 && byteRate(pace),
       ...Object.entries(phases).map(([phase, groups]) => `${count(groups)} ${phase.replace("-", " ")}`),
     ),
   ];

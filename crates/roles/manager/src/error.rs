@@ -25,6 +25,10 @@ pub(crate) enum Error {
          a gateway that has yet to start, add --unheard"
     )]
     UnheardHost(Name),
+    #[error(
+        "no gateway is called {host}; did you mean {gateway}? If the name is right, add --unheard"
+    )]
+    MisspeltHost { host: Name, gateway: String },
     #[error("a host set has at most {HOSTS_MAX} hosts")]
     TooManyHosts,
     #[error(

@@ -54,6 +54,7 @@ fn it_follows_a_cut_from_the_split_to_the_end_of_the_resync() {
     lab.control("heal").succeeds();
     page.wait_for("#rows", "resyncing");
     page.wait_for("#resync", "to go, about");
+    page.wait_for("#resync", " of 2 groups in sync");
     page.wait_for("#resync", "capped at 128 KiB/s");
 
     lab.admin("resync cap none").succeeds();

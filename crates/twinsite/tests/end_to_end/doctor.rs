@@ -265,3 +265,22 @@ fn an_idle_disk_that_has_hung_is_reported() {
     });
     lab.expect_status_says(&["the disk of b-node-0"]);
 }
+
+#[test]
+fn the_link_is_tried_before_there_is_any_group() {
+    let lab = Lab::up("");
+    assert!(finding(&expect_failures(&lab, &[]), "link").contains("A round trip takes"));
+    lab.control("cut a b").succeeds();
+    expect_failures(&lab, &["reachability"]);
+    expect_health(&lab, "warning");
+}
+
+#[test]
+fn a_misspelt_gateway_is_refused_and_a_host_of_unknown_site_is_a_warning() {
+    let lab = Lab::with_volume("1MiB");
+    lab.admin("volume attach v --host a-gateway-0").succeeds();
+    lab.admin("volume attach v --host b-gatway-0").fails_saying("did you mean b-gateway-0?");
+    expect_failures(&lab, &["attachments", "guests"]);
+    lab.admin("volume attach v --host b-gatway-0 --unheard").succeeds();
+    assert!(finding(&expect_failures(&lab, &[]), "attachments").starts_with("warning"));
+}

@@ -144,3 +144,12 @@ fn a_node_whose_disk_hangs_is_left_behind_and_comes_back() {
     scene.wait_until_whole();
     scene.expect_identical_copies();
 }
+
+#[test]
+fn a_group_that_is_created_during_a_cut_reports_no_loss() {
+    let lab = Lab::with_volume("1MiB");
+    lab.split(&[("g", "a")]);
+    lab.add_volume("w", "new", "a", "1MiB");
+    assert_eq!(lab.group("new")["warnings"], serde_json::json!([]));
+    assert!(!lab.admin("events").succeeds().contains("possible loss"));
+}

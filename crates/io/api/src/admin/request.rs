@@ -143,6 +143,14 @@ pub struct DeleteVolume {
     pub force: bool,
 }
 
+/// The query string of an attachment.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, JsonSchema)]
+pub struct Attach {
+    /// Accept a name that looks like a misspelling of a gateway's.
+    #[serde(default)]
+    pub unheard: bool,
+}
+
 /// A request to enlarge a volume to `size_bytes`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct GrowVolume {
@@ -200,4 +208,6 @@ pub struct WaitInSync {
 #[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
 pub struct GroupFilter {
     pub group: Option<Name>,
+    /// List at most this many: the first groups or volumes, or the latest events.
+    pub limit: Option<usize>,
 }

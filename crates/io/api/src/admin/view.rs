@@ -449,6 +449,16 @@ pub struct Event {
     pub message: String,
 }
 
+impl Event {
+    /// The message without the nodes of its own group, for when it stands for other groups' arbitrations too.
+    pub fn message_for_many(&self) -> String {
+        let parts = self.message.split_once(", on ").filter(|_| self.rule.is_some());
+        let short = parts
+            .and_then(|(outcome, rest)| Some(format!("{outcome}: {}", rest.split_once(": ")?.1)));
+        short.unwrap_or_else(|| self.message.clone())
+    }
+}
+
 /// The category of an event.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "lowercase")]

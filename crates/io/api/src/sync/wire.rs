@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
-use twinsite_protocol::types::ids::{GroupId, VolumeId};
+use twinsite_protocol::types::ids::{GroupId, NodeId, VolumeId};
 use twinsite_protocol::types::layout::{Layout, ResyncLimit};
 pub use twinsite_protocol::types::status::Changes;
 use twinsite_protocol::types::status::{Arbitration, GroupStatus, ReplicaStatus};
@@ -188,6 +188,8 @@ pub enum NodeOrder {
     GiveUpUnsaved(GroupId, KeptId),
     /// Marks a group's diverged data as exported, if [`DivergedStatus::revision`] is still this one.
     NoteExported(GroupId, u64),
+    /// Keeps a connection to just these nodes, besides those that the groups need.
+    Probe(Vec<NodeId>),
 }
 
 /// A change to a gateway's directory.
@@ -215,7 +217,7 @@ pub enum WitnessOrder {
 fn the_format_is_pinned() {
     use twinsite_formats::pin_message;
     use twinsite_protocol::gateway::{VolumeAddress, Voucher};
-    use twinsite_protocol::types::ids::{GatewayId, Lane, NodeId, WitnessId};
+    use twinsite_protocol::types::ids::{GatewayId, Lane, WitnessId};
 
     type Exchange<Id, Body, Order> = (Call<Id, Body>, Reply<Order>);
     pin_message::<Exchange<NodeId, NodeReport, (Lane, NodeOrder)>>("sync-node", NODE_PATH);

@@ -160,6 +160,7 @@ impl Replica {
         };
         self.self_vouched = self.trust == Fitness::Trusted
             && matches!((evidence, watermark), (Evidence::Unrivalled { .. }, None))
+            && !self.proposer_client.is_founding()
             && !self.is_promoted(cx);
         if self.trust == Fitness::Trusted && cx.durable.damage.exists() {
             cx.record(Step::Vouched);

@@ -1,5 +1,7 @@
 //! The checks of whether hosts are served now, and could be at the other site.
 
+use std::collections::HashMap;
+
 use twinsite_api::Name;
 use twinsite_api::admin::{FaultKind, Status, VolumeView};
 use twinsite_api::advice::ONE_SITE_REMEDY;
@@ -23,12 +25,31 @@ pub(super) fn service(status: &Status) -> Finding {
     }
 }
 
-pub(super) fn attachments(status: &Status) -> Finding {
+pub(super) fn attachments(status: &Status, volumes: &[VolumeView]) -> Finding {
     match some_of(status.attached_at_one_site.iter().map(Name::as_str)) {
-        names if names.is_empty() => Ok.because("No volume is attached at one site only."),
+        names if names.is_empty() => unknown_hosts(status, volumes),
         names => Failed.because(format!(
             "Attached at one site only: {names}. No host could use them if that site were lost. Run \
              `twinsite volume attach` for a gateway of the other site."
+        )),
+    }
+}
+
+/// Warns of a volume that has gateways at one site, and for the other only names that no gateway has.
+fn unknown_hosts(status: &Status, volumes: &[VolumeView]) -> Finding {
+    let sites =
+        HashMap::<_, _>::from_iter(status.roles.gateways.iter().map(|it| (&*it.name, it.site)));
+    let one_sided = volumes.iter().filter(|volume| {
+        let mut known = volume.hosts.iter().filter_map(|host| sites.get(host.as_str()));
+        known.next().is_some_and(|first| known.all(|site| site == first))
+    });
+    let hosts = one_sided.clone().flat_map(|volume| &volume.hosts).map(Name::as_str);
+    match some_of(hosts.filter(|host| !sites.contains_key(host))) {
+        hosts if hosts.is_empty() => Ok.because("No volume is attached at one site only."),
+        hosts => Warning.because(format!(
+            "At one site only {hosts} could use {}, and no gateway has such a name. See that it is \
+             spelt right, and that the host stands there.",
+            some_of(one_sided.map(|volume| volume.name.as_str()))
         )),
     }
 }

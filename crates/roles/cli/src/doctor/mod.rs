@@ -78,13 +78,14 @@ fn run_checks(client: &Client) -> anyhow::Result<Vec<Check>> {
         samples[sample].retain(|process| process.reachable);
     }
     let (status, latest) = (client.status()?, &samples[SAMPLES - 1]);
+    let volumes = client.volumes(None)?;
     let checks = [
         ("reporting", network::reporting(&status.roles)),
         ("reachability", network::reachability(latest)),
         ("hosts", hosts::service(&status)),
-        ("attachments", hosts::attachments(&status)),
+        ("attachments", hosts::attachments(&status, &volumes)),
         ("guests", hosts::guests(&status)),
-        ("shared-volumes", hosts::shared_volumes(&client.volumes(None)?)),
+        ("shared-volumes", hosts::shared_volumes(&volumes)),
         ("link", network::link(&samples)),
         ("witness-path", network::witness_path(&samples)),
         ("sync-latency", resources::sync_latency(latest)),

@@ -37,6 +37,8 @@ pub(super) struct Volumes {
     directory: watch::Receiver<Directory>,
     refresh_wait_until: Instant,
     vouch: Vouch,
+    /// How many reports have been gathered. Each follows an answer of the manager.
+    reports: watch::Sender<u64>,
     /// The volume of each connection, which the thread reports to the manager.
     open: Arc<Mutex<HashMap<ConnectionId, VolumeId>>>,
 }
@@ -63,6 +65,7 @@ impl Volumes {
             (settings.socket().is_some(), settings.serve_unattached);
         let reported = volumes.clone();
         let status = move || {
+            reported.reports.send_modify(|count| *count += 1);
             let open = reported.open().values().copied().collect();
             Some(GatewayStatus { open, has_socket, serves_unattached })
         };
@@ -74,6 +77,7 @@ impl Volumes {
             directory,
             vouch,
             refresh_wait_until: Instant::now() + CACHE_REFRESH_WAIT,
+            reports: watch::Sender::new(0),
             open: Arc::default(),
         }
     }
@@ -97,9 +101,27 @@ impl Volumes {
         if Instant::now() < self.refresh_wait_until {
             let _ = timeout_at(self.refresh_wait_until, directory.changed()).await;
         }
-        let listed =
-            directory.wait_for(|directory| directory.volumes.get(name).is_some_and(&allowed));
-        timeout(LOOKUP_TIMEOUT, listed).await.ok()?.ok()?.volumes.get(name).cloned()
+        let listed = async {
+            let is_listed = |it: &Directory| it.volumes.get(name).is_some_and(&allowed);
+            timeout(LOOKUP_TIMEOUT, directory.wait_for(is_listed))
+                .await
+                .ok()?
+                .ok()?
+                .volumes
+                .get(name)
+                .cloned()
+        };
+        // The manager has then answered a call that began after the lookup.
+        let refreshed = async {
+            let mut reports = self.reports.subscribe();
+            let enough = *reports.borrow() + 2;
+            drop(reports.wait_for(|count| *count >= enough).await);
+        };
+        tokio::select! {
+            biased;
+            listing = listed => listing,
+            () = refreshed => None,
+        }
     }
 
     pub(super) async fn voucher(&self, volume: VolumeAddress) -> Option<Voucher> {
@@ -157,6 +179,11 @@ pub(super) mod tests {
         assert_eq!(id_after("v", &[("v", 2)]).await, Some(2));
         assert_eq!(id_after("w", &[("w", 3)]).await, Some(3));
         assert_eq!(volumes.find("v", |_| true).await, None);
+
+        let began = Instant::now();
+        let exchange = async { volumes.reports.send_modify(|count| *count += 2) };
+        assert_eq!(tokio::join!(volumes.find("v", |_| true), exchange).0, None);
+        assert_eq!(began.elapsed(), Duration::ZERO, "the manager has been asked since");
 
         let (_silent, cached) = watch::channel(directory_of(&[("v", 1)]));
         assert!(Volumes::new(cached, Arc::new(|_| None)).find("v", |_| true).await.is_some());

@@ -59,6 +59,7 @@ impl LaneHandle {
                 sender.order(NodeInput::DeleteGroup(group, volumes));
             }
             NodeOrder::ResyncLimit(limit) => sender.order(NodeInput::ResyncLimit(limit)),
+            NodeOrder::Probe(nodes) => sender.order(NodeInput::Probe(nodes)),
             NodeOrder::GiveUpUnsaved(group, below) => {
                 sender.order(NodeInput::GiveUpUnsaved(group, below));
             }

@@ -43,6 +43,7 @@ pub(super) fn routes_that_need_reports() -> ApiRouter<Manager> {
         get_with "/certificates" certificates: "When the certificates that are in use end",
         get_with "/events" events: "The history, oldest first",
         post_with "/wait/in-sync" wait_in_sync: "Wait until every copy of every group is current",
+        get_with "/groups" list_groups: "List the groups",
         post_with "/groups" create_group: "Create a group",
         get_with "/groups/{group}" group: "How a group is doing",
         delete_with "/groups/{group}" delete_group: "Delete a group that has no volumes",
@@ -133,11 +134,27 @@ async fn vitals(State(manager): State<Manager>) -> Json<Vec<MetricsView>> {
 }
 
 async fn events(State(manager): State<Manager>, filter: Filter) -> Answer<Vec<Event>> {
-    inspect::events(&manager.state(), filter?.group.as_ref()).map(Json)
+    let GroupFilter { group, limit } = filter?.0;
+    let mut events = inspect::events(&manager.state(), group.as_ref())?;
+    Ok(Json(events.split_off(events.len().saturating_sub(limit.unwrap_or(usize::MAX)))))
 }
 
 async fn wait_in_sync(State(manager): State<Manager>, body: Body<WaitInSync>) -> Answer<()> {
     inspect::wait_in_sync(manager, Duration::from_millis(body?.timeout_ms)).await.map(Json)
+}
+
+fn first<T>(limit: Option<usize>, mut all: Vec<T>) -> Json<Vec<T>> {
+    all.truncate(limit.unwrap_or(usize::MAX));
+    Json(all)
+}
+
+async fn list_groups(State(manager): State<Manager>, filter: Filter) -> Answer<Vec<GroupView>> {
+    let GroupFilter { group, limit } = filter?.0;
+    let groups = match group {
+        Some(name) => vec![inspect::group(&manager.state(), &name)?],
+        None => inspect::status(&manager.state()).groups,
+    };
+    Ok(first(limit, groups))
 }
 
 async fn group(State(manager): State<Manager>, name: NamePath) -> Answer<GroupView> {
@@ -319,7 +336,8 @@ async fn note_exported(
 }
 
 async fn volumes(State(manager): State<Manager>, filter: Filter) -> Answer<Vec<VolumeView>> {
-    inspect::volumes(&manager.state(), filter?.group.as_ref()).map(Json)
+    let GroupFilter { group, limit } = filter?.0;
+    Ok(first(limit, inspect::volumes(&manager.state(), group.as_ref())?))
 }
 
 async fn volume(State(manager): State<Manager>, name: NamePath) -> Answer<VolumeView> {
@@ -354,9 +372,13 @@ async fn release(
     run_detached(hosts::release(manager, name?.0, body?.0)).await
 }
 
-async fn attach(Acting(manager): Acting, names: TwoNamePath) -> Answer<VolumeView> {
+async fn attach(
+    Acting(manager): Acting,
+    names: TwoNamePath,
+    options: Result<Query<Attach>, QueryRejection>,
+) -> Answer<VolumeView> {
     let (volume, host) = names?.0;
-    run_detached(hosts::attach(manager, volume, host)).await
+    run_detached(hosts::attach(manager, volume, host, options?.0)).await
 }
 
 async fn detach(Acting(manager): Acting, names: TwoNamePath) -> Answer<VolumeView> {

@@ -96,6 +96,7 @@ fn status_of(error: &Error) -> StatusCode {
         | NoSuchHostSet(_)
         | NotInHostSet { .. }
         | UnheardHost(_)
+        | MisspeltHost { .. }
         | NotAttached { .. } => StatusCode::NOT_FOUND,
         GroupExists(_)
         | VolumeExists { .. }

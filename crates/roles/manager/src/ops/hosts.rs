@@ -8,7 +8,7 @@
 use std::collections::{BTreeSet, HashSet};
 
 use twinsite_api::Name;
-use twinsite_api::admin::{ReleaseVolume, VolumeView};
+use twinsite_api::admin::{Attach, ReleaseVolume, VolumeView};
 use twinsite_api::words::some_of;
 use twinsite_protocol::types::fence::Access;
 use twinsite_protocol::types::ids::GroupId;
@@ -21,7 +21,15 @@ use crate::manager::Manager;
 use crate::rules::{attachments, fences, gateways};
 use crate::state::{REPORT_TTL, State};
 
-pub(crate) async fn attach(manager: Manager, name: Name, host: Name) -> Result<VolumeView, Error> {
+pub(crate) async fn attach(
+    manager: Manager,
+    name: Name,
+    host: Name,
+    Attach { unheard }: Attach,
+) -> Result<VolumeView, Error> {
+    if let Some(gateway) = gateways::misspelt_as(&manager.state(), &host).filter(|_| !unheard) {
+        return Err(Error::MisspeltHost { host, gateway });
+    }
     let event = format!("volume {name} attached to {host}");
     let attach = move |state: &State, volume: &mut Volume| {
         attachments::attach(state, volume, &host);

@@ -24,6 +24,7 @@ pub(crate) async fn run(manager: Manager, repair_after: Duration) {
         manager.state().detect_lost_nodes(repair_after);
         let began = manager.now();
         manager.state().review_traffic();
+        manager.state().order_probes();
         match manager.edit(|state| Ok(plan(state))).await {
             Ok(planned) if planned.moves.is_empty() && !planned.is_balanced => {}
             Ok(planned) => manager.update(|state| record_moves(state, planned)),

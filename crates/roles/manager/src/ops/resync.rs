@@ -1,9 +1,9 @@
 //! The commands that show, pause and cap resync, and `group set`.
 
-use twinsite_api::Name;
 use twinsite_api::admin::{
     ControlResync, GroupResync, GroupState, OrderReceipt, Resyncs, SetGroup,
 };
+use twinsite_api::{Name, words};
 use twinsite_protocol::types::ids::NodeId;
 
 use super::{await_members, reason, record};
@@ -38,7 +38,7 @@ pub(crate) async fn control(
         ControlResync::CapBytesPerSecond(None) => "resync is no longer capped".to_owned(),
         ControlResync::CapBytesPerSecond(Some(..CAP_MIN)) => return Err(Error::CapTooLow),
         ControlResync::CapBytesPerSecond(Some(cap)) => {
-            format!("resync capped at {cap} bytes a second each way")
+            format!("resync capped at {}/s each way", words::size(cap))
         }
     };
     let change = move |state: &State| {

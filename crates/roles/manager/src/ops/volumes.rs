@@ -1,7 +1,7 @@
 //! Creates, grows and deletes volumes. Each returns once hosts can see the change.
 
-use twinsite_api::Name;
 use twinsite_api::admin::{CreateVolume, DeleteVolume, VolumeView};
+use twinsite_api::{Name, words};
 use twinsite_protocol::types::ids::GroupId;
 use twinsite_protocol::types::layout::VolumeSpec;
 
@@ -38,7 +38,13 @@ pub(crate) async fn create(manager: Manager, request: CreateVolume) -> Result<Vo
     let _fast_reports = manager.request_fast_reports();
     growth::add_shards_for(&manager, vec![(group, VolumeTotals::default().with(size_bytes))])
         .await?;
-    change(&manager, &name, plan, format!("volume {name} created with {size_bytes} bytes")).await?;
+    change(
+        &manager,
+        &name,
+        plan,
+        format!("volume {name} created with {}", words::size(size_bytes)),
+    )
+    .await?;
     inspect::volume(&manager.state(), &name)
 }
 
@@ -57,7 +63,7 @@ pub(crate) async fn grow(manager: Manager, name: Name, size: u64) -> Result<Volu
             Ok(())
         })
     };
-    change(&manager, &name, plan, format!("volume {name} grown to {size} bytes")).await?;
+    change(&manager, &name, plan, format!("volume {name} grown to {}", words::size(size))).await?;
     inspect::volume(&manager.state(), &name)
 }
 

@@ -23,6 +23,27 @@ pub(crate) fn sites(state: &State) -> HashMap<String, Site> {
     saved.chain(heard(state)).collect()
 }
 
+/// The gateway that `host` is probably a misspelling of. Another number or site makes another gateway,
+/// which may have yet to start.
+pub(crate) fn misspelt_as(state: &State, host: &Name) -> Option<String> {
+    nearest(host.as_str(), &Vec::from_iter(sites(state).keys().map(String::as_str))).map(Into::into)
+}
+
+fn nearest<'a>(host: &str, gateways: &[&'a str]) -> Option<&'a str> {
+    let stem = |name: &str| {
+        let words = name.split_inclusive(|it: char| !it.is_alphabetic());
+        let is_site =
+            |word: &&str| word.trim_matches(|it: char| !it.is_alphabetic()).parse::<Site>().is_ok();
+        String::from_iter(words.filter(|it| !is_site(it))).replace(char::is_numeric, "")
+    };
+    if gateways.iter().any(|gateway| stem(gateway) == stem(host)) {
+        return None;
+    }
+    let distance = |it: &str| strsim::osa_distance(&it.to_lowercase(), &host.to_lowercase());
+    let (slips, gateway) = gateways.iter().map(|it| (distance(it), *it)).min()?;
+    (slips <= (host.len() / 5).min(2)).then_some(gateway)
+}
+
 /// The gateways that only an earlier manager has heard.
 pub(crate) fn missing(state: &State) -> impl Iterator<Item = RoleView> {
     let heard: HashMap<_, _> = heard(state).collect();
@@ -53,4 +74,15 @@ pub(crate) fn forget(state: &State, name: &Name) -> Result<Edit, Error> {
         return Err(Error::GatewayInUse(name.clone()));
     }
     Ok(Edit::Put(Record::Gateways(gateways)))
+}
+
+#[test]
+fn only_a_slip_in_the_letters_is_a_misspelling() {
+    let nearest = |host| nearest(host, &["a-gateway-1", "hv-1"]);
+    for typo in ["a-gatway-1", "a-gatway-2", "a-gaetway-1", "A-Gateway-1", "a_gateway_1"] {
+        assert_eq!(nearest(typo), Some("a-gateway-1"), "{typo}");
+    }
+    for other in ["a-gateway-1", "a-gateway-12", "b-gateway-2", "vm-1", "hv-2"] {
+        assert_eq!(nearest(other), None, "{other}");
+    }
 }

@@ -125,6 +125,9 @@ impl Role for Nodes {
         for of_group in changed.chunk_by(|one, other| one.0 == other.0) {
             state.follow_copies(of_group[0].0, of_group.iter().map(|(_, node)| *node), was_away);
         }
+        if was_away && state.reports.nodes[&call.id].groups.is_empty() {
+            state.order_probes();
+        }
         let has_other_lanes = state.reports.lanes.insert(call.id, count).unwrap_or(1) != count;
         if has_other_lanes
             || !changed.is_empty() && state.resync_control.cap_bytes_per_second.is_some()

@@ -12,6 +12,7 @@ mod meter;
 mod metrics;
 mod orders;
 mod placements;
+mod probes;
 mod reconfig_debounce;
 mod report_cache;
 mod reports;

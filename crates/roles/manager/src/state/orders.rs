@@ -23,6 +23,7 @@ use crate::catalog::{Group, Tombstone, Volume};
 pub(super) enum Subject {
     Group(GroupId),
     ResyncLimit,
+    Probes,
     OrderId(OrderId),
 }
 

@@ -234,6 +234,14 @@ impl Client {
         self.post_empty(&format!("volumes/{volume}/hosts/{host}"), Some(CHANGE_TIMEOUT))
     }
 
+    /// The same, even if `host` looks like a misspelling of a gateway's name.
+    pub fn attach_unheard(&self, volume: &Name, host: &Name) -> Result<VolumeView, Error> {
+        self.post_empty(
+            &format!("volumes/{volume}/hosts/{host}?unheard=true"),
+            Some(CHANGE_TIMEOUT),
+        )
+    }
+
     pub fn detach(&self, volume: &Name, host: &Name) -> Result<VolumeView, Error> {
         self.delete(&format!("volumes/{volume}/hosts/{host}"))
     }

@@ -191,8 +191,17 @@ impl<'a> GroupHealth<'a> {
         }
     }
 
+    /// A witness reports only on its own configuration's members, and its report may be from just before it
+    /// admitted a copy.
     pub(crate) fn witness_is_ready(&self) -> bool {
-        self.witness_decides() && self.server_unheard_by(self.witness_status).is_none()
+        self.witness_status.is_some_and(|witness| {
+            let hears = |it: &Placement| witness.heard.contains(&it.node);
+            let has_admitted = |it: &Placement| {
+                witness.config.absent.contains(it) && witness.config.members.iter().all(hears)
+            };
+            let mut servers = self.group.holders().filter(|it| self.is_in_service(**it));
+            witness.is_ready() && servers.all(|it| hears(it) || has_admitted(it))
+        })
     }
 
     pub(crate) fn witness_decides(&self) -> bool {

@@ -400,3 +400,15 @@ fn reported_fences_reach_the_nodes_without_being_saved() {
     let Some((_, NodeOrder::Layout(layout))) = orders.last() else { panic!("{orders:?}") };
     assert_eq!((layout.revision, &layout.fences), (1, &vec![(volume, fence.policy)]));
 }
+
+#[test]
+fn a_witness_whose_report_predates_an_admission_is_ready() {
+    let mut group = pair("a0 b0").says("a0 b0", Serving).witness_awaits("a0");
+    let witness = group.witness_status.as_mut().unwrap();
+    (witness.waiting_for, witness.heard) = (Vec::new(), vec![node("a0")]);
+    assert!(!group.view().witness_ready);
+    let config = &mut group.witness_status.as_mut().unwrap().config;
+    let joiner = config.members.pop().unwrap();
+    config.absent.push(joiner);
+    assert!(group.view().witness_ready);
+}
