@@ -104,7 +104,7 @@ groups:
           summary: "{{ $value }} group(s) keep a site's hosts out"
           description: "They wait for `twinsite group resume`."
       - alert: TwinsiteProcessSilent
-        expr: twinsite_reporting == 0
+        expr: twinsite_reporting == 0 unless twinsite_under_maintenance == 1
         for: 2m
         labels: { severity: warning }
         annotations:

@@ -10,6 +10,7 @@ mod group;
 mod hosts;
 mod import;
 mod load_balancing;
+mod maintenance;
 pub mod node;
 mod output;
 mod progress;
@@ -46,6 +47,8 @@ pub enum Command {
     Capacity(capacity::Args),
     /// Manage named sets of hosts, to which whole groups are attached.
     Hosts(hosts::Args),
+    /// Take a node, a site or the witness out for planned work, and put it back.
+    Maintenance(maintenance::Args),
     /// Watch and steer the copying that brings a site back in sync.
     Resync(resync::Args),
     /// Move copies, online, until the nodes are evenly filled and a site's copies are apart.
@@ -74,6 +77,7 @@ pub fn run(target: &Target, command: Command) -> anyhow::Result<()> {
         Command::Volume(args) => volume::run(&client, args),
         Command::Capacity(args) => capacity::run(&client, args),
         Command::Hosts(args) => hosts::run(&client, args),
+        Command::Maintenance(args) => maintenance::run(&client, args),
         Command::Resync(args) => resync::run(&client, args),
         Command::Catalog(command) => catalog::run(&client, command),
         Command::Wait(condition) => wait::run(&client, condition),

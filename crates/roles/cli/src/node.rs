@@ -155,7 +155,7 @@ fn row(node: &NodeView) -> [String; 10] {
         node.site.to_string(),
         or_dash(node.rack.clone()),
         or_dash(node.host.clone()),
-        format!("{presence}{duty}"),
+        format!("{presence}{duty}{}", if node.under_maintenance { ", maintenance" } else { "" }),
         copies,
         size::show(node.provisioned_bytes),
         or_dash(node.free_bytes.map(size::show)),

@@ -16,7 +16,8 @@ const LINK_WORDS = {
 };
 
 export function render(overview) {
-  const [a, b] = overview.map.sites.map((it, index) => site(it, overview.totals.serving[index], overview.totals.groups));
+  const planned = new Set(overview.maintenance.map((it) => it.name));
+  const [a, b] = overview.map.sites.map((it, index) => site(it, overview.totals.serving[index], overview.totals.groups, planned));
   show(byId("notices"), overview.notices.map(notice));
   show(byId("sites"), a, between(overview.map), b);
   show(byId("risk"), html("h2", "Data at risk"), risk(overview));
@@ -26,9 +27,10 @@ export function render(overview) {
 
 const notice = ({ severity, title, advice }) => html(`div.notice.${severity}`, html("strong", title), prose(advice));
 
-function site({ site, nodes, gateways }, serving, groups) {
+function site({ site, nodes, gateways }, serving, groups, planned) {
   const heard = (processes) => processes.filter((it) => it.condition !== "silent").length;
-  const tone = heard(nodes) === 0 || (serving === 0 && groups > 0) ? "critical" : serving < groups ? "warning" : "good";
+  const ifDown = nodes.some((it) => planned.has(it.name)) ? "warning" : "critical";
+  const tone = heard(nodes) === 0 || (serving === 0 && groups > 0) ? ifDown : serving < groups ? "warning" : "good";
   const all = [...nodes, ...gateways];
   const listed = all.filter((it) => it.condition !== "up" || all.length <= PROCESSES_LISTED);
   const card = html(
@@ -40,12 +42,13 @@ function site({ site, nodes, gateways }, serving, groups) {
       `${heard(nodes)} of ${plural(nodes.length, "node")} and `,
       `${heard(gateways)} of ${plural(gateways.length, "gateway")} heard from`,
     ),
-    html("div.processes", listed.map(process)),
+    html("div.processes", listed.map((it) => process(it, planned))),
   );
   return withAttributes(card, { id: `site-${site}` });
 }
 
-function process({ name, condition }) {
+function process({ name, condition }, planned) {
+  if (planned.has(name)) return html("span.pill.idle", `${name}: maintenance`);
   if (condition === "up") return html("span.pill.good", name);
   return html("span.pill.critical", `${name}: ${condition.replace("-", " ")}`);
 }

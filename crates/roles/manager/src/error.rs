@@ -76,6 +76,28 @@ pub(crate) enum Error {
     #[error("gateway {0} is still in use; stop it, and detach its volumes")]
     GatewayInUse(Name),
 
+    #[error(
+        "no process, machine or site is called {0}; give a name from `twinsite status --json`, or a, b or witness"
+    )]
+    NoSuchProcess(String),
+    #[error(
+        "nothing was changed: {0} could stop; first end the other maintenance, and see that \
+         `twinsite wait in-sync` and `twinsite wait witness` pass, or take out less at once"
+    )]
+    MaintenanceWouldStop(String),
+    #[error("the maintenance goes on, because {0}; repeat this later, or add --now")]
+    NotBack(String),
+    #[error(
+        "nothing was changed: this needs group {group} in sync, with a witness ({reason}); try again \
+         after `twinsite wait settled` and `twinsite wait witness`"
+    )]
+    Unsettled { group: Name, reason: String },
+    #[error(
+        "nothing was changed: site {site} has no further node in service with room for a copy of \
+         group {group}; add one, or see `twinsite capacity`"
+    )]
+    NoNodeForCopy { group: Name, site: Site },
+
     #[error("group {0} already exists; choose another name")]
     GroupExists(Name),
     #[error("volume {volume} already exists, in group {group}; choose another name")]

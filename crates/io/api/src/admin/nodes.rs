@@ -26,6 +26,7 @@ pub struct NodeView {
     pub host: Option<String>,
     pub duty: AdminState,
     pub presence: Liveness,
+    pub under_maintenance: bool,
     /// The number of copies that the node is meant to hold.
     pub copies: usize,
     /// The number of copies that have been assigned to another node, and that this one has yet to

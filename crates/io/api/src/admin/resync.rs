@@ -77,6 +77,8 @@ pub enum ControlResync {
 #[serde(default, deny_unknown_fields)]
 pub struct SetGroup {
     pub prefer: Option<Preference>,
+    /// 1 or 2. New copies are filled in the background.
+    pub copies_per_site: Option<u8>,
     pub priority: Option<i32>,
     pub resync_paused: Option<bool>,
     /// How long one pass of the background scrub is to take, from a second to ten years.

@@ -6,7 +6,7 @@ use twinsite_protocol::types::fence::Access;
 use twinsite_protocol::types::ids::Site;
 use twinsite_protocol::types::status::Rule;
 
-use super::{GroupOptions, PromotionPlan, Resync, ResyncControl};
+use super::{GroupOptions, MaintenanceView, PromotionPlan, Resync, ResyncControl};
 use crate::Name;
 
 /// The state of every group and every process.
@@ -20,6 +20,9 @@ pub struct Status {
     /// The other nodes on which writes or a resync may soon find no room.
     #[serde(default)]
     pub filling_nodes: Vec<String>,
+    /// The processes whose absence is planned.
+    #[serde(default)]
+    pub maintenance: Vec<MaintenanceView>,
     /// What is wrong with processes that report.
     #[serde(default)]
     pub faults: Vec<ProcessFault>,
@@ -71,6 +74,10 @@ pub enum FaultKind {
 }
 
 impl Status {
+    pub fn is_under_maintenance(&self, process: &str) -> bool {
+        self.maintenance.iter().any(|it| it.name == process)
+    }
+
     /// The names of the processes that have this fault.
     pub fn with_fault(&self, kind: FaultKind) -> impl Iterator<Item = &str> {
         self.faults.iter().filter(move |it| it.kind == kind).map(|it| &*it.name)

@@ -2,6 +2,7 @@
 //! groups with the same problem share one piece of advice.
 
 mod groups;
+mod maintenance;
 mod processes;
 mod volumes;
 
@@ -9,6 +10,7 @@ use std::collections::BTreeMap;
 
 pub use self::groups::ClusterContext;
 use self::groups::{Problem, advise, problems};
+pub use self::maintenance::{UNDER_MAINTENANCE, is_only_maintenance};
 use self::processes::{full_nodes, silent_processes};
 pub use self::volumes::ONE_SITE_REMEDY;
 use crate::admin::{CatalogState, FaultKind, Status};
@@ -68,6 +70,7 @@ pub fn of(status: &Status, context: ClusterContext) -> Vec<Advice> {
     }
     advice.extend(status.resync.paused.then(|| Advice::non_urgent("Resync is paused", ALL_PAUSED)));
     advice.extend(non_urgent.into_iter().map(advise));
+    advice.extend(maintenance::advise(status));
     // Most other problems break paths too.
     if advice.is_empty() {
         advice.extend(processes::advise(status, [FaultKind::PeerUnreachable]));

@@ -5,7 +5,7 @@ use twinsite_protocol::types::ids::Site;
 use super::Advice;
 use crate::Name;
 use crate::admin::{
-    CatalogState, Condition, CopyView, FaultKind, GroupState, GroupView, RoleView, Status,
+    CatalogState, Condition, CopyView, FaultKind, GroupState, GroupView, RoleKind, RoleView, Status,
 };
 use crate::words::some_of;
 
@@ -146,12 +146,14 @@ pub(super) fn advise<const N: usize>(
 pub(super) fn silent_processes(status: &Status) -> Vec<Advice> {
     let roles = &status.roles;
     let is_silent = |site| roles.nodes.iter().all(|it| it.site != Some(site) || !it.reachable);
+    let is_absent = |role: &RoleView| !role.reachable && !status.is_under_maintenance(&role.name);
     let (mut advice, mut silent) = (Vec::new(), Vec::new());
     for site in Site::BOTH {
-        let is_missed = |role: &&RoleView| role.site == Some(site) && !role.reachable;
+        let is_missed = |role: &&RoleView| role.site == Some(site) && is_absent(role);
         let mut gateways = roles.gateways.iter().filter(|it| it.site == Some(site));
         if is_silent(site) && !gateways.any(|gateway| gateway.reachable) {
-            advice.push(silent_site(site, &status.groups));
+            let mut missed = roles.nodes.iter().chain(&roles.gateways).filter(is_missed);
+            advice.extend(missed.next().map(|_| silent_site(site, &status.groups)));
         } else {
             silent.extend(roles.nodes.iter().chain(&roles.gateways).filter(is_missed));
             // A gateway that no manager has heard is not listed.
@@ -162,8 +164,10 @@ pub(super) fn silent_processes(status: &Status) -> Vec<Advice> {
         }
     }
     if roles.witnesses.iter().any(|witness| witness.reachable) {
-        silent.extend(roles.witnesses.iter().filter(|witness| !witness.reachable));
-    } else {
+        silent.extend(roles.witnesses.iter().filter(|witness| is_absent(witness)));
+    } else if roles.witnesses.iter().any(is_absent)
+        || status.maintenance.iter().all(|it| it.role != RoleKind::Witness)
+    {
         let has_spares = status.groups.iter().all(GroupView::survives_a_node_without_witness);
         let text = if has_spares { NO_WITNESS_WITH_SPARE_COPIES } else { NO_WITNESS };
         advice.insert(0, Advice::urgent("No witness", text));

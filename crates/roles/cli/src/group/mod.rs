@@ -5,6 +5,7 @@ mod options;
 mod promote;
 mod promote_many;
 mod show;
+mod switchover;
 mod verify;
 
 use std::collections::BTreeMap;
@@ -63,6 +64,9 @@ enum Command {
         /// With auto, that is the last one to have been the only writer for a minute.
         #[arg(long, value_name = "a|b|auto", group = "change")]
         prefer: Option<Preference>,
+        /// Add or drop a copy in each site, online. `wait settled` waits until that is done.
+        #[arg(long, value_name = "1|2", group = "change")]
+        copies_per_site: Option<u8>,
         /// Groups with a higher priority resync first. A new group has 0.
         #[arg(long, value_name = "N", allow_negative_numbers = true, group = "change")]
         priority: Option<i32>,
@@ -85,6 +89,14 @@ enum Command {
         name: Name,
         #[command(flatten)]
         confirmation: Confirmation,
+    },
+    /// Make a site the preferred one now, for groups that both sites serve. Nothing is lost, and no
+    /// host gets an error.
+    Switchover {
+        #[command(flatten)]
+        selection: Selection,
+        #[arg(long, value_name = "a|b")]
+        site: Site,
     },
     /// Carry on from a site's old copy after the survivor has been lost.
     Promote(promote::Args),
@@ -118,9 +130,15 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
         }
         Command::List { state } => list(client, &state, format),
         Command::Show { name } => show::run(client, &name, format),
-        Command::Set { selection, prefer, priority, scrub_period } => {
+        Command::Set { selection, prefer, copies_per_site, priority, scrub_period } => {
             let scrub_period_seconds = scrub_period.map(|period| period.as_secs());
-            let request = SetGroup { prefer, priority, scrub_period_seconds, resync_paused: None };
+            let request = SetGroup {
+                prefer,
+                copies_per_site,
+                priority,
+                scrub_period_seconds,
+                resync_paused: None,
+            };
             set(client, &selection, request, format)
         }
         Command::Attach(attachment) => attachment.make(client, format),
@@ -129,6 +147,9 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
         }
         Command::Diverged(args) => diverged::run(client, args, format),
         Command::Delete { name, confirmation } => delete(client, &name, confirmation, format),
+        Command::Switchover { selection, site } => {
+            switchover::run(client, &selection, site, format)
+        }
         Command::Promote(args) => promote::run(client, args, format),
         Command::Resume { selection, site } => resume(client, &selection, site, format),
         Command::Verify { name } => verify::run(client, &name, format),
@@ -154,7 +175,11 @@ fn set(
     let priority = request.priority.map(|priority| format!("has priority {priority}"));
     let scrub =
         request.scrub_period_seconds.map(|it| format!("is scrubbed every {}", show::span(it)));
-    let changes = Vec::from_iter(prefer.into_iter().chain(priority).chain(scrub)).join(" and ");
+    let copies = request
+        .copies_per_site
+        .map(|it| format!("gets {it} {} a site", if it == 1 { "copy" } else { "copies" }));
+    let changes =
+        Vec::from_iter(prefer.into_iter().chain(copies).chain(priority).chain(scrub)).join(" and ");
     if let Some(name) = selection.only() {
         return format.print(&client.set_group(name, request)?, |ordered| {
             format!("Group {name} {changes}.{}", resync::unheard(ordered))

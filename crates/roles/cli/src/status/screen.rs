@@ -41,6 +41,7 @@ pub(super) fn draw(Report { summary, status }: &Report, term: TermSize) -> Strin
 fn health(Summary { health, states, .. }: &Summary) -> String {
     let verdict = match health {
         Health::Ok => style("OK").green(),
+        Health::Maintenance => style("MAINTENANCE").cyan(),
         Health::Warning => style("WARNING").yellow(),
         Health::AtRisk => style("AT RISK").red(),
         Health::Down => style("DOWN").red().reverse(),

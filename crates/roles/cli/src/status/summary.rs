@@ -23,6 +23,8 @@ pub(crate) struct Summary {
 #[serde(rename_all = "kebab-case")]
 pub(crate) enum Health {
     Ok,
+    /// Nothing is amiss but what planned maintenance explains. Writes may be at risk.
+    Maintenance,
     /// Both sites have every write, but something needs attention.
     Warning,
     /// Some group is current at one site only.
@@ -57,16 +59,18 @@ impl Summary {
                 _ => &mut serving.both,
             } += 1;
         }
-        let advice = Vec::from_iter(advice::of(status, context).into_iter().map(|it| it.text));
+        let advice = advice::of(status, context);
         let health = match states.keys().max() {
             _ if advice::hears_no_node(status) => Health::Unknown,
             Some(GroupState::Unavailable) => Health::Down,
             _ if serving.neither > 0 => Health::Down,
+            _ if advice::is_only_maintenance(status, &advice) => Health::Maintenance,
             Some(GroupState::SingleSite | GroupState::Resyncing) => Health::AtRisk,
             Some(GroupState::InSync) | None if advice.is_empty() => Health::Ok,
             _ => Health::Warning,
         };
         let at_risk = Site::BOTH.into_iter().filter_map(|site| at_risk(status, site)).collect();
+        let advice = advice.into_iter().map(|it| it.text).collect();
         Summary { health, states, serving, at_risk, advice }
     }
 }

@@ -7,6 +7,7 @@ mod etcd;
 mod group;
 mod host_set;
 mod last_known;
+mod maintenance;
 mod node;
 mod records;
 #[cfg(test)]
@@ -22,6 +23,7 @@ pub(crate) use etcd::{Etcd, HeadTracker, LEADER_KEY};
 pub(crate) use group::{Group, SCRUB_SECONDS, Tombstone, Volume};
 pub(crate) use host_set::HostSet;
 pub(crate) use last_known::{Finding, Fork, LastKnown};
+pub(crate) use maintenance::{Maintenance, Window};
 pub(crate) use node::Node;
 use serde::{Deserialize, Serialize};
 use twinsite_api::Name;
@@ -62,6 +64,7 @@ pub(crate) enum Record {
     Gateways(BTreeMap<Name, Site>),
     LoadBalancing(LoadBalancing),
     HostSet(HostSet),
+    Maintenance(Maintenance),
 }
 
 /// Why a group is disregarded.
@@ -86,6 +89,7 @@ pub(crate) enum Key {
     Gateways,
     LoadBalancing,
     HostSet(Name),
+    Maintenance,
 }
 
 /// One change to the catalog.
@@ -105,6 +109,7 @@ impl Record {
             Record::Event(number, _) => Key::Event(*number),
             Record::ResyncControl(_) => Key::ResyncControl,
             Record::Node(node) => Key::Node(node.id),
+            Record::Maintenance(_) => Key::Maintenance,
             Record::Gateways(_) => Key::Gateways,
             Record::LoadBalancing(_) => Key::LoadBalancing,
             Record::HostSet(set) => Key::HostSet(set.name.clone()),
@@ -120,6 +125,7 @@ impl std::fmt::Display for Key {
             Key::Event(number) => write!(f, "event/{number:016x}"),
             Key::ResyncControl => f.write_str("resync"),
             Key::Node(node) => write!(f, "node/{:08x}", node.0),
+            Key::Maintenance => f.write_str("maintenance"),
             Key::Gateways => f.write_str("gateways"),
             Key::LoadBalancing => f.write_str("load-balancing"),
             Key::HostSet(name) => write!(f, "hosts/{name}"),

@@ -17,8 +17,8 @@ use crate::error::Error;
 use crate::manager::{Manager, joined};
 use crate::ops::backup::{self, Backup};
 use crate::ops::{
-    adoption, bulk, diverged, groups, host_sets, hosts, import, inspect, nodes, recovery, resync,
-    traffic, verify, volumes,
+    adoption, bulk, diverged, groups, host_sets, hosts, import, inspect, maintenance, nodes,
+    recovery, resync, traffic, verify, volumes,
 };
 
 // Handlers receive the extractors' rejections, so that those get the same JSON body as other
@@ -62,6 +62,7 @@ pub(super) fn routes_that_need_reports() -> ApiRouter<Manager> {
         get_with "/losses" losses: "What a promotion would give up, for each group that does not serve",
         post_with "/bulk/promote" promote_groups: "Promote many groups, and leave alone those that serve",
         post_with "/bulk/resume" resume_groups: "Let a held site's hosts back into many groups",
+        post_with "/bulk/switchover" switch_over: "Make a site the preferred one of many groups, if they are in sync",
         post_with "/bulk/set-groups" set_groups: "Change many groups",
         post_with "/bulk/set-volumes" set_volumes: "Change who may write many volumes",
         get_with "/host-sets" list_host_sets: "List the sets of hosts",
@@ -74,6 +75,8 @@ pub(super) fn routes_that_need_reports() -> ApiRouter<Manager> {
         post_with "/nodes/{node}/check" check_node: "Wait until no data depends on a stopped node's disk",
         post_with "/nodes/{node}/drain" drain_node: "Begin to move all copies off a node",
         post_with "/nodes/{node}/undrain" undrain_node: "Let a drained node take copies again",
+        post_with "/maintenance/begin" begin_maintenance: "Announce that processes will be stopped, unless a group could stop",
+        post_with "/maintenance/end" end_maintenance: "End maintenance once the processes are back",
         post_with "/rebalance" rebalance: "Begin to even out the data that the nodes hold",
         get_with "/load-balancing" load_balancing: "Whether copies move off hot nodes",
         post_with "/load-balancing" set_load_balancing: "Turn load balancing on or off, or set its threshold",
@@ -286,6 +289,24 @@ async fn set_load_balancing(
 
 async fn top_volumes(State(manager): State<Manager>) -> Json<TopVolumes> {
     Json(traffic::top_volumes(&manager.state()))
+}
+
+async fn switch_over(Acting(manager): Acting, body: Body<Bulk<Switchover>>) -> Answer<Outcomes> {
+    run_detached(bulk::switch_over(manager, body?.0)).await
+}
+
+async fn begin_maintenance(
+    Acting(manager): Acting,
+    body: Body<BeginMaintenance>,
+) -> Answer<MaintenanceRisk> {
+    run_detached(maintenance::begin(manager, body?.0)).await
+}
+
+async fn end_maintenance(
+    Acting(manager): Acting,
+    body: Body<EndMaintenance>,
+) -> Answer<Vec<String>> {
+    maintenance::end(manager, body?.0).await.map(Json)
 }
 
 async fn rebalance(Acting(manager): Acting) -> Json<Nodes> {

@@ -91,6 +91,7 @@ fn status_of(error: &Error) -> StatusCode {
         NoSuchGroup(_)
         | NoSuchVolume(_)
         | NoSuchNode(_)
+        | NoSuchProcess(_)
         | NoSuchGateway(_)
         | NoSuchSeat { .. }
         | NoSuchHostSet(_)
@@ -116,6 +117,10 @@ fn status_of(error: &Error) -> StatusCode {
         | NamesUnheard(_)
         | Shrink { .. }
         | TooFewNodes { .. }
+        | MaintenanceWouldStop(_)
+        | NotBack(_)
+        | Unsettled { .. }
+        | NoNodeForCopy { .. }
         | NodeExists { .. }
         | WrongSite { .. }
         | NowhereToGo { .. }

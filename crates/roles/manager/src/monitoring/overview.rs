@@ -4,7 +4,7 @@
 //! Only the console of the same binary reads it, so it is not part of the stable API.
 
 use serde::{Deserialize, Serialize};
-use twinsite_api::admin::{Capacity, GroupState, GroupView, ResyncControl};
+use twinsite_api::admin::{Capacity, GroupState, GroupView, MaintenanceView, ResyncControl};
 use twinsite_protocol::types::time::WallTime;
 
 use super::capture::{StatusCapture, Totals};
@@ -37,6 +37,7 @@ pub(crate) struct Overview<'a> {
     now: WallTime,
     notices: &'a [notices::Notice],
     map: &'a Map,
+    maintenance: &'a [MaintenanceView],
     totals: &'a Totals,
     resync_control: ResyncControl,
     points: Vec<Point>,
@@ -75,6 +76,7 @@ impl<'a> Overview<'a> {
             now: clock::wall_time(),
             notices: &capture.notices,
             map: &capture.map,
+            maintenance: &capture.status.maintenance,
             totals: &capture.totals,
             resync_control: capture.status.resync,
             points: state.metrics.traffic_history.after(query.after),

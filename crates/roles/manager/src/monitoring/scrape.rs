@@ -77,7 +77,8 @@ fn resync(page: &mut Page, Totals { resync, .. }: &Totals) {
 }
 
 fn processes(page: &mut Page, capture: &StatusCapture) {
-    let advice = advice::of(&capture.status, ClusterContext::of(&capture.status));
+    let mut advice = advice::of(&capture.status, ClusterContext::of(&capture.status));
+    advice.retain(|it| it.headline != advice::UNDER_MAINTENANCE);
     page.gauge("advice", "The pieces of advice in `status`, which is not OK while there are any.")
         .set(&[], advice.len() as f64);
     let roles = &capture.status.roles;
@@ -86,6 +87,10 @@ fn processes(page: &mut Page, capture: &StatusCapture) {
     for (role, process) in lists.iter().flat_map(|(role, all)| all.iter().map(|it| (*role, it))) {
         page.gauge("reporting", "Whether the manager has heard from the process just now.")
             .set(&[("role", role), ("name", &process.name)], process.reachable.into());
+        page.gauge("under_maintenance", "Whether the absence of the process is planned.").set(
+            &[("role", role), ("name", &process.name)],
+            capture.status.is_under_maintenance(&process.name).into(),
+        );
     }
     for node in &capture.nodes {
         let Some((free, capacity)) = node.free_bytes.zip(node.capacity_bytes) else { continue };

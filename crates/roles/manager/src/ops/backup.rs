@@ -52,7 +52,9 @@ pub(crate) async fn back_up(manager: Manager) -> Result<Backup, Error> {
     unlisted::require_none(&manager.state())?;
     let mut records = manager.records().await?;
     // A disregarded group may have turned up by the time of the restore.
-    records.retain(|record| !matches!(record, Record::Event(..) | Record::Disregarded(..)));
+    records.retain(|record| {
+        !matches!(record, Record::Event(..) | Record::Maintenance(_) | Record::Disregarded(..))
+    });
     let mut records = serde_json::to_value(records).expect("records are plain data");
     Ok(Backup { twinsite_catalog_format: FORMAT, checksum: checksum(&mut records), records })
 }
@@ -250,6 +252,7 @@ fn check(records: &[Record]) -> Result<(), String> {
             Record::ResyncControl(_)
             | Record::LoadBalancing(_)
             | Record::HostSet(_)
+            | Record::Maintenance(_)
             | Record::Tombstone(_)
             | Record::Disregarded(..)
             | Record::Event(..)
@@ -323,7 +326,7 @@ fn plan(
                     last_known_states.insert(group, last_known);
                 }
             }
-            Record::Event(..) | Record::Disregarded(..) => {}
+            Record::Maintenance(_) | Record::Event(..) | Record::Disregarded(..) => {}
             Record::Gateways(mut gateways) => {
                 gateways.extend(state.saved_gateways.clone());
                 edits.push(Edit::Put(Record::Gateways(gateways)));

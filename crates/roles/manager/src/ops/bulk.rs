@@ -6,10 +6,10 @@ use futures_util::{StreamExt, stream};
 use twinsite_api::Name;
 use twinsite_api::admin::{
     Bulk, Failure, GroupLoss, Outcomes, Promote, Promotions, ResumeSite, Serving, SetGroup,
-    SetVolume,
+    SetVolume, Switchover,
 };
 
-use super::{hosts, inspect, recovery, resync};
+use super::{hosts, inspect, preference, recovery, resync};
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::health::GroupHealth;
@@ -78,6 +78,17 @@ pub(crate) async fn resume(manager: Manager, bulk: Bulk<ResumeSite>) -> Result<O
         (name, outcome.map(drop))
     };
     Ok(outcomes(each(groups(&manager, bulk.names)?, resume).await, |name| [name]))
+}
+
+pub(crate) async fn switch_over(
+    manager: Manager,
+    bulk: Bulk<Switchover>,
+) -> Result<Outcomes, Error> {
+    let switch = |name: Name| async {
+        let outcome = preference::switch_over(&manager, name.clone(), bulk.request.site).await;
+        (name, outcome)
+    };
+    Ok(outcomes(each(groups(&manager, bulk.names)?, switch).await, |name| [name]))
 }
 
 pub(crate) async fn set_groups(manager: Manager, bulk: Bulk<SetGroup>) -> Result<Outcomes, Error> {

@@ -149,9 +149,12 @@ fn missing_processes(state: &State, options: GroupOptions) -> Vec<String> {
     let mut missing = Vec::new();
     for site in Site::BOTH {
         let (heard, silent): (Vec<_>, Vec<_>) =
-            state.fleet.in_service(site).partition(|node| state.reports.hears(node.id, state.now));
+            state.fleet.in_service(site).partition(|node| state.is_open(node.id));
         if heard.len() < nodes_per_site(options) {
-            missing.extend(silent.iter().map(|node| node.name.clone()));
+            missing.extend(silent.iter().map(|node| match state.is_under_maintenance(node.id) {
+                true => format!("{} (under maintenance)", node.name),
+                false => node.name.clone(),
+            }));
         }
     }
     if !state.reports.hears_a_witness(state.now) {

@@ -64,6 +64,7 @@ pub(crate) fn status(state: &State) -> Status {
         resync: state.resync_control,
         full_nodes,
         filling_nodes,
+        maintenance: super::maintenance::list(state),
         faults: crate::rules::faults::of(state),
         catalog_is_incomplete,
         awaited_node: names::may_hide_a_group(state).map(|node| state.fleet.name(node)),

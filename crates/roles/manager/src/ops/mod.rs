@@ -12,6 +12,7 @@ pub(crate) mod hosts;
 pub(crate) mod import;
 pub(crate) mod inspect;
 mod lost_volumes;
+pub(crate) mod maintenance;
 pub(crate) mod mover;
 pub(crate) mod nodes;
 pub(crate) mod preference;

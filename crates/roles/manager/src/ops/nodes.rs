@@ -37,6 +37,7 @@ pub(crate) fn list(state: &State) -> Nodes {
             host: node.host.clone(),
             duty: node.duty,
             presence: presence(state, node.id),
+            under_maintenance: state.is_under_maintenance(node.id),
             copies: holding.copies,
             leaving_copies: holding.leaving,
             provisioned_bytes: holding.provisioned_bytes,

@@ -1,13 +1,17 @@
-//! The background task that lets a group's preferred site follow its writers.
+//! Moves a group's preferred site: to where its writers are, or on the operator's word.
 
 use std::time::Duration;
 
-use twinsite_api::admin::EventKind;
+use twinsite_api::Name;
+use twinsite_api::admin::{EventKind, GroupState};
+use twinsite_protocol::types::ids::Site;
 
-use crate::catalog::Edit;
+use super::{reason, record};
+use crate::catalog::{Edit, Group};
 use crate::error::Error;
 use crate::manager::Manager;
-use crate::rules::preference;
+use crate::rules::health::GroupHealth;
+use crate::rules::{preference, revisions};
 use crate::state::State;
 
 const PERIOD: Duration = Duration::from_secs(1);
@@ -34,4 +38,36 @@ async fn follow_writers(manager: &Manager) -> Result<(), Error> {
         manager.update(|state| state.record_as(EventKind::Placement, Some(&group), message));
     }
     Ok(())
+}
+
+/// Unlike `group set --prefer`, this orders nothing that could not take effect now, and leaves `auto` on.
+pub(super) async fn switch_over(manager: &Manager, name: Name, site: Site) -> Result<(), Error> {
+    let planned = name.clone();
+    let plan = move |state: &State| {
+        let group = state.wanted.founded_group(&planned)?;
+        let health = GroupHealth::of(state, group);
+        if health.state() > GroupState::Degraded || !health.witness_is_ready() {
+            return Err(Error::Unsettled { group: planned, reason: health.reason() });
+        }
+        let next = Group { prefer: site, ..revisions::next(state, group)? };
+        let moves = group.prefer != site;
+        Ok((Vec::from_iter(moves.then(|| next.into())), (group.id, moves)))
+    };
+    let (id, has_moved) = manager.edit(plan).await?;
+    manager.state().writers.forget(id);
+    if has_moved {
+        record(manager, Some(&name), format!("switched over to site {site}"));
+    }
+    await_preference(manager, name).await
+}
+
+/// Waits until the group's configuration has the new preferred site, so that it decides any split
+/// that follows the command.
+pub(super) async fn await_preference(manager: &Manager, name: Name) -> Result<(), Error> {
+    let _fast_reports = manager.request_fast_reports();
+    let in_force = |state: &State| {
+        GroupHealth::of(state, state.wanted.find(&name)?).has_wanted_preference().then_some(())
+    };
+    let done = manager.wait_until(manager.command_timeout(), in_force).await;
+    done.ok_or_else(|| Error::PreferencePending { reason: reason(manager, &name), group: name })
 }

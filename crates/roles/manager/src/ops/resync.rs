@@ -6,12 +6,13 @@ use twinsite_api::admin::{
 use twinsite_api::{Name, words};
 use twinsite_protocol::types::ids::NodeId;
 
-use super::{await_members, reason, record};
+use super::preference::await_preference;
+use super::{await_members, record};
 use crate::catalog::{Edit, Record, SCRUB_SECONDS};
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::health::GroupHealth;
-use crate::rules::revisions;
+use crate::rules::{copies, revisions};
 use crate::state::State;
 
 /// The lowest cap, in bytes per second. A lower one is probably a mistake, such as a missing unit.
@@ -67,6 +68,9 @@ pub(crate) async fn set_group(
     let planned = name.clone();
     let change = move |state: &State| {
         let mut group = revisions::next(state, state.wanted.founded_group(&planned)?)?;
+        if let Some(count) = request.copies_per_site {
+            copies::set(state, &mut group, count)?;
+        }
         group.set_preference(request.prefer.unwrap_or(group.preference()));
         group.priority = request.priority.unwrap_or(group.priority);
         group.resync_paused = request.resync_paused.unwrap_or(group.resync_paused);
@@ -78,8 +82,10 @@ pub(crate) async fn set_group(
     let priority = request.priority.map(|priority| format!("priority set to {priority}"));
     let prefer = request.prefer.map(|it| format!("preference set to {it}"));
     let scrub = request.scrub_period_seconds.map(|it| format!("scrub period set to {it} s"));
-    for message in
-        [prefer, priority, scrub, request.resync_paused.map(pause_message)].into_iter().flatten()
+    let copies = request.copies_per_site.map(|it| format!("copies a site set to {it}"));
+    for message in [prefer, copies, priority, scrub, request.resync_paused.map(pause_message)]
+        .into_iter()
+        .flatten()
     {
         record(&manager, Some(&name), message);
     }
@@ -87,17 +93,6 @@ pub(crate) async fn set_group(
         await_preference(&manager, name).await?;
     }
     Ok(await_orders_applied(&manager, nodes).await)
-}
-
-/// Waits until the group's configuration has the new preferred site, so that it decides any split
-/// that follows the command.
-async fn await_preference(manager: &Manager, name: Name) -> Result<(), Error> {
-    let _fast_reports = manager.request_fast_reports();
-    let in_force = |state: &State| {
-        GroupHealth::of(state, state.wanted.find(&name)?).has_wanted_preference().then_some(())
-    };
-    let done = manager.wait_until(manager.command_timeout(), in_force).await;
-    done.ok_or_else(|| Error::PreferencePending { reason: reason(manager, &name), group: name })
 }
 
 fn pause_message(paused: bool) -> String {

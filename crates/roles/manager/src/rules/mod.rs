@@ -3,12 +3,14 @@
 pub(crate) mod attachments;
 pub(crate) mod balancing;
 pub(crate) mod capacity;
+pub(crate) mod copies;
 pub(crate) mod diverged;
 pub(crate) mod faults;
 pub(crate) mod fences;
 pub(crate) mod gateways;
 pub(crate) mod guests;
 pub(crate) mod health;
+pub(crate) mod maintenance;
 pub(crate) mod names;
 pub(crate) mod placement;
 pub(crate) mod preference;

@@ -171,6 +171,12 @@ pub(super) fn start_move(group: &mut Group, config: &Config, from: NodeId, to: N
 
 pub(super) fn move_placement(group: &mut Group, config: &Config, from: Placement, to: NodeId) {
     group.replace_placement(from, to);
+    vacate(group, config, from);
+}
+
+/// Ends a placement. Its copy is kept for as long as the configuration needs it.
+pub(super) fn vacate(group: &mut Group, config: &Config, from: Placement) {
+    group.placements.retain(|placement| *placement != from);
     group.vacating.extend(config.absent.iter().filter(|it| **it == from));
     group.vacating = vacating(&group.placements, &group.vacating, config);
     group.cancelled.retain(|it| it.node != from.node);

@@ -46,7 +46,7 @@ use twinsite_protocol::types::status::{Exposure, ReplicaState};
 use twinsite_protocol::util::tables::Map;
 use twinsite_settings::NodeEntry;
 
-use crate::catalog::{Disregard, Edit, Group, HostSet, Key, LastKnown, Record};
+use crate::catalog::{Disregard, Edit, Group, HostSet, Key, LastKnown, Maintenance, Record};
 use crate::clock;
 use crate::rules::health::GroupHealth;
 use crate::rules::placement::load::HotSpots;
@@ -70,6 +70,7 @@ pub(crate) struct State {
     /// The gateways in the catalog's [`Record::Gateways`].
     pub saved_gateways: BTreeMap<Name, Site>,
     pub host_sets: BTreeMap<Name, HostSet>,
+    pub maintenance: Maintenance,
     pub reports: Reports,
     pub orders: orders::Orders,
     pub history: history::History,
@@ -108,6 +109,7 @@ impl State {
             disregarded: BTreeMap::new(),
             saved_gateways: BTreeMap::new(),
             host_sets: BTreeMap::new(),
+            maintenance: Maintenance::default(),
             reports: Default::default(),
             orders: Default::default(),
             history: Default::default(),
@@ -189,6 +191,8 @@ impl State {
             Edit::Remove(Key::LoadBalancing) => self.load_balancing = LoadBalancing::default(),
             Edit::Put(Record::HostSet(set)) => drop(self.host_sets.insert(set.name.clone(), set)),
             Edit::Remove(Key::HostSet(name)) => drop(self.host_sets.remove(&name)),
+            Edit::Put(Record::Maintenance(maintenance)) => self.maintenance = maintenance,
+            Edit::Remove(Key::Maintenance) => self.maintenance = Maintenance::default(),
             Edit::Put(Record::Node(node)) => {
                 node.removal().into_iter().for_each(|it| self.removals.insert(node.id, it));
                 if node.duty == AdminState::Removed {

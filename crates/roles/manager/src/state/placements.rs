@@ -92,7 +92,13 @@ impl State {
     /// Whether a node may be given placements. It must be reporting, so that the copies that it
     /// still holds are known.
     pub(crate) fn is_open(&self, node: NodeId) -> bool {
-        self.fleet.duty(node) == AdminState::InService && self.reports.hears(node, self.now)
+        self.fleet.duty(node) == AdminState::InService
+            && self.reports.hears(node, self.now)
+            && !self.is_under_maintenance(node)
+    }
+
+    pub(crate) fn is_under_maintenance(&self, node: NodeId) -> bool {
+        self.fleet.get(node).is_some_and(|node| self.maintenance.covers(&node.name))
     }
 
     /// The number of nodes that may be given placements, in the site that has fewer.
@@ -102,7 +108,10 @@ impl State {
     }
 
     pub(crate) fn detect_lost_nodes(&mut self, repair_after: Duration) {
-        let hears = |node| self.reports.hears(node, self.now);
+        let planned = Vec::from_iter(
+            self.fleet.present().map(|it| it.id).filter(|it| self.is_under_maintenance(*it)),
+        );
+        let hears = |node| self.reports.hears(node, self.now) || planned.contains(&node);
         for node in
             self.failure_detector.detect_lost_nodes(&self.fleet, hears, self.now, repair_after)
         {

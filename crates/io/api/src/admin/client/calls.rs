@@ -91,6 +91,19 @@ impl Client {
         self.post("bulk/set-volumes", request, None)
     }
 
+    pub fn switch_over(&self, request: &Bulk<Switchover>) -> Result<Outcomes, Error> {
+        self.post("bulk/switchover", request, None)
+    }
+
+    pub fn begin_maintenance(&self, request: &BeginMaintenance) -> Result<MaintenanceRisk, Error> {
+        self.post("maintenance/begin", request, Some(CHANGE_TIMEOUT))
+    }
+
+    /// Returns the processes whose maintenance has ended.
+    pub fn end_maintenance(&self, request: &EndMaintenance) -> Result<Vec<String>, Error> {
+        self.post("maintenance/end", request, None)
+    }
+
     pub fn host_sets(&self) -> Result<Vec<HostSetView>, Error> {
         self.get("host-sets")
     }

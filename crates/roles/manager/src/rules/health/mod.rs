@@ -411,7 +411,7 @@ impl<'a> GroupHealth<'a> {
     }
 
     /// Whether the copy serves, and knows of no block that it lacks and that another member may have.
-    fn is_in_sync(&self, placement: Placement) -> bool {
+    pub(crate) fn is_in_sync(&self, placement: Placement) -> bool {
         self.is_in_service(placement) && self.is_whole(placement.node)
     }
 

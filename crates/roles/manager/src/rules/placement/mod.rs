@@ -104,7 +104,7 @@ struct PlacementRequest<'a> {
     /// The nodes that hold the shard's other copies.
     peers: &'a [usize],
     copies_per_site: u8,
-    /// Why the copy moves. `None` for a new shard, to which no data has to be copied.
+    /// Why the copy moves. `None` if it replaces none.
     reason: Option<MoveReason>,
 }
 

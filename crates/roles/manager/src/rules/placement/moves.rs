@@ -110,6 +110,34 @@ impl Placer {
         self.relocate(group, from, MoveReason::NoRoom, bytes, &barred)
     }
 
+    /// Chooses a node with room for a second copy, in the same site, of what `first`'s node holds.
+    pub(crate) fn place_sibling(
+        &mut self,
+        group: &Group,
+        first: Placement,
+        bytes: u64,
+        former: &[NodeId],
+    ) -> Option<NodeId> {
+        let peers = [self.peers(group, first.node), vec![self.index(first.node)?]].concat();
+        let tight = self.nodes.iter().filter(|it| it.free_bytes < bytes).map(|it| it.node);
+        let barred = group.holders().map(|it| it.node).chain(former.iter().copied()).chain(tight);
+        let taken = Vec::from_iter(barred.filter_map(|node| self.index(node)));
+        let weight = shape::Weights::of(group).on(first.node);
+        let load = self.loads.of_copy(group, first.node).load_at(first.site);
+        let request = PlacementRequest {
+            site: first.site,
+            weight,
+            load,
+            bytes,
+            peers: &peers,
+            copies_per_site: 2,
+            reason: None,
+        };
+        let (new, _) = self.choose(&request, &taken)?;
+        self.add_placement(new, &peers, weight);
+        Some(self.nodes[new].node)
+    }
+
     /// Updates the loads for a placement that goes back to the node that it was to replace.
     pub(crate) fn give_back(&mut self, group: &Group, from: Placement, to: NodeId) {
         let peers = self.peers(group, from.node);

@@ -1,0 +1,73 @@
+//! Changes the number of copies that a group has in each site. Adding one is the first half of a move, and
+//! dropping one is the second.
+
+use twinsite_protocol::types::layout::Placement;
+
+use super::health::GroupHealth;
+use super::relocation;
+use crate::catalog::Group;
+use crate::error::Error;
+use crate::state::State;
+
+/// `group` is the record's next revision.
+pub(crate) fn set(state: &State, group: &mut Group, count: u8) -> Result<(), Error> {
+    if !(1..=2).contains(&count) {
+        return Err(Error::BadShape);
+    } else if count == group.options.copies_per_site {
+        return Ok(());
+    }
+    let old = state.wanted.founded_group(&group.name)?;
+    let health = GroupHealth::of(state, old);
+    let unsettled = || Error::Unsettled { group: old.name.clone(), reason: health.reason() };
+    let is_changing = group.placements != old.placements
+        || old.is_moving()
+        || old.shards_placed() != old.options.shards;
+    if is_changing || !health.witness_is_ready() {
+        return Err(unsettled());
+    }
+    group.options.copies_per_site = count;
+    match count {
+        1 => drop_copies(state, group, &health).ok_or_else(unsettled),
+        _ if health.is_fully_in_sync() => add_copies(state, group),
+        _ => Err(unsettled()),
+    }
+}
+
+fn add_copies(state: &State, group: &mut Group) -> Result<(), Error> {
+    let (mut placer, former) =
+        (relocation::placer(state), Vec::from_iter(state.reports.former(group)));
+    for first in Vec::from_iter(group.first_placements()) {
+        let bytes = state.used_by_placements(group, first.node);
+        let node = (placer.place_sibling(group, first, bytes, &former))
+            .ok_or_else(|| Error::NoNodeForCopy { group: group.name.clone(), site: first.site })?;
+        let beside = |it: Placement| Placement { node: node.with_lane(it.node.lane()), ..it };
+        let new = Vec::from_iter(group.placements_on(first.node).map(beside));
+        group.placements.extend(new);
+    }
+    group.placements.sort();
+    Ok(())
+}
+
+/// `None` unless each site can keep a copy of every shard that is in sync and has lost nothing.
+fn drop_copies(state: &State, group: &mut Group, health: &GroupHealth) -> Option<()> {
+    let (config, mut firsts) = (state.config(group.id)?, Vec::from_iter(group.first_placements()));
+    firsts.sort();
+    for siblings in firsts.chunk_by(|one, other| (one.shard, one.site) == (other.shard, other.site))
+    {
+        let is_sound = |first: &&Placement| {
+            let mut lanes = group.placements_on(first.node);
+            lanes.all(|it| health.is_in_sync(it) && !health.has_lost_blocks(it.shard))
+        };
+        let merit = |it: &&Placement| {
+            let free_bytes = state.reports.disk(it.node.disk()).map(|disk| disk.free_bytes);
+            (state.is_open(it.node), free_bytes)
+        };
+        let kept = siblings.iter().filter(is_sound).max_by_key(merit)?;
+        for other in siblings.iter().filter(|it| *it != kept) {
+            for placement in Vec::from_iter(group.placements_on(other.node)) {
+                relocation::vacate(group, config, placement);
+            }
+        }
+    }
+    Some(())
+}

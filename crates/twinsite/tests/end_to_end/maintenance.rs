@@ -1,0 +1,78 @@
+//! Planned work under load: no host sees it, and nothing is shown as a fault.
+
+use serde_json::json;
+
+use crate::harness::{Expect, Lab, Load, MIB, eventually};
+
+fn nodes_at(lab: &Lab, site: &str) -> Vec<String> {
+    let copies = lab.group("g")["copies"].as_array().unwrap().clone();
+    let there = copies.iter().filter(|copy| copy["site"] == site);
+    there.map(|copy| copy["node"].as_str().unwrap().to_owned()).collect()
+}
+
+#[test]
+fn a_node_under_maintenance_is_no_fault_and_is_rebuilt_only_once_its_time_is_up() {
+    let lab = Lab::up("--nodes-per-site 2 --repair-after 1s");
+    lab.add_volume("v", "g", "a", "64MiB");
+    let (at_a, at_b) = (nodes_at(&lab, "a").remove(0), nodes_at(&lab, "b").remove(0));
+    let health = || lab.report("status")["summary"]["health"].clone();
+    lab.admin("maintenance begin a-nod-0").fails_saying("no process, machine or site is called");
+    lab.admin("maintenance begin a --for 0s").fails_saying("between a second and 30 days");
+    assert_eq!(
+        lab.report(&format!("maintenance begin {at_a}"))["single_site_groups"],
+        json!(["g"])
+    );
+    lab.admin(&format!("maintenance begin {at_b} --dry-run")).fails_saying("would be refused");
+
+    lab.control(&format!("kill {at_a}")).succeeds();
+    lab.wait_alone_at("g", "b");
+    let data = lab.fill("a", "v", 0, MIB);
+    lab.admin("maintenance begin witness").fails_saying("g could stop");
+    lab.admin("group switchover g --site a").fails_saying("nothing was changed");
+    lab.admin("maintenance end --timeout 0s").fails_saying("does not report");
+    assert_eq!(health(), "maintenance");
+    assert_eq!(nodes_at(&lab, "a"), [at_a.as_str()]);
+    assert!(lab.group("g")["at_risk"]["writes"].as_u64() > Some(0));
+
+    lab.control("kill b-gateway-0").succeeds();
+    eventually("another fault is not hidden", || health() == "at-risk");
+    lab.control("start b-gateway-0").succeeds();
+    lab.admin(&format!("maintenance begin {at_a} --for 1s")).succeeds();
+    lab.expect_mirrored("g", "v", &data);
+}
+
+#[test]
+fn copies_are_added_and_dropped_and_the_sites_switched_with_no_error_at_a_host() {
+    let lab = Lab::up("--nodes-per-site 2");
+    lab.add_volume("v", "g", "auto", "64MiB");
+    lab.admin("volume create old --group g --size 8MiB").succeeds();
+    lab.admin("group create wide --shards 2").succeeds();
+    lab.admin("group set wide --copies-per-site 2").fails_saying("no further node");
+    lab.admin("group set g --copies-per-site 3").fails_saying("1 or 2 copies");
+    let (data, load) = (lab.fill("b", "old", 0, 8 * MIB), Load::start(&lab, "a", "v"));
+    for (copies, site) in [(2, "b"), (1, "a"), (2, "b")] {
+        lab.admin(&format!("group set g --copies-per-site {copies}")).succeeds();
+        lab.admin("wait settled").succeeds();
+        assert_eq!([nodes_at(&lab, "a").len(), nodes_at(&lab, "b").len()], [copies; 2]);
+        assert_eq!(lab.report("group verify g")["copies_compared"], 2 * copies);
+        lab.admin(&format!("group switchover --all --site {site}")).succeeds();
+        let group = lab.group("g");
+        assert_eq!((&group["prefer"], &group["prefer_auto"]), (&json!(site), &json!(true)));
+        lab.wait_in_sync();
+        load.wait_for_writes();
+    }
+    assert_eq!(load.errors(), 0);
+
+    // It is the dead copy that goes.
+    let dead = nodes_at(&lab, "b").remove(1);
+    lab.control(&format!("kill {dead}")).succeeds();
+    eventually("it is missed", || lab.group("g")["state"] == "degraded");
+    eventually("the others serve", || {
+        lab.admin("group set g --copies-per-site 1").output().unwrap().status.success()
+    });
+    eventually("one copy is left", || nodes_at(&lab, "b").len() == 1);
+    assert_ne!(nodes_at(&lab, "b"), [dead.as_str()]);
+    lab.control(&format!("start {dead}")).succeeds();
+    load.finish(&lab);
+    lab.expect_mirrored("g", "old", &data);
+}
