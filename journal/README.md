@@ -43,6 +43,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [knowing-local-processes](knowing-local-processes.md): how a gateway knows a process, and how a hypervisor claims.
 - [grants-for-operators](grants-for-operators.md): showing holders, and refusing to delete a volume that is in use.
 - [sets-of-hosts](sets-of-hosts.md): attaching whole groups, and acts in bulk.
+- [used-space-and-maintenance](used-space-and-maintenance.md): measuring volumes off the write path, trying unused paths, and planned work.
 - [following-the-writers](following-the-writers.md): how `--prefer auto` knows which site writes.
 
 ## Storage

@@ -89,7 +89,8 @@ pub(crate) enum Command {
 #[derive(Debug, clap::Args)]
 pub(crate) struct Dir {
     /// The lab's folder.
-    #[arg(long, value_name = "D")]
+    // It has the id of the global `--lab`, and so takes its place.
+    #[arg(id = "lab", long = "dir", visible_alias = "lab", value_name = "D")]
     pub(crate) dir: PathBuf,
 }
 

@@ -65,3 +65,8 @@ fn the_page_on_operating_works() {
 fn the_runbooks_drills_work() {
     follow("docs/runbook.md", 60);
 }
+
+#[test]
+fn the_procedures_work() {
+    follow("docs/procedures.md", 50);
+}

@@ -311,6 +311,7 @@ fn check_that_nothing_is_undone(go_back: impl FnOnce(&mut Deployment, &[u8], &Va
     lab.world().only_group().config = config.clone();
     let change = SetGroup {
         prefer: Some(Site::B.into()),
+        copies_per_site: None,
         priority: Some(3),
         resync_paused: Some(true),
         scrub_period_seconds: Some(3600),

@@ -1,0 +1,32 @@
+# Used space, unused paths and maintenance
+
+An operator's trial of 0.3 found that nothing named the large volume, that `status` said OK until writes failed, that `doctor` passed a deployment with no link, and that a clean stop read as a fault.
+
+## Used space
+| Option | Verdict |
+|---|---|
+| Count each volume's blocks as writes are applied. | Not built. A write would have to know whether its block is new, and the index is not read on the write path. |
+| Ask the nodes when somebody lists. | Not built. Every listing would wait for the slowest node, and placement needs the figures too. |
+| Each node's sync thread estimates from the last checkpoint, and reports what has changed. | Chosen. It runs at most once a second and for at most 1% of the time, and replaces the sizes that only busy shards had. |
+
+The price is an estimate that lags by a checkpoint, and counts an overwritten block twice until its zone is merged.
+
+A warning at a fifth of the file system was the first idea. On a development machine with 56 of 252 GB available, it would have been two points from firing for an empty node. So the fifth is of what the node itself could hold.
+
+Latency for each volume was not built, since it needs a histogram or a lookup on the gateway's path. `volume show` gives the gateway's.
+
+## Unused paths
+Nodes dial only the peers of their groups. Failing `doctor` while the link is unmeasured would also fail every sound new deployment, and a trial group would need an admin's credential. So the manager has unused nodes dialled, by
+up to 16 nodes of each site, and the existing measurements do the rest. That also finds a new node that its peers do not list. Gateways do not take part.
+
+## Maintenance
+It is a record in the catalog, and no process is told. A node already hands over when it is stopped, so a mode in the protocol would have added states and gained nothing.
+The record ends by itself, because it suspends rebuilding. The refusal counts a process under maintenance as stopped even while it runs, so two operators cannot each take one site.
+It is cautious: with no witness it refuses any node, although a group with two copies a site would survive one.
+
+## Copies a site
+The protocol needed no change. A move already adds a member and then drops one, and the simulator's manager has always varied the number of placements in each site.
+
+## Importing an empty image
+`qemu-img convert -n` took 69 s for an empty TiB, against 5 s onto `qemu-nbd` (QEMU 7.2, a busy machine, one run), and under 0.1 s with `--target-is-zero`. QEMU zeroes 32 MiB at a time and waits for each, which is 49 s of round trips at 1.5 ms.
+Even a read needs that round trip to know that its site is current. Answering sooner would rest on clocks, so it stays, and the procedure has the flag.
