@@ -9,7 +9,7 @@ An operator's trial of 0.3 found that nothing named the large volume, that `stat
 | Ask the nodes when somebody lists. | Not built. Every listing would wait for the slowest node, and placement needs the figures too. |
 | Each node's sync thread estimates from the last checkpoint, and reports what has changed. | Chosen. It runs at most once a second and for at most 1% of the time, and replaces the sizes that only busy shards had. |
 
-The price is an estimate that lags by a checkpoint, and counts an overwritten block twice until its zone is merged.
+The price is an estimate that lags by a checkpoint, and counts an overwritten block twice until its zone is merged. Sampling 16 pages of the index was 2% off even for 32 MiB, so a volume of up to 4 GiB is counted in full.
 
 A warning at a fifth of the file system was the first idea. On a development machine with 56 of 252 GB available, it would have been two points from firing for an empty node. So the fifth is of what the node itself could hold.
 
@@ -18,6 +18,7 @@ Latency for each volume was not built, since it needs a histogram or a lookup on
 ## Unused paths
 Nodes dial only the peers of their groups. Failing `doctor` while the link is unmeasured would also fail every sound new deployment, and a trial group would need an admin's credential. So the manager has unused nodes dialled, by
 up to 16 nodes of each site, and the existing measurements do the rest. That also finds a new node that its peers do not list. Gateways do not take part.
+The first version broke a test of promotion: that waited until a site's nodes had all their orders, now including this one. It waits only for the group's layout.
 
 ## Maintenance
 It is a record in the catalog, and no process is told. A node already hands over when it is stopped, so a mode in the protocol would have added states and gained nothing.

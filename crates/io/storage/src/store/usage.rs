@@ -13,6 +13,9 @@ use super::{Root, Store};
 /// an estimate costs little for each layer.
 const SAMPLE: usize = 16;
 
+/// A layer with at most this many leaves, or about 4 GiB, is counted in full.
+const COUNTED_LEAVES_MAX: usize = 4096;
+
 /// The store's contents at its last checkpoint. Like a pending read, it delays a later checkpoint
 /// for as long as it is kept.
 pub struct Usage(Arc<Root>);
@@ -43,14 +46,18 @@ impl Usage {
 fn estimate_entries(zones: &[Zone]) -> u64 {
     let paged = Vec::from_iter(zones.iter().map(|it| it.leaves(Tier::Base)));
     let paged = Vec::from_iter(paged.into_iter().filter(|leaves| !leaves.is_empty()));
+    let all_leaves: usize = paged.iter().map(|leaves| leaves.len()).sum();
+    let waiting: usize = zones.iter().map(Zone::waiting).sum();
+    if all_leaves <= COUNTED_LEAVES_MAX {
+        let leaves = paged.iter().flat_map(|leaves| leaves.iter());
+        return leaves.map(|leaf| u64::from(leaf.entries)).sum::<u64>() + waiting as u64;
+    }
     let (mut entries, mut leaves) = (0, 0);
     for all in sample(&paged) {
         let sampled: u64 = sample(all).map(|leaf| u64::from(leaf.entries)).sum();
         entries += sampled * all.len() as u64 / sample(all).len() as u64;
         leaves += all.len() as u64;
     }
-    let all_leaves: usize = paged.iter().map(|leaves| leaves.len()).sum();
-    let waiting: usize = zones.iter().map(Zone::waiting).sum();
     entries * all_leaves as u64 / leaves.max(1) + waiting as u64
 }
 

@@ -175,8 +175,8 @@ async fn await_fences(
             .holders()
             .filter(|placement| placement.site == site || supplies_an_image(placement.node));
         let placements = placements.filter(|_| has_fences);
-        let versions =
-            placements.map(|placement| (placement.node, state.orders.version_for(placement.node)));
+        let versions = placements
+            .map(|placement| (placement.node, state.orders.version_about(placement.node, id)));
         // No layout is sent from a restored record until a node has reported its own.
         let is_unsent = has_fences && group.is_restored();
         (!is_unsent && !fences::is_unsaved(state, group)).then(|| Vec::from_iter(versions))

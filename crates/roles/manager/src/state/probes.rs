@@ -20,8 +20,8 @@ impl State {
                 self.fleet.in_service(site).map(|it| it.id).filter(|it| self.is_open(*it)),
             )
         });
-        let present = self.fleet.present().map(|node| (node.id, BTreeSet::new()));
-        let mut probes = BTreeMap::from_iter(present);
+        let heard = self.fleet.present().filter(|node| self.reports.hears(node.id, self.now));
+        let mut probes = BTreeMap::from_iter(heard.map(|node| (node.id, BTreeSet::new())));
         let is_unused = |(_, node): &(usize, &NodeId)| self.reports.nodes[*node].groups.is_empty();
         for (place, node) in sites.iter().flat_map(|it| it.iter().enumerate()).filter(is_unused) {
             for site in &sites {
