@@ -124,6 +124,8 @@ pub(crate) fn on_success(
     if guest.became_writer == NEVER && !guest.has_claimed() {
         let missed = write_missed_by(evidence, request).map(|it| format!("{request} after {it}"));
         unless("P10 a guest took over although it had read old data", missed)?;
+        let lock = lock_against(evidence, request).map(|it| format!("{request} beside {it:?}"));
+        unless("P10 a process took a locked volume", lock)?;
     }
     if guest.has_claimed() {
         supersede(world, evidence, request)?;
@@ -179,6 +181,28 @@ fn write_missed_by<'a>(evidence: &'a Evidence, write: &Request) -> Option<&'a Re
             && is_guarded(evidence, it)
             && !evidence.connections.guest(it.connection).is_anonymous()
     })
+}
+
+/// A connection whose name has had a lock since before the newcomer's first write.
+fn lock_against(evidence: &Evidence, write: &Request) -> Option<ConnectionId> {
+    let connections = &evidence.connections;
+    let first_write = requests(evidence, write, true).find(|it| it.is_write())?.issued;
+    let has_lock = |it: &&Connection| {
+        let guest = connections.guest(it.id);
+        let may_have_claimed_since = |other: &Guest| {
+            !std::ptr::eq(other, guest) && other.has_claimed() && other.accepted > guest.started
+        };
+        let may_have_ended_it = |request: &Request| {
+            let by = connections.get(request.connection);
+            request.is_write() && by.guest == it.guest && by.id > it.id && by.ended < NEVER
+        };
+        guest.locks
+            && it.opened < first_write
+            && !may_be_outdated(evidence, it.id)
+            && !connections.guests.iter().any(may_have_claimed_since)
+            && !evidence.history.requests.iter().any(may_have_ended_it)
+    };
+    connections.in_use().find(has_lock).map(|it| it.id)
 }
 
 fn on_read(evidence: &Evidence, read: &Request, pieces: &[Piece]) -> Verdict {
@@ -266,7 +290,7 @@ pub(crate) fn on_refusal(evidence: &Evidence, request: &Request, fenced: Fenced)
         // One that gets its grant late yields to every holder that the manager had not heard of.
         !it.is_anonymous()
             && (it.granted_late.unwrap_or(it.accepted) > guest.started
-                || guest.granted_late.is_some())
+                || guest.granted_late.is_some() && !guest.was_vouched_after(it))
     };
     let possible = match fenced {
         Fenced::Detached => {
@@ -281,10 +305,13 @@ pub(crate) fn on_refusal(evidence: &Evidence, request: &Request, fenced: Fenced)
                 || rival_writes().any(|it| may_be_newer(connections.guest(it.connection)))
         }
         Fenced::Outrun => {
-            let is_use = |it: &&Request| it.is_write() || sectors(it.extent).end > 1;
+            let is_use =
+                |it: &&Request| it.is_write() || !guest.has_claimed() && sectors(it.extent).end > 1;
+            let mut others = connections.guests.iter().filter(|it| !std::ptr::eq(*it, guest));
             let first_use =
                 requests(evidence, request, true).find(is_use).map_or(NEVER, |it| it.issued);
-            !guest.has_claimed() && rival_writes().any(|it| !it.acknowledged_before(first_use))
+            (!guest.has_claimed() || others.any(|it| it.locks))
+                && rival_writes().any(|it| !it.acknowledged_before(first_use))
         }
         Fenced::OldPath => {
             // A connection that its host had left by then must not shut this one out.
@@ -299,7 +326,8 @@ pub(crate) fn on_refusal(evidence: &Evidence, request: &Request, fenced: Fenced)
                     && connections.all.iter().any(|it| it.guest == connection.guest && it.id > id)
         }
         Fenced::NeedsGrant => guest.is_anonymous() && connections.seat.is_none(),
-        Fenced::Bound | Fenced::NeedsCertificate | Fenced::NoSeats | Fenced::Locked => false,
+        Fenced::Locked => !guest.has_claimed() && connections.guests.iter().any(|it| it.locks),
+        Fenced::Bound | Fenced::NeedsCertificate | Fenced::NoSeats => false,
     };
     require!(possible, "P10 a host was fenced for no reason", "{request}: {fenced:?}");
     Ok(())
