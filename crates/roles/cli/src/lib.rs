@@ -1,6 +1,7 @@
 //! The administration commands. Each makes a few calls to the manager, and prints the answer as
 //! text or JSON.
 
+mod capacity;
 mod catalog;
 mod confirm;
 mod doctor;
@@ -9,6 +10,7 @@ mod group;
 mod hosts;
 mod import;
 mod load_balancing;
+mod maintenance;
 pub mod node;
 mod output;
 mod progress;
@@ -20,6 +22,7 @@ mod target;
 mod text_block;
 mod top;
 mod volume;
+mod volume_show;
 mod wait;
 
 use output::Format;
@@ -40,8 +43,12 @@ pub enum Command {
     Group(group::Args),
     /// Manage volumes.
     Volume(volume::Args),
+    /// Show the space that each site, node and group has, uses and has been promised.
+    Capacity(capacity::Args),
     /// Manage named sets of hosts, to which whole groups are attached.
     Hosts(hosts::Args),
+    /// Take a node, a site or the witness out for planned work, and put it back.
+    Maintenance(maintenance::Args),
     /// Watch and steer the copying that brings a site back in sync.
     Resync(resync::Args),
     /// Move copies, online, until the nodes are evenly filled and a site's copies are apart.
@@ -68,7 +75,9 @@ pub fn run(target: &Target, command: Command) -> anyhow::Result<()> {
         Command::Doctor { format } => doctor::run(&client, format),
         Command::Group(args) => group::run(&client, args),
         Command::Volume(args) => volume::run(&client, args),
+        Command::Capacity(args) => capacity::run(&client, args),
         Command::Hosts(args) => hosts::run(&client, args),
+        Command::Maintenance(args) => maintenance::run(&client, args),
         Command::Resync(args) => resync::run(&client, args),
         Command::Catalog(command) => catalog::run(&client, command),
         Command::Wait(condition) => wait::run(&client, condition),

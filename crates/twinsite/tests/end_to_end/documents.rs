@@ -70,3 +70,8 @@ fn the_page_on_snapshots_works() {
 fn the_runbooks_drills_work() {
     follow("docs/runbook.md", 60);
 }
+
+#[test]
+fn the_procedures_work() {
+    follow("docs/procedures.md", 50);
+}

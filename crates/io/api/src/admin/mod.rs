@@ -2,8 +2,10 @@
 
 mod access;
 mod bulk;
+mod capacity;
 mod client;
 mod host_sets;
+mod maintenance;
 mod metrics;
 mod nodes;
 mod promotion;
@@ -14,8 +16,10 @@ mod view;
 
 pub use access::{Access, AccessError};
 pub use bulk::*;
+pub use capacity::*;
 pub use client::{Client, Error, OVERVIEW_PATH};
 pub use host_sets::*;
+pub use maintenance::*;
 pub use metrics::*;
 pub use nodes::*;
 pub use promotion::*;

@@ -15,7 +15,7 @@ use serde_json::json;
 use twinsite_api::admin::Client;
 use twinsite_protocol::types::ids::Site;
 
-use crate::output::{Format, count};
+use crate::output::{Format, count, milliseconds};
 use crate::text_block::TermSize;
 
 /// The number of samples of which the best round trip is used, since one heartbeat may be delayed
@@ -78,13 +78,14 @@ fn run_checks(client: &Client) -> anyhow::Result<Vec<Check>> {
         samples[sample].retain(|process| process.reachable);
     }
     let (status, latest) = (client.status()?, &samples[SAMPLES - 1]);
+    let volumes = client.volumes(None)?;
     let checks = [
         ("reporting", network::reporting(&status.roles)),
         ("reachability", network::reachability(latest)),
         ("hosts", hosts::service(&status)),
-        ("attachments", hosts::attachments(&status)),
+        ("attachments", hosts::attachments(&status, &volumes)),
         ("guests", hosts::guests(&status)),
-        ("shared-volumes", hosts::shared_volumes(&client.volumes(None)?)),
+        ("shared-volumes", hosts::shared_volumes(&volumes)),
         ("link", network::link(&samples)),
         ("witness-path", network::witness_path(&samples)),
         ("sync-latency", resources::sync_latency(latest)),
@@ -108,8 +109,4 @@ fn lines(Check { name, finding }: &Check, term: TermSize) -> Vec<String> {
         Verdict::Failed => style("FAIL").red(),
     };
     term.wrap(&format!("{verdict}  {name:<14}  "), &finding.detail)
-}
-
-fn milliseconds(seconds: f64) -> String {
-    format!("{:.1} ms", seconds * 1e3)
 }

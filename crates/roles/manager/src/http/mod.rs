@@ -91,11 +91,13 @@ fn status_of(error: &Error) -> StatusCode {
         NoSuchGroup(_)
         | NoSuchVolume(_)
         | NoSuchNode(_)
+        | NoSuchProcess(_)
         | NoSuchGateway(_)
         | NoSuchSeat { .. }
         | NoSuchHostSet(_)
         | NotInHostSet { .. }
         | UnheardHost(_)
+        | MisspeltHost { .. }
         | NotAttached { .. } => StatusCode::NOT_FOUND,
         GroupExists(_)
         | VolumeExists { .. }
@@ -115,6 +117,10 @@ fn status_of(error: &Error) -> StatusCode {
         | NamesUnheard(_)
         | Shrink { .. }
         | TooFewNodes { .. }
+        | MaintenanceWouldStop(_)
+        | NotBack(_)
+        | Unsettled { .. }
+        | NoNodeForCopy { .. }
         | NodeExists { .. }
         | WrongSite { .. }
         | NowhereToGo { .. }

@@ -91,6 +91,19 @@ impl Client {
         self.post("bulk/set-volumes", request, None)
     }
 
+    pub fn switch_over(&self, request: &Bulk<Switchover>) -> Result<Outcomes, Error> {
+        self.post("bulk/switchover", request, None)
+    }
+
+    pub fn begin_maintenance(&self, request: &BeginMaintenance) -> Result<MaintenanceRisk, Error> {
+        self.post("maintenance/begin", request, Some(CHANGE_TIMEOUT))
+    }
+
+    /// Returns the processes whose maintenance has ended.
+    pub fn end_maintenance(&self, request: &EndMaintenance) -> Result<Vec<String>, Error> {
+        self.post("maintenance/end", request, None)
+    }
+
     pub fn host_sets(&self) -> Result<Vec<HostSetView>, Error> {
         self.get("host-sets")
     }
@@ -105,6 +118,10 @@ impl Client {
 
     pub fn delete_host_set(&self, set: &Name) -> Result<(), Error> {
         self.delete(&format!("host-sets/{set}"))
+    }
+
+    pub fn capacity(&self) -> Result<Capacity, Error> {
+        self.get("capacity")
     }
 
     pub fn nodes(&self) -> Result<Nodes, Error> {
@@ -228,6 +245,14 @@ impl Client {
     /// `host` is the name of a gateway, or the name in an NBD client's certificate.
     pub fn attach(&self, volume: &Name, host: &Name) -> Result<VolumeView, Error> {
         self.post_empty(&format!("volumes/{volume}/hosts/{host}"), Some(CHANGE_TIMEOUT))
+    }
+
+    /// The same, even if `host` looks like a misspelling of a gateway's name.
+    pub fn attach_unheard(&self, volume: &Name, host: &Name) -> Result<VolumeView, Error> {
+        self.post_empty(
+            &format!("volumes/{volume}/hosts/{host}?unheard=true"),
+            Some(CHANGE_TIMEOUT),
+        )
     }
 
     pub fn detach(&self, volume: &Name, host: &Name) -> Result<VolumeView, Error> {
