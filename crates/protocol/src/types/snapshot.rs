@@ -19,6 +19,11 @@ newtype! {
 }
 
 impl SnapshotId {
+    /// The snapshot in which `volume` has this image.
+    pub fn of(image: VolumeId, volume: VolumeId) -> SnapshotId {
+        SnapshotId(image.0 ^ volume.0)
+    }
+
     /// The id by which reads, repairs and resyncs name the volume as it is in this snapshot.
     pub fn image_of(self, volume: VolumeId) -> VolumeId {
         VolumeId(volume.0 ^ self.0)

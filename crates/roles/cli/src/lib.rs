@@ -17,6 +17,7 @@ mod progress;
 mod resync;
 mod selection;
 mod size;
+mod snapshot;
 mod status;
 mod target;
 mod text_block;
@@ -45,6 +46,8 @@ pub enum Command {
     Volume(volume::Args),
     /// Show the space that each site, node and group has, uses and has been promised.
     Capacity(capacity::Args),
+    /// Manage snapshots: read-only states of all the volumes of a group.
+    Snapshot(snapshot::Args),
     /// Manage named sets of hosts, to which whole groups are attached.
     Hosts(hosts::Args),
     /// Take a node, a site or the witness out for planned work, and put it back.
@@ -76,6 +79,7 @@ pub fn run(target: &Target, command: Command) -> anyhow::Result<()> {
         Command::Group(args) => group::run(&client, args),
         Command::Volume(args) => volume::run(&client, args),
         Command::Capacity(args) => capacity::run(&client, args),
+        Command::Snapshot(args) => snapshot::run(&client, args),
         Command::Hosts(args) => hosts::run(&client, args),
         Command::Maintenance(args) => maintenance::run(&client, args),
         Command::Resync(args) => resync::run(&client, args),

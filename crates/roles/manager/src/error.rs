@@ -4,6 +4,7 @@ use twinsite_api::Name;
 use twinsite_api::admin::Preference;
 use twinsite_protocol::types::extent::{SECTOR, VOLUME_SIZE_MAX};
 use twinsite_protocol::types::ids::Site;
+use twinsite_protocol::types::snapshot::SNAPSHOTS_MAX;
 use twinsite_protocol::witness::PromotionRefused;
 
 use crate::catalog::CatalogError;
@@ -378,6 +379,26 @@ pub(crate) enum Error {
     DiscardUnconfirmed(String),
     #[error("{node} cannot read the extents that it gave up: {reason}; check its disk")]
     DivergedUnreadable { node: String, reason: String },
+
+    #[error(
+        "group {group} has no snapshot {snapshot}; `twinsite snapshot list` shows those that it has"
+    )]
+    NoSuchSnapshot { group: Name, snapshot: Name },
+    #[error(
+        "group {group} already has a snapshot {snapshot}; choose another name, or delete that one"
+    )]
+    SnapshotExists { group: Name, snapshot: Name },
+    #[error("group {0} has no volumes, so a snapshot would hold nothing")]
+    NothingToSnapshot(Name),
+    #[error("group {0} has {SNAPSHOTS_MAX} snapshots, which is the most; delete one first")]
+    TooManySnapshots(Name),
+    #[error("snapshot {snapshot} of group {group} is still being taken; try again, or delete it")]
+    SnapshotUnderWay { group: Name, snapshot: Name },
+    #[error(
+        "no snapshot was taken, because the shards of group {group} did not all take it at one \
+         instant ({reason}); see `twinsite doctor`, and try again"
+    )]
+    SnapshotNotTaken { group: Name, reason: String },
 
     #[error("volume {volume} is in use: {how}; add --force to delete it all the same")]
     VolumeInUse { volume: Name, how: String },

@@ -12,7 +12,7 @@ use twinsite_identity::Credential;
 use twinsite_settings::NodeEntry;
 
 use crate::COMMAND_TIMEOUT;
-use crate::catalog::{COMMIT_TIMEOUT, Catalog, CatalogError, Edit, Record};
+use crate::catalog::{COMMIT_TIMEOUT, Catalog, CatalogError, Edit, Group, Record};
 use crate::error::Error;
 use crate::rules::reconcile;
 use crate::state::{Moment, State};
@@ -238,11 +238,13 @@ impl Manager {
         loop {
             // Counts whose saving was put off are saved even if no further report changes anything.
             let has_unsaved = reconcile::unsaved_last_known(&self.state()).next().is_some();
-            // A cancelled placement may be forgotten just because time has passed.
-            let has_cancelled = self.state().wanted.groups().any(|it| !it.cancelled.is_empty());
+            // A cancelled placement or the order for a snapshot may end just because time has passed.
+            let may_lapse =
+                |it: &Group| !it.cancelled.is_empty() || it.ordered_snapshot().is_some();
+            let has_lapsing = self.state().wanted.groups().any(may_lapse);
             tokio::select! {
                 () = self.shared.unreconciled.notified() => {}
-                () = tokio::time::sleep(CATALOG_RETRY), if has_unsaved || has_cancelled => {}
+                () = tokio::time::sleep(CATALOG_RETRY), if has_unsaved || has_lapsing => {}
             }
             let planned = self.edit(|state| {
                 let began = Instant::now();

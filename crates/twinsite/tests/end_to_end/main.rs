@@ -33,6 +33,7 @@ mod rolling_restart;
 mod rotation;
 mod scrub;
 mod siblings;
+mod snapshots;
 mod space;
 mod splits;
 mod spreading;

@@ -11,6 +11,7 @@ mod nodes;
 mod promotion;
 mod request;
 mod resync;
+mod snapshots;
 mod traffic;
 mod view;
 
@@ -25,5 +26,6 @@ pub use nodes::*;
 pub use promotion::*;
 pub use request::*;
 pub use resync::*;
+pub use snapshots::*;
 pub use traffic::*;
 pub use view::*;

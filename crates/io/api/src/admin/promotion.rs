@@ -23,6 +23,9 @@ pub struct Loss {
 pub struct PromotionPlan {
     pub site: Site,
     pub shards: Vec<ShardPlan>,
+    /// The snapshots that those images lack.
+    #[serde(default)]
+    pub snapshots_given_up: Vec<Name>,
 }
 
 /// What a promotion would do to one shard and its volumes.
@@ -131,6 +134,10 @@ impl PromotionPlan {
         clauses.extend(damaged.map(|Image { node, .. }| {
             format!("the disk of {node} is damaged, and any of its blocks may be gone")
         }));
+        if !self.snapshots_given_up.is_empty() {
+            let names = Vec::from_iter(self.snapshots_given_up.iter().map(Name::as_str));
+            clauses.push(format!("these snapshots are given up: {}", names.join(", ")));
+        }
         if self.needs_link() {
             let link = "the group serves only while the link works, until one site has every shard";
             clauses.push(link.to_owned());

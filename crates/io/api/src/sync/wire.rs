@@ -12,6 +12,7 @@ use std::time::{Duration, SystemTime};
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::ids::{GroupId, NodeId, VolumeId};
 use twinsite_protocol::types::layout::{Layout, ResyncLimit};
+use twinsite_protocol::types::snapshot::SnapshotId;
 pub use twinsite_protocol::types::status::Changes;
 use twinsite_protocol::types::status::{Arbitration, GroupStatus, ReplicaStatus};
 use twinsite_protocol::types::store::KeptId;
@@ -119,6 +120,10 @@ pub struct LaneReport {
 pub struct CopyUsage {
     pub group: GroupId,
     pub volumes: BTreeMap<VolumeId, u64>,
+    /// What each snapshot is the last to have. The volumes' figures leave that out.
+    pub snapshots: BTreeMap<SnapshotId, u64>,
+    /// Whether it has snapshots, and its lane has yet to free some space.
+    pub is_freeing: bool,
 }
 
 /// The space in the file system that holds a node's folder.

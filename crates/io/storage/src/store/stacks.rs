@@ -64,6 +64,12 @@ impl Stacks {
         Some(&stack[..=stack.iter().position(|layer| *layer == last)?])
     }
 
+    /// Each snapshot, with its volume.
+    pub(super) fn snapshots(&self) -> impl Iterator<Item = (ImageId, ImageId)> {
+        let all = self.pins.snapshots.iter();
+        all.map(|(&snapshot, &(volume, _))| (snapshot, ImageId { volume, ..snapshot }))
+    }
+
     /// Cuts a stack above each of its snapshots.
     pub(super) fn between_pins<'a>(
         &'a self,

@@ -1,10 +1,12 @@
 //! Estimates how much data volumes hold.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use twinsite_protocol::types::extent::BLOCK;
 use twinsite_protocol::types::store::ImageId;
 
+use super::layer::Layer;
 use super::stacks::LayerId;
 use super::zone::{Tier, Zone};
 use super::{Root, Store};
@@ -38,9 +40,56 @@ impl Usage {
         self.0.stacks.images().map(|(volume, _)| volume)
     }
 
+    /// Each snapshot with its volume, and an estimate of the bytes that it is the last to have. The
+    /// volume's [`estimate_bytes`](Usage::estimate_bytes) includes those.
+    pub fn snapshots(&self) -> impl Iterator<Item = (ImageId, ImageId, u64)> {
+        let Root { stacks, layers, .. } = &*self.0;
+        let saved =
+            move |ids: &[LayerId]| Vec::from_iter(ids.iter().filter_map(|id| layers.get(id)));
+        stacks.snapshots().map(move |(snapshot, volume)| {
+            let own = stacks.image(snapshot);
+            let above = stacks.image(volume).get(own.len()..).unwrap_or_default();
+            let (own, next) =
+                (saved(own), saved(stacks.between_pins(above).next().unwrap_or_default()));
+            (snapshot, volume, next.iter().map(|layer| self.hidden_by(layer, &own) * BLOCK).sum())
+        })
+    }
+
+    /// Whether checkpoints have yet to free some of what has been deleted or replaced.
+    pub fn is_freeing(&self) -> bool {
+        self.0.stacks.folding().any(|it| it.layers.len() > 1)
+    }
+
+    /// It reads no page, and takes a layer to have replaced whatever lay in the same ranges.
+    fn hidden_by(&self, layer: &Layer, beneath: &[&Arc<Layer>]) -> u64 {
+        let hidden = |blocks: Range<u64>, most: u64| {
+            let zones = beneath.iter().flat_map(|layer| {
+                let zones = layer.zones_from(self.0.shape().zone_of(blocks.start).start);
+                zones.iter().take_while(|zone| zone.start < blocks.end)
+            });
+            let mut within = zones.map(|zone| entries_within(zone, &blocks));
+            within.try_fold(0, |sum, more| Some(sum + more).filter(|it| *it < most)).unwrap_or(most)
+        };
+        let (mut replacing, mut sampled) = (0, 0);
+        for zone in sample(&layer.zones) {
+            let entries = estimate_entries(std::slice::from_ref(zone));
+            (replacing, sampled) = (replacing + hidden(zone.span(), entries), sampled + entries);
+        }
+        let trims = Vec::from_iter(layer.marks.zeros.iter());
+        let trimmed: u64 = sample(&trims).map(|run| hidden(run.clone(), run.end - run.start)).sum();
+        estimate_entries(&layer.zones) * replacing / sampled.max(1)
+            + trimmed * trims.len() as u64 / sample(&trims).len().max(1) as u64
+    }
+
     fn blocks_in(&self, layer: LayerId) -> u64 {
         self.0.layers.get(&layer).map_or(0, |layer| estimate_entries(&layer.zones))
     }
+}
+
+fn entries_within(zone: &Zone, blocks: &Range<u64>) -> u64 {
+    let span = zone.span();
+    let common = span.end.min(blocks.end).saturating_sub(span.start.max(blocks.start));
+    estimate_entries(std::slice::from_ref(zone)) * common / (span.end - span.start).max(1)
 }
 
 fn estimate_entries(zones: &[Zone]) -> u64 {

@@ -48,6 +48,16 @@ impl Tier {
 }
 
 impl Zone {
+    /// From its first entry to its last.
+    pub(super) fn span(&self) -> Range<u64> {
+        let ends = Tier::ALL.map(|tier| [self.leaves(tier).first(), self.leaves(tier).last()]);
+        let paged = ends.into_iter().flatten().flatten().map(Leaf::blocks);
+        let buffered = [self.buffer.0.first(), self.buffer.0.last()].into_iter().flatten();
+        let buffered = buffered.map(|it| self.start + buffer::offset(it)).map(|it| it..it + 1);
+        let all = paged.chain(buffered);
+        all.reduce(|one, other| one.start.min(other.start)..one.end.max(other.end)).unwrap_or(0..0)
+    }
+
     pub(super) fn new(start: u64) -> Zone {
         Zone { start, ..Zone::default() }
     }

@@ -1,9 +1,11 @@
 //! Measures the data in a lane's volumes, for the manager.
 
+use std::cell::LazyCell;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use twinsite_api::sync::CopyUsage;
+use twinsite_protocol::types::snapshot::SnapshotId;
 use twinsite_storage::Usage;
 
 const PERIOD_MIN: Duration = Duration::from_secs(1);
@@ -27,8 +29,20 @@ impl UsageMeter {
         let copies = volumes.chunk_by(|one, other| one.group == other.group).map(|all| CopyUsage {
             group: all[0].group,
             volumes: all.iter().map(|it| (it.volume, usage.estimate_bytes(*it))).collect(),
+            snapshots: Default::default(),
+            is_freeing: false,
         });
-        let copies = copies.collect();
+        let mut copies = Vec::from_iter(copies);
+        let is_freeing = LazyCell::new(|| usage.is_freeing());
+        for (snapshot, volume, bytes) in usage.snapshots() {
+            let Ok(at) = copies.binary_search_by_key(&volume.group, |it| it.group) else {
+                continue;
+            };
+            let (copy, id) = (&mut copies[at], SnapshotId::of(snapshot.volume, volume.volume));
+            copy.volumes.entry(volume.volume).and_modify(|it| *it = it.saturating_sub(bytes));
+            *copy.snapshots.entry(id).or_default() += bytes;
+            copy.is_freeing = *is_freeing;
+        }
         self.due = began + PERIOD_MIN.max(began.elapsed() * IDLE_FACTOR);
         Some(copies)
     }

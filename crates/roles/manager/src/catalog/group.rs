@@ -14,6 +14,7 @@ use twinsite_protocol::types::fence::{
 use twinsite_protocol::types::ids::{GroupId, GroupKey, NodeId, ShardIndex, Site, VolumeId};
 use twinsite_protocol::types::layout::{Layout, Placement, Resume, ResyncPolicy, VolumeSpec};
 
+use super::{Phase, Snapshot};
 use crate::clock;
 use twinsite_protocol::types::scrub;
 
@@ -74,6 +75,9 @@ pub(crate) struct Group {
     /// How long one pass of the scrub should take. `None` means the default.
     #[serde(default)]
     pub scrub_period_seconds: Option<u64>,
+    /// The oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub snapshots: Vec<Snapshot>,
 }
 
 /// The wanted state of a volume, and how much of it the shard has committed.
@@ -88,6 +92,9 @@ pub(crate) struct Volume {
     /// The size in bytes that the shard is known to have committed.
     /// `None` until the volume's creation is committed.
     pub committed: Option<u64>,
+    /// The group's revision in which it was created, or zero if that is not known.
+    #[serde(default)]
+    pub created_in: u64,
     /// The group's revision in which the volume's deletion was ordered, if it has been.
     pub deleted_in: Option<u64>,
     /// Whether it counts as any other volume again, unless its shard turns out to have deleted it.
@@ -172,6 +179,7 @@ impl Group {
             acknowledged: [0; 2],
             verify: 0,
             scrub_period_seconds: None,
+            snapshots: Vec::new(),
             priority: 0,
             resync_paused: false,
         }
@@ -181,6 +189,8 @@ impl Group {
     /// gets the lowest revision, and its volumes stay unconfirmed until the nodes report them.
     pub(crate) fn into_restored(mut self) -> Group {
         self.revision = RESTORED;
+        // If the nodes have carried that order out, the snapshot is listed again as they report it.
+        self.snapshots.retain(|snapshot| snapshot.phase != Phase::Ordered);
         for volume in &mut self.volumes {
             volume.mark_unconfirmed();
             // A restore lifts no fence, since a promotion may have given that up. If not, a log has it.
@@ -254,7 +264,7 @@ impl Group {
 
     pub(crate) fn add_volume(&mut self, name: Name, shard: ShardIndex, size: u64) -> &mut Volume {
         let spec = VolumeSpec { id: VolumeId(rand::random()), shard, size };
-        self.volumes.push(Volume::new(name, spec));
+        self.volumes.push(Volume { created_in: self.revision, ..Volume::new(name, spec) });
         self.volumes.last_mut().expect("it has just been added")
     }
 
@@ -311,7 +321,7 @@ impl Group {
             scrub_period: self.scrub_period(),
             resync: ResyncPolicy { priority: self.priority, paused: self.resync_paused },
             vacating: self.vacating.clone(),
-            snapshots: Default::default(),
+            snapshots: self.snapshot_orders(),
         }
     }
 
@@ -334,6 +344,7 @@ impl Volume {
             name_is_given_up: false,
             spec,
             committed: None,
+            created_in: 0,
             deleted_in: None,
             has_returned: false,
             unconfirmed: false,

@@ -10,6 +10,7 @@ mod last_known;
 mod maintenance;
 mod node;
 mod records;
+mod snapshot;
 #[cfg(test)]
 mod tests;
 pub(crate) mod upgrade;
@@ -26,6 +27,7 @@ pub(crate) use last_known::{Finding, Fork, LastKnown};
 pub(crate) use maintenance::{Maintenance, Window};
 pub(crate) use node::Node;
 use serde::{Deserialize, Serialize};
+pub(crate) use snapshot::{Phase, Snapshot};
 use twinsite_api::Name;
 use twinsite_api::admin::{Event, LoadBalancing, ResyncControl};
 use twinsite_protocol::types::ids::{GroupId, NodeId, Site};

@@ -18,7 +18,7 @@ use crate::manager::{Manager, joined};
 use crate::ops::backup::{self, Backup};
 use crate::ops::{
     adoption, bulk, diverged, groups, host_sets, hosts, import, inspect, maintenance, nodes,
-    recovery, resync, traffic, verify, volumes,
+    recovery, resync, snapshots, traffic, verify, volumes,
 };
 
 // Handlers receive the extractors' rejections, so that those get the same JSON body as other
@@ -59,6 +59,9 @@ pub(super) fn routes_that_need_reports() -> ApiRouter<Manager> {
         post_with "/groups/{group}/diverged/exported" note_exported: "Pass back a listing once all of it has been read and stored",
         delete_with "/groups/{group}/diverged/unsaved" give_up_unsaved: "Give up the sectors that nodes cannot read to save them",
         post_with "/diverged/read" read_diverged: "Read diverged data, as `group diverged --export` does",
+        get_with "/snapshots" list_snapshots: "List the snapshots, the oldest of each group first",
+        post_with "/groups/{group}/snapshots" create_snapshot: "Take every volume of a group at one instant",
+        delete_with "/groups/{group}/snapshots/{snapshot}" delete_snapshot: "Delete a snapshot",
         get_with "/losses" losses: "What a promotion would give up, for each group that does not serve",
         post_with "/bulk/promote" promote_groups: "Promote many groups, and leave alone those that serve",
         post_with "/bulk/resume" resume_groups: "Let a held site's hosts back into many groups",
@@ -206,6 +209,26 @@ async fn set_group(
     body: Body<SetGroup>,
 ) -> Answer<OrderReceipt> {
     run_detached(resync::set_group(manager, name?.0, body?.0)).await
+}
+
+async fn list_snapshots(
+    State(manager): State<Manager>,
+    filter: Filter,
+) -> Answer<Vec<SnapshotView>> {
+    snapshots::list(&manager.state(), filter?.group.as_ref()).map(Json)
+}
+
+async fn create_snapshot(
+    Acting(manager): Acting,
+    group: NamePath,
+    body: Body<CreateSnapshot>,
+) -> Answer<SnapshotView> {
+    run_detached(snapshots::create(manager, group?.0, body?.0.name)).await
+}
+
+async fn delete_snapshot(Acting(manager): Acting, names: TwoNamePath) -> Answer<()> {
+    let Path((group, name)) = names?;
+    run_detached(snapshots::delete(manager, group, name)).await
 }
 
 async fn losses(State(manager): State<Manager>) -> Json<Vec<GroupLoss>> {

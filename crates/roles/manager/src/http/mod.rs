@@ -94,6 +94,7 @@ fn status_of(error: &Error) -> StatusCode {
         | NoSuchProcess(_)
         | NoSuchGateway(_)
         | NoSuchSeat { .. }
+        | NoSuchSnapshot { .. }
         | NoSuchHostSet(_)
         | NotInHostSet { .. }
         | UnheardHost(_)
@@ -125,6 +126,10 @@ fn status_of(error: &Error) -> StatusCode {
         | WrongSite { .. }
         | NowhereToGo { .. }
         | VolumeInUse { .. }
+        | SnapshotExists { .. }
+        | NothingToSnapshot(_)
+        | TooManySnapshots(_)
+        | SnapshotUnderWay { .. }
         | NodeNotEmpty { .. }
         | NodeKeepsDiverged { .. }
         | NodeKeepsUnsaved { .. }
@@ -170,6 +175,7 @@ fn status_of(error: &Error) -> StatusCode {
         | ResumeUnheard(_)
         | PreferencePending { .. }
         | NotCompared { .. }
+        | SnapshotNotTaken { .. }
         | NotInSync { .. } => StatusCode::SERVICE_UNAVAILABLE,
         DivergedUnreadable { .. } | Catalog(_) => StatusCode::INTERNAL_SERVER_ERROR,
     }

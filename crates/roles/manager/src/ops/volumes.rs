@@ -79,6 +79,7 @@ pub(crate) async fn delete(
     let plan = move |state: &State| {
         if !force {
             guests::require_unused(state, &planned)?;
+            super::snapshots::require_none_of(state, &planned)?;
         }
         let mut group = revise(state, &planned, |volume, revision| {
             volume.deleted_in.get_or_insert(revision);

@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, HashMap};
 
 use twinsite_api::Name;
 use twinsite_api::sync::wire::{GatewayOrder, NodeOrder, WitnessOrder};
-use twinsite_api::sync::{ExportChunk, Listing, OrderId, Upload};
+use twinsite_api::sync::{ExportChunk, Listing, OrderId, SnapshotNames, Upload};
 use twinsite_protocol::gateway::VolumeAddress;
 use twinsite_protocol::types::config::ConfigId;
 use twinsite_protocol::types::ids::{GroupId, Lane, NodeId, ShardIndex, VolumeId, WitnessId};
@@ -35,7 +35,8 @@ pub(crate) struct Orders {
     pub(super) nodes: HashMap<NodeId, NodeFeed>,
     /// The highest lane of any node that has been given an order.
     last_lane: Lane,
-    pub(super) gateways: Feed<(GroupId, VolumeId), GatewayOrder>,
+    /// An order that names no volume is about the group's snapshots.
+    pub(super) gateways: Feed<(GroupId, Option<VolumeId>), GatewayOrder>,
     /// An order that names no witness is for them all.
     pub(super) witnesses: Feed<GroupId, (Option<WitnessId>, WitnessOrder)>,
     /// A witness is sent the last known states unless it has applied more than this version.
@@ -77,6 +78,10 @@ impl Orders {
             self.tell(node, Subject::Group(group.id), NodeOrder::Layout(layout.clone()));
         }
         self.withdraw(group.id, &group.deleted_volumes);
+        if !group.snapshots.is_empty() {
+            self.gateways
+                .set((group.id, None), GatewayOrder::Snapshots(group.id, group.snapshot_names()));
+        }
     }
 
     /// Sends `volumes` to the gateways. Only a copy in service shows that the catalog has forgotten no
@@ -100,7 +105,7 @@ impl Orders {
                 true => GatewayOrder::Publish(volume.name.clone(), listing),
                 false => GatewayOrder::Refresh(volume.name.clone(), listing),
             };
-            self.gateways.set((group.id, id), order);
+            self.gateways.set((group.id, Some(id)), order);
         }
     }
 
@@ -125,6 +130,10 @@ impl Orders {
         }
         self.deleted.insert(group, volumes);
         self.withdraw(group, &tombstone.deleted_volumes);
+        if self.gateways.get(&(group, None)).is_some() {
+            let none = SnapshotNames { revision: u64::MAX, names: Vec::new() };
+            self.gateways.set((group, None), GatewayOrder::Snapshots(group, none));
+        }
         self.seen_serving.remove(&group);
         self.promotions.remove(&group);
         self.witnesses.set(group, (None, WitnessOrder::DeleteGroup(group)));
@@ -142,7 +151,7 @@ impl Orders {
 
     /// Stops listing a volume to the gateways that have yet to hear of it, and deletes nothing.
     pub(super) fn unlist(&mut self, group: GroupId, volume: VolumeId) {
-        self.gateways.remove(&(group, volume));
+        self.gateways.remove(&(group, Some(volume)));
     }
 
     /// The volumes that a deleted group's tombstone names. None if the group has no tombstone.
@@ -229,7 +238,7 @@ impl Orders {
     }
 
     /// The version of the latest order to a lane about one group.
-    pub(super) fn version_about(&self, node: NodeId, group: GroupId) -> u64 {
+    pub(crate) fn version_about(&self, node: NodeId, group: GroupId) -> u64 {
         self.nodes
             .get(&node.disk())
             .map_or(0, |feed| feed.version_of(&(node.lane(), Subject::Group(group))))
@@ -248,7 +257,7 @@ impl Orders {
 
     fn withdraw(&mut self, group: GroupId, volumes: &[(VolumeId, Name)]) {
         for (id, name) in volumes {
-            self.gateways.set((group, *id), GatewayOrder::Withdraw(name.clone(), group, *id));
+            self.gateways.set((group, Some(*id)), GatewayOrder::Withdraw(name.clone(), group, *id));
         }
     }
 }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use twinsite_api::sync::CopyUsage;
 use twinsite_api::sync::wire::Changes;
 use twinsite_protocol::types::ids::{GroupId, NodeId, ShardIndex, VolumeId};
+use twinsite_protocol::types::snapshot::{SNAPSHOTS_MAX, SnapshotId};
 use twinsite_protocol::util::tables::Map;
 
 use super::State;
@@ -16,12 +17,23 @@ pub(crate) struct Usage(Map<(NodeId, GroupId), Sizes>);
 
 struct Sizes {
     volumes: BTreeMap<VolumeId, u64>,
+    snapshots: BTreeMap<SnapshotId, u64>,
     total: u64,
+    is_freeing: bool,
 }
 
 impl Usage {
     pub(crate) fn of_copy(&self, node: NodeId, group: GroupId) -> u64 {
         self.0.get(&(node, group)).map_or(0, |sizes| sizes.total)
+    }
+
+    pub(crate) fn of_snapshots(&self, node: NodeId, group: GroupId) -> u64 {
+        let snapshots = self.0.get(&(node, group)).into_iter().flat_map(|it| it.snapshots.values());
+        snapshots.copied().fold(0, u64::saturating_add)
+    }
+
+    pub(crate) fn is_freeing(&self, disk: NodeId) -> bool {
+        self.0.iter().any(|((node, _), sizes)| sizes.is_freeing && node.disk() == disk)
     }
 
     pub(super) fn forget_node(&mut self, disk: NodeId) {
@@ -37,12 +49,14 @@ impl State {
     /// A lane is believed only about the volumes in its accepted statuses, whose size is bounded.
     pub(super) fn hear_usage(&mut self, node: NodeId, changes: Changes<CopyUsage>) {
         self.usage.forget_copies(node, &changes.gone);
-        for CopyUsage { group, volumes } in changes.changed {
+        for CopyUsage { group, volumes, snapshots, is_freeing } in changes.changed {
             let Some(copy) = self.reports.copy_at(node, group) else { continue };
             let capped = |(id, size): &(VolumeId, u64)| Some((*id, *volumes.get(id)?.min(size)));
             let volumes = BTreeMap::from_iter(copy.status.volumes.iter().filter_map(capped));
-            let total = volumes.values().copied().fold(0, u64::saturating_add);
-            self.usage.0.insert((node, group), Sizes { volumes, total });
+            let snapshots = BTreeMap::from_iter(snapshots.into_iter().take(SNAPSHOTS_MAX));
+            let total =
+                volumes.values().chain(snapshots.values()).copied().fold(0, u64::saturating_add);
+            self.usage.0.insert((node, group), Sizes { volumes, snapshots, total, is_freeing });
         }
     }
 
@@ -50,6 +64,13 @@ impl State {
     pub(crate) fn used_by_volume(&self, group: &Group, volume: &Volume) -> Option<u64> {
         let bytes = |sizes: &Sizes| sizes.volumes.get(&volume.spec.id).copied().unwrap_or(0);
         self.most_at_a_member(group.id, volume.spec.shard, bytes)
+    }
+
+    pub(crate) fn used_by_snapshot(&self, group: &Group, id: SnapshotId) -> u64 {
+        let bytes = |sizes: &Sizes| sizes.snapshots.get(&id).copied().unwrap_or(0);
+        let shards =
+            group.shards().filter_map(|shard| self.most_at_a_member(group.id, shard, bytes));
+        shards.fold(0, u64::saturating_add)
     }
 
     pub(crate) fn used_by_shard(&self, group: GroupId, shard: ShardIndex) -> u64 {

@@ -70,6 +70,24 @@ impl Client {
         self.post(&format!("groups/{group}/set"), &request, Some(CHANGE_TIMEOUT))
     }
 
+    /// Lists the snapshots of one group or of all, the oldest of each first.
+    pub fn snapshots(&self, group: Option<&Name>) -> Result<Vec<SnapshotView>, Error> {
+        self.get(&group.map_or("snapshots".into(), |group| format!("snapshots?group={group}")))
+    }
+
+    /// Returns once hosts can read the snapshot.
+    pub fn create_snapshot(&self, group: &Name, name: Name) -> Result<SnapshotView, Error> {
+        self.post(
+            &format!("groups/{group}/snapshots"),
+            &CreateSnapshot { name },
+            Some(CHANGE_TIMEOUT),
+        )
+    }
+
+    pub fn delete_snapshot(&self, group: &Name, name: &Name) -> Result<(), Error> {
+        self.delete(&format!("groups/{group}/snapshots/{name}"))
+    }
+
     /// Previews the promotion of each group that does not serve.
     pub fn losses(&self) -> Result<Vec<GroupLoss>, Error> {
         self.get("losses")

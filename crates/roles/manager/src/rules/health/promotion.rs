@@ -2,16 +2,25 @@
 
 use twinsite_api::admin::{Image, ImageKind, PromotionPlan, ShardPlan};
 use twinsite_protocol::types::ids::{NodeId, ShardIndex, Site};
-use twinsite_protocol::types::status::{ImageAge, PromotedImage, ReplicaState, Wait};
+use twinsite_protocol::types::status::{
+    ImageAge, PromotedImage, ReplicaState, ReplicaStatus, Wait,
+};
 
 use super::GroupHealth;
 use crate::clock;
+use crate::rules::snapshots;
 
 impl GroupHealth<'_> {
     /// Returns a plan for each site that could be promoted.
     pub(crate) fn promotions(&self) -> Vec<PromotionPlan> {
-        let plan =
-            |site| Some(PromotionPlan { site, shards: self.shard_plans(self.images(site)?) });
+        let plan = |site| {
+            let images = self.images(site)?;
+            let is_chosen =
+                |copy: &&ReplicaStatus| images.iter().any(|it| it.placement == copy.placement);
+            let chosen = Vec::from_iter(self.copies.iter().copied().filter(is_chosen));
+            let snapshots_given_up = snapshots::lacking_from(self.group, &chosen);
+            Some(PromotionPlan { site, shards: self.shard_plans(images), snapshots_given_up })
+        };
         Site::BOTH.into_iter().filter_map(plan).collect()
     }
 

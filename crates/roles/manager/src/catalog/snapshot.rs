@@ -1,0 +1,80 @@
+//! The catalog's records of a group's snapshots.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use twinsite_api::Name;
+use twinsite_api::sync::SnapshotNames;
+use twinsite_protocol::types::ids::ShardIndex;
+use twinsite_protocol::types::snapshot::{SnapshotId, SnapshotMark, SnapshotOrder, SnapshotOrders};
+use twinsite_protocol::types::time::WallTime;
+
+use super::{Group, Volume};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Snapshot {
+    pub name: Name,
+    pub order: SnapshotOrder,
+    pub ordered_at: WallTime,
+    /// The group's revision in which it was ordered.
+    pub ordered_in: u64,
+    /// Those that had volumes then.
+    pub shards: BTreeSet<ShardIndex>,
+    pub phase: Phase,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Phase {
+    Ordered,
+    /// Every shard has committed it, at this instant.
+    Taken(SnapshotId),
+    /// Its deletion was ordered in this revision. The record stays until no copy has the snapshot.
+    DeletedIn(u64),
+}
+
+impl Snapshot {
+    pub(crate) fn mark(&self) -> Option<SnapshotMark> {
+        let Phase::Taken(id) = self.phase else { return None };
+        Some(SnapshotMark { order: self.order, id })
+    }
+
+    pub(crate) fn is_deleted(&self) -> bool {
+        matches!(self.phase, Phase::DeletedIn(_))
+    }
+
+    pub(crate) fn has(&self, volume: &Volume) -> bool {
+        volume.created_in < self.ordered_in
+    }
+}
+
+impl Group {
+    /// Those that have not been deleted, the oldest first.
+    pub(crate) fn kept_snapshots(&self) -> impl Iterator<Item = &Snapshot> + Clone {
+        self.snapshots.iter().filter(|snapshot| !snapshot.is_deleted())
+    }
+
+    pub(crate) fn ordered_snapshot(&self) -> Option<&Snapshot> {
+        self.snapshots.iter().find(|snapshot| snapshot.phase == Phase::Ordered)
+    }
+
+    /// The revision must have been raised.
+    pub(crate) fn delete_snapshot(&mut self, order: SnapshotOrder) {
+        for snapshot in self.snapshots.iter_mut().filter(|it| it.order == order) {
+            snapshot.phase = Phase::DeletedIn(self.revision);
+        }
+    }
+
+    pub(super) fn snapshot_orders(&self) -> SnapshotOrders {
+        let deleted = self.snapshots.iter().filter(|it| it.is_deleted()).map(|it| it.order);
+        SnapshotOrders {
+            take: self.ordered_snapshot().map(|it| it.order),
+            deleted: deleted.collect(),
+        }
+    }
+
+    pub(crate) fn snapshot_names(&self) -> SnapshotNames {
+        let names = self.snapshots.iter().filter_map(|it| Some((it.name.clone(), it.mark()?.id)));
+        SnapshotNames { revision: self.revision, names: names.collect() }
+    }
+}

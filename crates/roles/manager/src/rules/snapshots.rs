@@ -1,0 +1,198 @@
+//! Brings the catalog's snapshots into line with those that the shards report, and chooses the one that
+//! gives way when a node runs out of space.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use twinsite_api::Name;
+use twinsite_api::admin::{SnapshotState, SnapshotView};
+use twinsite_api::words::size;
+use twinsite_protocol::types::ids::NodeId;
+use twinsite_protocol::types::snapshot::SnapshotMark;
+use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
+
+use super::revisions;
+use crate::catalog::{Group, Phase, Snapshot};
+use crate::clock;
+use crate::state::State;
+
+/// An order that has not been carried out after this long is withdrawn. Its command has failed by then.
+const ORDER_LIFE: Duration = Duration::from_secs(60);
+
+/// `status` warns once less than one part in so many of a disk is free.
+const WARNING_PARTS: u64 = 10;
+
+/// The copies that served in the group's present timeline when they last reported.
+fn serving<'a>(state: &'a State, group: &'a Group) -> Vec<&'a ReplicaStatus> {
+    let timeline = state.config(group.id).map(|config| config.id.timeline);
+    let is_current = |copy: &&ReplicaStatus| {
+        copy.state == ReplicaState::Serving
+            && copy.config.as_ref().map(|it| it.id.timeline) == timeline
+    };
+    state.reports.copies(group).map(|copy| copy.status).filter(is_current).collect()
+}
+
+/// Whether each of the snapshot's shards has it in one of these copies.
+fn is_whole_in(copies: &[&ReplicaStatus], snapshot: &Snapshot, mark: SnapshotMark) -> bool {
+    let holders = copies.iter().filter(|copy| copy.snapshots.contains(&mark));
+    snapshot.shards.is_subset(&holders.map(|copy| copy.placement.shard).collect())
+}
+
+/// The instant at which any shard has carried the order out.
+pub(crate) fn first_mark(
+    state: &State,
+    group: &Group,
+    snapshot: &Snapshot,
+) -> Option<SnapshotMark> {
+    let mut marks = serving(state, group).into_iter().flat_map(|copy| &copy.snapshots);
+    marks.find(|mark| mark.order == snapshot.order).copied()
+}
+
+/// Returns the group's next record, if the reports call for one.
+pub(super) fn follow(state: &State, group: &Group) -> Option<Group> {
+    let mut copies = state.reports.copies(group);
+    if group.snapshots.is_empty() && copies.all(|copy| copy.status.snapshots.is_empty()) {
+        return None;
+    }
+    let serving = serving(state, group);
+    let is_forgotten = |snapshot: &Snapshot| is_forgotten(state, group, snapshot);
+    let ordered = group.ordered_snapshot();
+    let taken = ordered.and_then(|it| {
+        first_mark(state, group, it).filter(|mark| is_whole_in(&serving, it, *mark))
+    });
+    let overdue = ordered.filter(|it| {
+        let is_heard = it.shards.is_subset(&serving.iter().map(|it| it.placement.shard).collect());
+        let age = Duration::from_millis(clock::wall_time().0.abs_diff(it.ordered_at.0));
+        taken.is_none() && is_heard && age > ORDER_LIFE
+    });
+    let unlisted = unlisted(group, &serving);
+    let is_news = taken.is_some() || overdue.is_some() || !unlisted.is_empty();
+    if !(is_news || group.snapshots.iter().any(is_forgotten))
+        || !revisions::is_current(state, group)
+    {
+        return None;
+    }
+    let mut next = revisions::raised(group);
+    overdue.into_iter().for_each(|snapshot| next.delete_snapshot(snapshot.order));
+    for snapshot in &mut next.snapshots {
+        if let Some(mark) = taken.filter(|mark| mark.order == snapshot.order) {
+            snapshot.phase = Phase::Taken(mark.id);
+        }
+    }
+    next.snapshots.retain(|snapshot| !is_forgotten(snapshot));
+    let ordered_in = next.revision;
+    next.snapshots.extend(unlisted.into_iter().map(|it| Snapshot { ordered_in, ..it }));
+    Some(next)
+}
+
+/// Whether every copy has been told of the snapshot's deletion, and none has it.
+fn is_forgotten(state: &State, group: &Group, snapshot: &Snapshot) -> bool {
+    let Phase::DeletedIn(revision) = snapshot.phase else { return false };
+    let copies = state.reports.copies(group).map(|copy| copy.status).filter(|copy| {
+        copy.layout_revision >= revision
+            && copy.state == ReplicaState::Serving
+            && copy.snapshots.iter().all(|mark| mark.order != snapshot.order)
+    });
+    copies.count() == group.holders().count()
+}
+
+/// Records for the snapshots that the shards have and the catalog has forgotten. Nodes know no names.
+fn unlisted(group: &Group, serving: &[&ReplicaStatus]) -> Vec<Snapshot> {
+    if !group.shards().all(|shard| serving.iter().any(|copy| copy.placement.shard == shard)) {
+        return Vec::new();
+    }
+    let mut known = BTreeSet::from_iter(group.snapshots.iter().map(|snapshot| snapshot.order));
+    let marks = serving.iter().flat_map(|copy| &copy.snapshots);
+    let record = |mark: &SnapshotMark| {
+        let holders = serving.iter().filter(|copy| copy.snapshots.contains(mark));
+        Snapshot {
+            name: format!("found-{:016x}", mark.order.0).parse().expect("the name is valid"),
+            order: mark.order,
+            ordered_at: Default::default(),
+            ordered_in: group.revision,
+            shards: holders.map(|copy| copy.placement.shard).collect(),
+            phase: Phase::Taken(mark.id),
+        }
+    };
+    marks.filter(|mark| known.insert(mark.order)).map(record).collect()
+}
+
+/// Whether a copy in service has the snapshot.
+pub(crate) fn is_served(state: &State, group: &Group, snapshot: &Snapshot) -> bool {
+    state.reports.copies(group).filter(|copy| copy.is_fresh(state.now)).any(|copy| {
+        copy.status.state == ReplicaState::Serving
+            && copy.status.snapshots.iter().any(|mark| mark.order == snapshot.order)
+    })
+}
+
+pub(crate) fn views(state: &State, group: &Group) -> Vec<SnapshotView> {
+    let serving = serving(state, group);
+    let is_lost = |snapshot: &Snapshot, mark| {
+        snapshot.shards.iter().any(|shard| {
+            let mut copies = serving.iter().filter(|it| it.placement.shard == *shard).peekable();
+            copies.peek().is_some() && copies.all(|copy| !copy.snapshots.contains(&mark))
+        })
+    };
+    let view = |snapshot: &Snapshot| SnapshotView {
+        name: snapshot.name.clone(),
+        group: group.name.clone(),
+        created: Some(snapshot.ordered_at).filter(|at| at.0 > 0).map(clock::rfc3339),
+        state: match snapshot.mark() {
+            None => SnapshotState::Creating,
+            Some(mark) if is_lost(snapshot, mark) => SnapshotState::GivenUp,
+            Some(_) => SnapshotState::Ready,
+        },
+        used_bytes: snapshot.mark().map_or(0, |mark| state.used_by_snapshot(group, mark.id)),
+    };
+    group.kept_snapshots().map(view).collect()
+}
+
+/// The snapshots that would be given up if these copies were promoted.
+pub(super) fn lacking_from(group: &Group, copies: &[&ReplicaStatus]) -> Vec<Name> {
+    let is_lacked = |it: &&Snapshot| it.mark().is_some_and(|mark| !is_whole_in(copies, it, mark));
+    group.snapshots.iter().filter(is_lacked).map(|snapshot| snapshot.name.clone()).collect()
+}
+
+/// The members' disks on which the group's snapshots hold data, with how much.
+fn held_on_disks(state: &State, group: &Group) -> impl Iterator<Item = (NodeId, u64)> {
+    let members = state.config(group.id).filter(|_| group.kept_snapshots().next().is_some());
+    let mut disks = BTreeMap::<NodeId, u64>::new();
+    for member in members.into_iter().flat_map(|config| &config.members) {
+        let held = disks.entry(member.node.disk()).or_default();
+        *held = held.saturating_add(state.usage.of_snapshots(member.node, group.id));
+    }
+    disks.into_iter().filter(|(disk, held)| *held > 0 && state.reports.hears(*disk, state.now))
+}
+
+pub(super) fn warnings(state: &State, group: &Group) -> impl Iterator<Item = String> {
+    let is_short = |(node, _): &(NodeId, u64)| {
+        state
+            .reports
+            .disk(*node)
+            .is_some_and(|it| it.free_bytes < it.capacity_bytes / WARNING_PARTS)
+    };
+    held_on_disks(state, group).filter(is_short).map(|(node, held)| {
+        format!(
+            "{} is short of space, and the group's snapshots hold {} there; the oldest are deleted \
+             once it has none free, so make room, or choose from `twinsite snapshot list`",
+            state.fleet.name(node),
+            size(held)
+        )
+    })
+}
+
+/// For each member's disk that has no space free and is freeing none, the group whose snapshots hold
+/// the most there.
+pub(crate) fn giving_way(state: &State) -> Vec<(NodeId, &Group)> {
+    let is_full = |node: NodeId| {
+        state.reports.disk(node).is_some_and(|disk| disk.free_bytes == 0)
+            && !state.usage.is_freeing(node)
+    };
+    let mut all = Vec::from_iter(state.wanted.groups().flat_map(|group| {
+        held_on_disks(state, group).filter(|(node, _)| is_full(*node)).map(move |it| (it, group))
+    }));
+    all.sort_by_key(|&((node, held), _)| (node, Reverse(held)));
+    all.dedup_by_key(|((node, _), _)| *node);
+    all.into_iter().map(|((node, _), group)| (node, group)).collect()
+}

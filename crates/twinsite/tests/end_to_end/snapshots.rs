@@ -1,0 +1,189 @@
+//! Snapshots are instants of a whole group, and the same at both sites whatever has happened since.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use crate::harness::nbd::{Failure, TRIM};
+use crate::harness::{Expect, KIB, Lab, MIB, SITES, eventually, noise};
+
+const EPERM: u32 = 1;
+
+fn take(lab: &Lab, name: &str) {
+    lab.admin(&format!("snapshot create {name} --group g")).succeeds();
+}
+
+/// The name and one field of each snapshot.
+fn listed(lab: &Lab, field: &str) -> Vec<String> {
+    let snapshots = lab.report("snapshot list")["snapshots"].as_array().unwrap().clone();
+    snapshots.iter().map(|it| format!("{} {}", it["name"], it[field]).replace('"', "")).collect()
+}
+
+/// Writes to `v` at site a, and returns all that it then holds.
+fn rewrite(lab: &Lab, image: &[u8], seed: u64, at: u64, len: u64) -> Vec<u8> {
+    let (mut image, data) = (image.to_vec(), noise(seed, len));
+    lab.connect("a", "v").write(at, &data).unwrap();
+    image[at as usize..(at + len) as usize].copy_from_slice(&data);
+    image
+}
+
+#[test]
+fn snapshots_from_a_split_reach_the_other_site_and_a_new_disk_as_differences() {
+    let lab = Lab::with_volume("16MiB");
+    let first = rewrite(&lab, &vec![0; 16 << 20], 1, 0, 16 * MIB);
+    take(&lab, "first");
+    lab.split(&[("g", "a")]);
+    let gone = rewrite(&lab, &first, 2, MIB, MIB);
+    take(&lab, "gone");
+    let second = rewrite(&lab, &gone, 3, 4 * MIB + 512, MIB);
+    take(&lab, "second");
+    lab.admin("snapshot delete gone --group g").succeeds();
+    let now = rewrite(&lab, &second, 4, 4 * MIB, 512 * KIB);
+    let expect_all_at = |site| {
+        for (export, image) in [("v@first", &first), ("v@second", &second), ("v", &now)] {
+            lab.expect_contents(site, export, image);
+        }
+    };
+    let crossed = || {
+        let stats: serde_json::Value =
+            serde_json::from_str(&lab.control("link-stats --json").succeeds()).unwrap();
+        stats["a_to_b_bytes"].as_u64().unwrap() + stats["b_to_a_bytes"].as_u64().unwrap()
+    };
+
+    let before = crossed();
+    lab.control("heal").succeeds();
+    lab.wait_in_sync();
+    assert!(crossed() - before < 4 * MIB);
+    lab.control("kill a-node-0").succeeds();
+    lab.wait_alone_at("g", "b");
+    expect_all_at("b");
+
+    let before = crossed();
+    lab.control("wipe a-node-0").succeeds();
+    lab.control("start a-node-0").succeeds();
+    lab.wait_in_sync();
+    assert!(crossed() - before < 21 * MIB);
+    assert_eq!(lab.report("group verify g")["blocks_different"], 0);
+    lab.control("kill b-node-0").succeeds();
+    lab.wait_alone_at("g", "a");
+    expect_all_at("a");
+    let held = [format!("first {}", 2 * MIB + 4 * KIB), format!("second {}", 512 * KIB)];
+    eventually("the space of each is listed", || listed(&lab, "used_bytes") == held);
+}
+
+#[test]
+fn a_snapshot_is_one_instant_in_all_shards() {
+    let lab = Lab::up("--nodes-per-site 2");
+    lab.admin("group create g --prefer a --shards 2").succeeds();
+    let volumes = ["v0", "v1", "v2", "v3"];
+    for volume in volumes {
+        lab.admin(&format!("volume create {volume} --group g --size 1MiB")).succeeds();
+    }
+    let (mut hosts, done) =
+        (volumes.map(|volume| lab.connect("a", volume)), AtomicBool::new(false));
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            for count in (1_u64..).take_while(|_| !done.load(Relaxed)) {
+                let sector = count.to_le_bytes().repeat(64);
+                hosts.iter_mut().for_each(|host| host.write(0, &sector).unwrap());
+            }
+        });
+        let taken = scope.spawn(|| (0..10).for_each(|it| take(&lab, &format!("s{it}")))).join();
+        done.store(true, Relaxed);
+        taken.unwrap();
+    });
+    let mut last = 0;
+    for number in 0..10 {
+        let [counts, at_b] = SITES.map(|site| {
+            volumes.map(|volume| {
+                let sector =
+                    lab.connect(site, &format!("{volume}@s{number}")).read(0, 512).unwrap();
+                u64::from_le_bytes(*sector.first_chunk().unwrap())
+            })
+        });
+        assert_eq!(counts, at_b);
+        assert!(counts.iter().rev().is_sorted() && counts[0] <= counts[3] + 1, "{counts:?}");
+        last = counts[3];
+    }
+    assert!(last > 0);
+}
+
+#[test]
+fn a_snapshot_is_read_only_and_every_mistake_is_explained() {
+    let lab = Lab::with_volume("1MiB");
+    let image = lab.fill("a", "v", 0, MIB);
+    take(&lab, "s");
+    lab.admin("volume grow v --size 2MiB").succeeds();
+    lab.admin("volume create new --group g --size 1MiB").succeeds();
+    lab.run("nbdinfo", &format!("--is read-only {}", lab.uri("b", "v@s"))).succeeds();
+    lab.run("qemu-img", &format!("convert -f raw {} copy.raw", lab.uri("b", "v@s"))).succeeds();
+    assert!(std::fs::read(lab.path("copy.raw")).unwrap() == image);
+    let mut host = lab.connect("a", "v@s");
+    assert_eq!(host.write(0, &[1; 512]), Err(Failure::Refused(EPERM)));
+    assert_eq!(host.call(TRIM, 0, 512, &[]).map(drop), Err(Failure::Refused(EPERM)));
+
+    for (export, words) in [("v@other", "no such snapshot"), ("new@s", "newer than the snapshot")] {
+        lab.run("qemu-img", &format!("info {}", lab.uri("a", export))).fails_saying(words);
+    }
+    lab.admin("group create empty --prefer a").succeeds();
+    for (command, words) in [
+        ("snapshot create s --group g", "already has a snapshot s"),
+        ("snapshot create a@b --group g", "not a valid name"),
+        ("snapshot create s --group empty", "has no volumes"),
+        ("snapshot delete other --group g", "has no snapshot other"),
+        ("volume delete v", "add --force"),
+    ] {
+        lab.admin(command).fails_saying(words);
+    }
+    lab.admin("volume delete new").succeeds();
+
+    lab.admin("snapshot delete s --group g").succeeds();
+    take(&lab, "s");
+    assert!(host.read(0, 512).is_err(), "the name has passed to another snapshot");
+    drop(host);
+    lab.admin("volume delete v").fails_saying("1 snapshot(s) of group g have it");
+    lab.admin("volume delete v --force").succeeds();
+    lab.admin("group delete g").succeeds();
+}
+
+#[test]
+fn a_promotion_keeps_the_snapshots_from_before_the_split_and_lists_the_others() {
+    let lab = Lab::with_volume("1MiB");
+    let early = lab.fill("a", "v", 0, MIB);
+    take(&lab, "early");
+    lab.split(&[("g", "a")]);
+    rewrite(&lab, &early, 1, 0, 64 * KIB);
+    take(&lab, "late");
+    lab.control("kill a-node-0").succeeds();
+    eventually("the preview names the snapshot", || {
+        let preview = lab.admin("group promote g --site b").output().unwrap().stdout;
+        String::from_utf8_lossy(&preview).contains("these snapshots are given up: late")
+    });
+    lab.admin("group promote g --site b --accept-data-loss").succeeds();
+    assert_eq!(listed(&lab, "state"), ["early ready", "late given-up"]);
+    lab.expect_contents("b", "v@early", &early);
+
+    lab.control("heal").succeeds();
+    lab.control("start a-node-0").succeeds();
+    lab.wait_in_sync();
+    lab.expect_contents("a", "v@early", &early);
+    assert!(lab.try_connect("a", "v@late").is_err());
+}
+
+/// b-node-0 has a disk of 256 MiB, of which about 90 are free for data.
+#[test]
+fn the_oldest_snapshot_gives_way_when_a_node_runs_out_of_space() {
+    let lab = Lab::with_volume("32MiB");
+    lab.control("disk-fault b-node-0 small").succeeds();
+    let mut image = rewrite(&lab, &vec![0; 32 << 20], 1, 0, 32 * MIB);
+    take(&lab, "old");
+    image = rewrite(&lab, &image, 2, 0, 32 * MIB);
+    take(&lab, "new");
+    rewrite(&lab, &image, 3, 0, 8 * MIB);
+    lab.expect_status_says(&["b-node-0 is short of space"]);
+    assert_eq!(listed(&lab, "state"), ["old ready", "new ready"]);
+
+    rewrite(&lab, &image, 4, 8 * MIB, 20 * MIB);
+    eventually("the oldest has given way", || listed(&lab, "state") == ["new ready"]);
+    assert!(lab.admin("events").succeeds().contains("snapshot old deleted, because b-node-0"));
+    eventually("its space is free", || lab.stored_bytes("b-node-0") < 70 * MIB);
+    lab.expect_contents("b", "v@new", &image);
+}
