@@ -116,6 +116,8 @@ scenarios! {
     fenced_writers_two_copies_tcp,
     fences_outlive_promotion_socket,
     fences_outlive_promotion_tcp,
+    snapshots_outlive_each_site,
+    soak_with_snapshots,
     soak,
     soak_two_copies,
     soak_two_witnesses,

@@ -190,6 +190,15 @@ pub struct Image {
     pub volumes: Vec<Values>,
 }
 
+/// One reading of a snapshot. Its image's `quiet_since` is when the snapshot was asked for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SnapshotImage {
+    pub name: String,
+    /// When the command returned.
+    pub taken_by: Time,
+    pub image: Image,
+}
+
 /// What `status --json` said of one group.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Sample {
@@ -289,6 +298,8 @@ pub struct History {
     pub accepted_losses: Vec<AcceptedLoss>,
     #[serde(default)]
     pub fences: Vec<Fence>,
+    #[serde(default)]
+    pub snapshots: Vec<SnapshotImage>,
 }
 
 impl History {

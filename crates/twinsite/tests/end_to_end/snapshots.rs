@@ -17,6 +17,15 @@ fn listed(lab: &Lab, field: &str) -> Vec<String> {
     snapshots.iter().map(|it| format!("{} {}", it["name"], it[field]).replace('"', "")).collect()
 }
 
+/// The offset and the length of each run that has been written since `older`.
+fn dirty(lab: &Lab, site: &str, export: &str, older: &str) -> Vec<(u64, u64)> {
+    let args = format!("--json --map=qemu:dirty-bitmap:{older} {}", lab.uri(site, export));
+    let runs: Vec<serde_json::Value> =
+        serde_json::from_str(&lab.run("nbdinfo", &args).succeeds()).unwrap();
+    let dirty = runs.iter().filter(|run| run["type"] == 1);
+    dirty.map(|run| (run["offset"].as_u64().unwrap(), run["length"].as_u64().unwrap())).collect()
+}
+
 /// Writes to `v` at site a, and returns all that it then holds.
 fn rewrite(lab: &Lab, image: &[u8], seed: u64, at: u64, len: u64) -> Vec<u8> {
     let (mut image, data) = (image.to_vec(), noise(seed, len));
@@ -41,6 +50,7 @@ fn snapshots_from_a_split_reach_the_other_site_and_a_new_disk_as_differences() {
         for (export, image) in [("v@first", &first), ("v@second", &second), ("v", &now)] {
             lab.expect_contents(site, export, image);
         }
+        assert_eq!(dirty(&lab, site, "v@second", "first"), [(MIB, MIB), (4 * MIB, MIB + 4 * KIB)]);
     };
     let crossed = || {
         let stats: serde_json::Value =
@@ -67,6 +77,27 @@ fn snapshots_from_a_split_reach_the_other_site_and_a_new_disk_as_differences() {
     expect_all_at("a");
     let held = [format!("first {}", 2 * MIB + 4 * KIB), format!("second {}", 512 * KIB)];
     eventually("the space of each is listed", || listed(&lab, "used_bytes") == held);
+}
+
+#[test]
+fn a_dirty_bitmap_marks_exactly_the_blocks_written_or_trimmed_since_an_older_snapshot() {
+    let lab = Lab::with_volume("1TiB");
+    let (mut host, far) = (lab.connect("a", "v"), 900 << 30);
+    host.write(0, &noise(1, MIB)).unwrap();
+    take(&lab, "one");
+    host.write(far + 512, &[1; 512]).unwrap();
+    take(&lab, "two");
+    host.call(TRIM, 8 * KIB, 8 << 10, &[]).unwrap();
+    take(&lab, "three");
+    host.write(MIB, &[2; 512]).unwrap();
+    let (trimmed, written) = ((8 * KIB, 8 * KIB), (far, 4 * KIB));
+    for site in SITES {
+        assert_eq!(dirty(&lab, site, "v@two", "one"), [written]);
+        assert_eq!(dirty(&lab, site, "v@three", "two"), [trimmed]);
+        assert_eq!(dirty(&lab, site, "v@three", "one"), [trimmed, written]);
+    }
+    let offered = lab.run("nbdinfo", &lab.uri("a", "v@two")).succeeds();
+    assert_eq!(offered.matches("qemu:dirty-bitmap:").count(), 1, "{offered}");
 }
 
 #[test]

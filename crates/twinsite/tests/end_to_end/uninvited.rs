@@ -112,6 +112,22 @@ fn a_gateway_serves_only_what_is_attached() {
         .fails_saying("not attached");
 }
 
+#[test]
+fn a_snapshot_is_served_only_to_whom_its_volume_is_attached() {
+    let lab = Lab::with_volume("1MiB");
+    let (gateway, data) = (lab.gateway("a"), lab.fill("a", "v", 0, MIB));
+    lab.admin("snapshot create s --group g").succeeds();
+    harden_gateway(&lab, &format!("nbd = '{gateway}'"));
+    eventually("the gateway listens", || Connection::greeted(&gateway).is_ok());
+    lab.run("qemu-img", &format!("info nbd://{gateway}/v@s")).fails_saying("not attached");
+
+    lab.admin("volume attach v --host a-gateway-0").succeeds();
+    let mut host = lab.connect("a", "v@s");
+    assert!(host.read(0, MIB).unwrap() == data);
+    lab.admin("volume detach v --host a-gateway-0").succeeds();
+    assert_eq!(host.read(0, 4 * KIB), Err(Failure::Refused(EIO)));
+}
+
 /// The host would turn to this gateway only once the other site is lost.
 #[test]
 fn a_gateway_for_hosts_with_certificates_reports_a_broken_path_before_one_comes() {

@@ -1,5 +1,5 @@
 //! Whole copies: each holds every acknowledged write (P1), is closed under write order (P4), and
-//! equals the other site's.
+//! equals the other site's. A snapshot must do the same as of when it was taken (P11).
 //!
 //! The first two ask the same question with different horizons: is any write missing that was
 //! acknowledged before the image was read, or before the newest write in the image was issued?
@@ -7,7 +7,7 @@
 use std::collections::HashMap;
 
 use super::{GroupRecord, Promise, Violation};
-use crate::history::{Image, Op, Time, Value, Values, VolumeId};
+use crate::history::{Image, Op, SnapshotImage, Time, Value, Values, VolumeId};
 
 type Writes<'h> = HashMap<Value, &'h Op>;
 
@@ -20,8 +20,7 @@ pub(super) fn check(record: &GroupRecord) -> Vec<Violation> {
         if let Some(gap) = missing(record, &writes, image, image.quiet_since) {
             found.push(Violation::of(Promise::Durable, format!("{title} lacks {gap}")));
         }
-        let held = image.volumes.iter().flat_map(Values::iter).filter_map(|v| writes.get(&v));
-        if let Some(newest) = held.max_by_key(|write| write.start)
+        if let Some(newest) = newest(&writes, image)
             && let Some(gap) = missing(record, &writes, image, newest.start)
         {
             let evidence = format!("{title} holds {newest} but lacks {gap}");
@@ -30,7 +29,35 @@ pub(super) fn check(record: &GroupRecord) -> Vec<Violation> {
         let twins = record.images[..index].iter().filter(|i| i.quiet_since == image.quiet_since);
         found.extend(twins.filter_map(|twin| difference(record, twin, image)));
     }
+    for snapshot in &record.snapshots {
+        let SnapshotImage { name, image: Image { site, .. }, .. } = snapshot;
+        let evidence =
+            flaw(record, &writes, snapshot).map(|it| format!("snapshot {name} at {site} {it}"));
+        found.extend(evidence.map(|it| Violation::of(Promise::SnapshotsAreInstants, it)));
+    }
     found
+}
+
+fn newest<'h>(writes: &Writes<'h>, image: &Image) -> Option<&'h Op> {
+    let held = image.volumes.iter().flat_map(Values::iter).filter_map(|value| writes.get(&value));
+    held.max_by_key(|write| write.start).copied()
+}
+
+fn flaw(record: &GroupRecord, writes: &Writes, snapshot: &SnapshotImage) -> Option<String> {
+    let SnapshotImage { name, taken_by, image } = snapshot;
+    if image.volumes.iter().flat_map(Values::iter).any(|value| value == Value::Garbage) {
+        return Some("holds what was never written".into());
+    }
+    let newest = newest(writes, image);
+    if let Some(late) = newest.filter(|write| write.start > *taken_by) {
+        return Some(format!("holds {late}, which was sent after it had been taken"));
+    }
+    let horizon = newest.map_or(Time::ZERO, |write| write.start).max(image.quiet_since);
+    if let Some(gap) = missing(record, writes, image, horizon) {
+        return Some(format!("is no older than {horizon:.4?} but lacks {gap}"));
+    }
+    let first = record.snapshots.iter().find(|it| it.name == *name)?;
+    difference(record, &first.image, image).map(|it| format!("has changed: {}", it.evidence))
 }
 
 /// Describes a write acknowledged before `horizon` whose sector in `image` holds something older.

@@ -12,7 +12,7 @@ use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
 
-use crate::history::{Duty, Group, History, Image, Op, Sample, Time, VolumeId};
+use crate::history::{Duty, Group, History, Image, Op, Sample, SnapshotImage, Time, VolumeId};
 
 /// No request may wait longer, and no arbitration may stall writes longer (P6).
 pub const PROMISED_STALL: Duration = Duration::from_secs(10);
@@ -32,6 +32,7 @@ pub enum Promise {
     StaleSiteIsFenced,
     NoWrongAnswer,
     FencedMeansFenced,
+    SnapshotsAreInstants,
     FailedWriteStaysBehind,
     EveryRequestAnswered,
     IdenticalCopies,
@@ -51,6 +52,7 @@ impl fmt::Display for Promise {
             Promise::StaleSiteIsFenced => "P8 a stale site serves nothing",
             Promise::NoWrongAnswer => "P9 no wrong answer",
             Promise::FencedMeansFenced => "P10 fenced means fenced",
+            Promise::SnapshotsAreInstants => "P11 snapshots are instants",
             Promise::FailedWriteStaysBehind => "a failed write never lands on a later one",
             Promise::EveryRequestAnswered => "every request is answered within 10 s",
             Promise::IdenticalCopies => "the copies end up identical",
@@ -127,6 +129,7 @@ struct GroupRecord<'h> {
     /// In the order they ended.
     ops: Vec<&'h Op>,
     images: Vec<&'h Image>,
+    snapshots: Vec<&'h SnapshotImage>,
     samples: Vec<&'h Sample>,
     duties: Vec<&'h Duty>,
     accepted_losses: Vec<&'h Range<Time>>,
@@ -139,6 +142,7 @@ impl<'h> GroupRecord<'h> {
             group,
             ops: Vec::new(),
             images: Vec::new(),
+            snapshots: Vec::new(),
             samples: Vec::new(),
             duties: Vec::new(),
             accepted_losses: Vec::new(),
@@ -148,6 +152,7 @@ impl<'h> GroupRecord<'h> {
             records[history.volumes[op.volume.0].group.0].ops.push(op);
         }
         history.images.iter().for_each(|image| records[image.group.0].images.push(image));
+        history.snapshots.iter().for_each(|it| records[it.image.group.0].snapshots.push(it));
         history.samples.iter().for_each(|sample| records[sample.group.0].samples.push(sample));
         history.duties.iter().for_each(|duty| records[duty.group.0].duties.push(duty));
         for loss in &history.accepted_losses {

@@ -87,6 +87,14 @@ impl Story {
         self
     }
 
+    /// The last image was read from the snapshot that was taken during `span`.
+    fn of_snapshot(mut self, span: Range<u64>) -> Self {
+        let Range { start: quiet_since, end: taken_by } = secs(span);
+        let image = Image { quiet_since, ..self.0.images.pop().unwrap() };
+        self.0.snapshots.push(SnapshotImage { name: "s".into(), taken_by, image });
+        self
+    }
+
     fn status(mut self, state: State, writes: Option<u64>, time: u64) -> Self {
         let at_risk = writes.map(|writes| AtRisk { writes, bytes: writes * 512 });
         self.0.samples.push(Sample { group: GROUP, during: secs(time..time), state, at_risk });
@@ -119,6 +127,26 @@ impl Story {
     #[track_caller]
     fn passes(self) {
         self.breaks(&[]);
+    }
+}
+
+#[test]
+fn a_snapshot_that_is_early_late_torn_wrong_or_changing() {
+    let taken = |values: [Value; 2], span| {
+        let story = story_of(&["v", "w"]).write(A, data(1), 2..3).write(A, data(2), 5..6);
+        story.on_second_volume().image(A, &values, 9).of_snapshot(span)
+    };
+    for values in [[Zeros, Zeros], [data(1), Zeros], [data(1), data(2)]] {
+        taken(values, 1..7).image(B, &values, 9).of_snapshot(1..7).passes();
+    }
+    for story in [
+        taken([Zeros, Zeros], 4..7),
+        taken([data(1), data(2)], 1..4),
+        taken([Zeros, data(2)], 1..7),
+        taken([Zeros, Garbage], 1..7),
+        taken([Zeros, Zeros], 1..7).image(B, &[data(1), Zeros], 9).of_snapshot(1..7),
+    ] {
+        story.breaks(&[SnapshotsAreInstants]);
     }
 }
 

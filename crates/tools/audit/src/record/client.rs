@@ -25,6 +25,8 @@ pub struct Client<'r> {
     volume: VolumeId,
     connection: Option<(Connection, Time)>,
     requests_sent: u64,
+    /// What it reads of a snapshot says nothing about the volume now, and joins the record as an image.
+    reads_snapshot: bool,
 }
 
 /// A request that has been sent. It joins the record when its answer is collected.
@@ -45,12 +47,26 @@ struct Pending {
 impl<'r> Client<'r> {
     pub fn new(recorder: &'r Recorder, site: Site, volume: VolumeId) -> Self {
         let route = Route::over_tcp(recorder.volume(volume).name.clone());
-        Client { recorder, site, guest: None, route, volume, connection: None, requests_sent: 0 }
+        Client {
+            recorder,
+            site,
+            guest: None,
+            route,
+            volume,
+            connection: None,
+            requests_sent: 0,
+            reads_snapshot: false,
+        }
     }
 
     /// Records its requests as those of `guest`.
     pub fn of_guest(self, guest: GuestId, route: Route) -> Self {
         Client { guest: Some(guest), route, ..self }
+    }
+
+    pub(super) fn of_snapshot(self, name: &str) -> Self {
+        let export = format!("{}@{name}", self.recorder.volume(self.volume).name);
+        Client { route: Route::over_tcp(export), reads_snapshot: true, ..self }
     }
 
     pub fn is_connected(&self) -> bool {
@@ -148,7 +164,9 @@ impl<'r> Client<'r> {
             Some(value) => Action::Write(value),
             None => Action::Read(seen.clone().unwrap_or_default()),
         };
-        recorder.add(Op { site, guest, volume, sectors, action, start, end, outcome });
+        if !self.reads_snapshot {
+            recorder.add(Op { site, guest, volume, sectors, action, start, end, outcome });
+        }
         seen
     }
 }

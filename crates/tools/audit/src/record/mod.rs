@@ -6,6 +6,7 @@ mod load;
 mod nbd;
 mod route;
 mod sector;
+mod snapshot;
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -23,6 +24,7 @@ pub use self::load::{BUSY_SECTORS, Load, Pattern};
 pub use self::route::Route;
 use self::sector::Place;
 pub use self::sector::SECTOR;
+pub use self::snapshot::Snapshot;
 use crate::history::{
     Group, GroupId, History, Image, Op, Run, Site, Time, Values, Volume, VolumeId, WriteId,
 };

@@ -11,6 +11,7 @@ mod rollback;
 mod rot;
 mod runner;
 mod scale;
+mod snapshots;
 mod soak;
 mod two_faults;
 mod witness;
@@ -162,6 +163,8 @@ pub const ALL: &[Scenario] = &[
         fences::fences_outlive_promotion(it, Socket)
     }),
     Scenario::new("fences_outlive_promotion_tcp", |it| fences::fences_outlive_promotion(it, Tcp)),
+    scenario!(snapshots::snapshots_outlive_each_site).on(TWO_SHARDS),
+    scenario!(snapshots::soak_with_snapshots).on(TWO_SHARDS),
     scenario!(soak::soak),
     Scenario::new("soak_two_copies", soak::soak).on(TWO_COPIES),
     Scenario::new("soak_two_witnesses", soak::soak).on(TWO_WITNESSES),

@@ -62,7 +62,7 @@ pub(super) fn soak_with_amnesia(stage: &mut Stage) -> Result<()> {
     Ok(())
 }
 
-fn episodes(stage: &Stage, rng: &mut StdRng, episodes: usize) -> Result<()> {
+pub(super) fn episodes(stage: &Stage, rng: &mut StdRng, episodes: usize) -> Result<()> {
     let names: Vec<_> = stage.lab.processes()?.into_iter().map(|process| process.name).collect();
     let witnesses = stage.lab.named("witness")?;
     for _ in 0..episodes {
