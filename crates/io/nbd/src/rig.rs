@@ -111,7 +111,7 @@ pub struct Reply {
 
 impl Reply {
     pub fn waited(&self) -> Duration {
-        self.ticket.as_ref().map_or(Duration::ZERO, Ticket::waited)
+        self.ticket.as_ref().map_or(Duration::ZERO, |it| it.waiting_since().elapsed())
     }
 
     pub fn send(mut self, result: Result<Answer, Failure>) {

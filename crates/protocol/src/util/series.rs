@@ -3,8 +3,11 @@
 use std::collections::VecDeque;
 use std::ops::{Index, IndexMut};
 
-/// A table may keep so many vacant entries, beyond one for each that is in use.
-const SLACK: usize = 16;
+/// A table may keep so many entries, beyond four for each that is in use.
+const SLACK: usize = 64;
+
+/// The room that an empty table keeps.
+const KEPT: usize = 16;
 
 /// A sorted map. A key is found without a search if the keys after it have been consecutive, and the
 /// entries of a burst lie together in memory.
@@ -12,11 +15,14 @@ pub struct Series<K, V> {
     /// The first is never vacant.
     entries: VecDeque<(K, Option<V>)>,
     len: usize,
+    /// The last entry's key, and how many entries up to that have consecutive keys.
+    last: u64,
+    run: usize,
 }
 
 impl<K, V> Default for Series<K, V> {
     fn default() -> Self {
-        Series { entries: VecDeque::new(), len: 0 }
+        Series { entries: VecDeque::new(), len: 0, last: 0, run: 0 }
     }
 }
 
@@ -29,13 +35,19 @@ impl<K: Copy + Into<u64>, V> Series<K, V> {
         self.len == 0
     }
 
+    #[inline]
     fn find(&self, key: K) -> Result<usize, usize> {
         let (key, end) = (key.into(), self.entries.len());
-        let age = self.entries.back().and_then(|last| last.0.into().checked_sub(key)).ok_or(end)?;
-        match (end - 1).checked_sub(age as usize) {
-            Some(guess) if self.entries[guess].0.into() == key => Ok(guess),
-            _ => self.entries.binary_search_by_key(&key, |it| it.0.into()),
+        match self.last.checked_sub(key) {
+            None => Err(end),
+            Some(age) if age < self.run as u64 => Ok(end - 1 - age as usize),
+            Some(_) => self.search(key),
         }
+    }
+
+    #[cold]
+    fn search(&self, key: u64) -> Result<usize, usize> {
+        self.entries.binary_search_by_key(&key, |it| it.0.into())
     }
 
     pub fn get(&self, key: &K) -> Option<&V> {
@@ -52,12 +64,23 @@ impl<K: Copy + Into<u64>, V> Series<K, V> {
         let is_new = match self.find(key) {
             Ok(at) => self.entries[at].1.replace(value).is_none(),
             Err(at) => {
-                self.entries.insert(at, (key, Some(value)));
+                self.add(at, key, value);
                 true
             }
         };
         self.len += usize::from(is_new);
         is_new
+    }
+
+    fn add(&mut self, at: usize, key: K, value: V) {
+        if at == self.entries.len() {
+            let follows = self.last.checked_add(1) == Some(key.into());
+            (self.last, self.run) = (key.into(), if follows { self.run + 1 } else { 1 });
+            self.entries.push_back((key, Some(value)));
+        } else {
+            self.entries.insert(at, (key, Some(value)));
+            self.run = self.run.min(self.entries.len() - 1 - at);
+        }
     }
 
     pub fn remove(&mut self, key: &K) -> Option<V> {
@@ -66,13 +89,23 @@ impl<K: Copy + Into<u64>, V> Series<K, V> {
         self.len -= 1;
         if self.len == 0 {
             self.entries.clear();
-            self.entries.shrink_to(SLACK);
+            self.entries.shrink_to(KEPT);
+        } else if at == 0 {
+            while self.entries.pop_front_if(|it| it.1.is_none()).is_some() {}
         }
-        while self.entries.pop_front_if(|it| it.1.is_none()).is_some() {}
-        if self.entries.len() > 2 * self.len + SLACK {
-            self.entries.retain(|it| it.1.is_some());
+        if self.entries.len() > 4 * self.len + SLACK {
+            self.drop_old_vacancies();
         }
+        self.run = self.run.min(self.entries.len());
         Some(value)
+    }
+
+    /// The newest stay, so that only a straggler has to be searched for.
+    fn drop_old_vacancies(&mut self) {
+        let kept = 2 * self.len + SLACK / 2;
+        let mut ages = (0..self.entries.len()).rev();
+        self.entries.retain(|it| ages.next() < Some(kept) || it.1.is_some());
+        self.run = self.run.min(kept);
     }
 
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = (&K, &V)> {
@@ -115,10 +148,22 @@ mod tests {
                 false => assert_eq!(series.remove(&key), tree.remove(&key)),
             }
             assert_eq!((series.get(&key), series.len()), (tree.get(&key), tree.len()));
-            assert!(series.entries.len() <= 2 * series.len + SLACK);
+            assert!(series.entries.len() <= 4 * series.len + SLACK);
         }
         assert!(series.iter().eq(&tree));
         tree.keys().rev().for_each(|key| assert!(series.remove(key).is_some()));
-        assert!(series.is_empty() && series.entries.capacity() <= SLACK);
+        assert!(series.is_empty() && series.entries.capacity() <= KEPT);
+    }
+
+    #[test]
+    fn a_straggler_costs_the_others_no_search() {
+        let mut series = Series::default();
+        for key in 0..10_000u64 {
+            series.insert(key, ());
+            if key > 20 {
+                assert!(series.remove(&(key - 20)).is_some() && series.run >= 20);
+            }
+        }
+        assert!(series.get(&0).is_some() && series.entries.len() <= 4 * 21 + SLACK);
     }
 }

@@ -178,9 +178,8 @@ impl Outbox {
 
     /// Writes as many replies as the socket takes.
     pub(super) fn deliver(&mut self, stream: &mut Stream) -> io::Result<()> {
-        let now = Instant::now();
         if let Some((batch, transfer)) = self.blocked.as_deref_mut() {
-            let before = stream.progress();
+            let (now, before) = (Instant::now(), stream.progress());
             if !stream.is_writable() || !batch.frames.write_to(stream)? {
                 if stream.progress() > before {
                     transfer.note_progress(now);
@@ -195,13 +194,14 @@ impl Outbox {
         }
         if !self.posted.frames.is_empty() {
             if stream.socket.is_tcp() {
-                self.sightings.note_sending(now, stream.socket.sent());
+                self.sightings.note_sending(Instant::now(), stream.socket.sent());
             }
             if self.posted.frames.write_to(stream)? {
                 self.in_flight.remove(mem::take(&mut self.posted.load));
                 self.posted.buffered = 0;
             } else {
-                self.blocked = Some(Box::new((mem::take(&mut self.posted), Transfer::new(now))));
+                self.blocked =
+                    Some(Box::new((mem::take(&mut self.posted), Transfer::new(Instant::now()))));
             }
         }
         self.count_unread();

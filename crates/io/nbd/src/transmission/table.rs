@@ -52,10 +52,10 @@ pub struct Ticket {
 }
 
 impl Ticket {
-    /// How long the request has waited for the server, including the known part of its time in the
+    /// Since when the request has waited for the server, including the known part of its time in the
     /// socket.
-    pub fn waited(&self) -> Duration {
-        self.context.since.elapsed()
+    pub fn waiting_since(&self) -> Instant {
+        self.context.since
     }
 }
 
@@ -83,6 +83,7 @@ pub struct Table<V> {
     owner: Waker,
 }
 
+#[repr(align(64))]
 struct Entry<V> {
     connection: Connection<V>,
     is_due: bool,
@@ -95,6 +96,21 @@ struct Entry<V> {
 
 fn find<V>(places: &mut [Option<Box<Entry<V>>>], key: Key) -> Option<&mut Entry<V>> {
     places[key.place].as_deref_mut().filter(|entry| entry.connection.key == key)
+}
+
+/// Most connections have left the processor's cache by their next request. This fetches all the lines of
+/// one together, which a turn would miss one after another.
+#[allow(unsafe_code)]
+fn prefetch<V>(_place: &Option<Box<Entry<V>>>) {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(entry) = _place.as_deref() {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        for offset in (0..size_of_val(entry)).step_by(align_of_val(entry)) {
+            let line = std::ptr::from_ref(entry).cast::<i8>().wrapping_add(offset);
+            // SAFETY: every x86-64 processor has the instruction, and it changes no memory.
+            unsafe { _mm_prefetch::<_MM_HINT_T0>(line) };
+        }
+    }
 }
 
 impl<V> Table<V> {
@@ -170,6 +186,7 @@ impl<V> Table<V> {
     /// # Panics
     /// If the answer is not what the [`Command`](crate::Command) calls for.
     pub fn reply(&mut self, Ticket { key, context }: Ticket, result: Result<Answer, Failure>) {
+        prefetch(&self.places[key.place]);
         let Some(entry) = find(&mut self.places, key) else { return };
         entry.connection.outbox.post(&context, result);
         entry.queue_replies(&mut self.answered);
@@ -290,6 +307,7 @@ impl<V> Table<V> {
             retry_on_intr(|| epoll::wait(epoll.get_ref(), spare_capacity(events), Some(&at_once)))
                 .expect("the descriptor and the buffer are valid");
             must_ask = events.len() == events.capacity();
+            events.iter().for_each(|event| prefetch(&self.places[event.data.u64() as usize]));
             for index in 0..events.len() {
                 let Event { flags, data, .. } = self.events[index];
                 self.note_event(data.u64() as usize, flags);

@@ -16,11 +16,14 @@ use crate::types::layout::Placement;
 use crate::types::position::RequestId;
 use crate::types::stages::NodeTimes;
 use crate::types::time::Instant;
-use crate::util::tables::Set;
+use crate::util::tables::{Map, Set};
 use crate::wire::message::GroupMessage;
 
 /// The most saves that are under way at a time.
 const SAVES_MAX: usize = 4;
+
+/// Most saves cover no more commits than this.
+const BATCH_USUAL: usize = 8;
 
 /// The furthest write of each shard that a gateway has had acknowledged, and by which node.
 pub type Acknowledged = BTreeMap<(GroupId, ShardIndex), (LogPoint, NodeId)>;
@@ -44,7 +47,7 @@ pub(super) struct Commit {
 #[derive(Default)]
 pub(super) struct SavedPoints {
     /// What the driver has been told to save.
-    pub(super) all: Acknowledged,
+    pub(super) all: Map<ShardId, (LogPoint, NodeId)>,
     /// The shards whose points may differ from those.
     changed: Set<ShardId>,
     /// The groups that have been seen to lose their last volume. Their points go with the next save.
@@ -63,7 +66,7 @@ pub(super) struct SavedPoints {
 impl SavedPoints {
     pub(super) fn inheriting(all: Acknowledged) -> SavedPoints {
         let inherited = all.keys().copied().collect();
-        SavedPoints { inherited, all, ..SavedPoints::default() }
+        SavedPoints { inherited, all: all.into_iter().collect(), ..SavedPoints::default() }
     }
 
     pub(super) fn set_placements(
@@ -118,7 +121,7 @@ impl SavedPoints {
         if self.saving.len() == SAVES_MAX || self.changed.is_empty() {
             return None;
         }
-        let mut changes = PointChanges::new();
+        let mut changes = PointChanges::with_capacity(self.changed.len());
         for id in self.changed.drain(..) {
             if let Some(point) = shards.get_mut(id).and_then(|shard| shard.acknowledged())
                 && self.all.insert(id, point) != Some(point)
@@ -129,11 +132,13 @@ impl SavedPoints {
         if changes.is_empty() && self.unsaved.is_empty() {
             return None;
         }
-        for group in std::mem::take(&mut self.emptied) {
-            let of_group = (group, ShardIndex(0))..=(group, ShardIndex(u16::MAX));
-            changes.extend(self.all.extract_if(of_group, |_, _| true).map(|(id, _)| (id, None)));
+        if !self.emptied.is_empty() {
+            let emptied = std::mem::take(&mut self.emptied);
+            let dropped = self.all.extract_if(.., |(group, _), _| emptied.contains(group));
+            changes.extend(dropped.map(|(id, _)| (id, None)));
         }
-        self.saving.push_back(std::mem::take(&mut self.unsaved));
+        let next = Vec::with_capacity(BATCH_USUAL);
+        self.saving.push_back(std::mem::replace(&mut self.unsaved, next));
         Some(changes)
     }
 

@@ -1,6 +1,7 @@
 //! A gateway's requests to one shard: which replica gets them, when they are resent, and when they
 //! fail.
 
+mod unsent;
 mod vouch;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -8,6 +9,7 @@ use std::time::Duration;
 
 use twox_hash::XxHash3_64;
 
+use self::unsent::Unsent;
 use super::acknowledged::Commit;
 use super::job::{Jobs, Part};
 use super::timelines::Timelines;
@@ -29,7 +31,7 @@ use crate::types::summed::{Summed, Sums};
 use crate::types::time::{Instant, LEASE, REQUEST_LIFE, with_drift};
 use crate::types::validate::PART_MAX;
 use crate::util::series::Series;
-use crate::util::tables::SmallMap;
+use crate::util::tables::{SmallMap, SmallVec};
 use crate::window::{Window, cost};
 use crate::wire::message::{
     Absence, CutOffIn, GroupMessage, Preference, Reply, Request, Route, Setbacks,
@@ -199,7 +201,7 @@ pub(super) struct Shard {
     commits: SmallMap<NodeId, LogPoint, 1>,
     /// The route that each replica last reported on its current connection. Replicas in the
     /// gateway's own site come first.
-    routes: Vec<(NodeId, Option<Route>)>,
+    routes: SmallVec<(NodeId, Option<Route>), 4>,
     /// How many of the replicas are in the gateway's own site.
     local_replicas: usize,
     /// When a route was last known to be open. [`NO_ROUTE_TIMEOUT`] counts from this time.
@@ -224,7 +226,7 @@ pub(super) struct Shard {
     /// The highest that has failed, or has committed while its host may have been gone.
     last_unvouched: RequestId,
     pending: Series<RequestId, Pending>,
-    unsent: [BTreeSet<RequestId>; 2],
+    unsent: [Unsent; 2],
     /// No part is overdue or has failed until then, so a backlog costs nothing at a tick.
     next_scan: Instant,
 }
@@ -236,7 +238,7 @@ impl Shard {
             group,
             index,
             commits: SmallMap::default(),
-            routes: Vec::new(),
+            routes: SmallVec::new(),
             local_replicas: 0,
             routed_until: now,
             held_since: None,
@@ -475,14 +477,15 @@ impl Shard {
     /// whose path has lately carried too little comes last. One that is slow to read gives way only
     /// to one that reads better, since any other could refuse writes.
     fn target(&self, connections: &Connections) -> Option<NodeId> {
-        let ranked = self.routes.iter().enumerate().filter_map(|(position, entry)| match *entry {
-            (node, Some(Route::Open(preference))) => {
-                let is_slow = connections.verdict(Peer::Node(node)).holds_out;
-                Some((is_slow, position >= self.local_replicas, preference, node))
-            }
+        let open = self.routes.iter().enumerate().filter_map(|(position, entry)| match *entry {
+            (node, Some(Route::Open(it))) => Some((position >= self.local_replicas, it, node)),
             _ => None,
         });
-        let (.., preference, first) = ranked.clone().min()?;
+        let rank = |(is_far, preference, node)| {
+            (connections.verdict(Peer::Node(node)).holds_out, is_far, preference, node)
+        };
+        let (nearest, ranked) = (rank(open.clone().min()?), open.map(rank));
+        let (.., preference, first) = if nearest.0 { ranked.clone().min()? } else { nearest };
         if !is_slow_to_read(preference) {
             return Some(first);
         }
@@ -528,7 +531,7 @@ impl Shard {
         let Some(target) = self.target(&context.connections) else {
             if !self.unsent[class].is_empty() && self.is_unavailable(now, &context.connections) {
                 self.was_cut_off |= self.absence == Some(CutOffIn::Unknown) && !self.is_reached();
-                for id in std::mem::take(&mut self.unsent[class]) {
+                for id in std::mem::take(&mut self.unsent[class]).iter() {
                     self.fail(now, jobs, id, Failure::Unavailable);
                 }
             }
@@ -543,7 +546,7 @@ impl Shard {
             let pending = &self.pending[&id];
             let is_refused = is_held && matches!(pending.part.command, Command::Write(..));
             let use_reserve =
-                self.unsent.iter().map(BTreeSet::len).sum::<usize>() == self.pending.len();
+                self.unsent.iter().map(Unsent::len).sum::<usize>() == self.pending.len();
             if now.since(pending.arrived) > SEND_DEADLINE
                 || !jobs.is_wanted(pending.part.tag)
                 || is_refused
@@ -589,7 +592,7 @@ impl Shard {
             (now < context.writes_from && command.is_logged())
                 || (holds_writes && matches!(command, Command::Write(..)))
         };
-        self.unsent[class].iter().find(|id| !must_wait(&self.pending[id].part.command)).copied()
+        self.unsent[class].iter().find(|id| !must_wait(&self.pending[id].part.command))
     }
 
     fn send(

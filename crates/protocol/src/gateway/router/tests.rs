@@ -480,7 +480,7 @@ fn a_timeline_is_forgotten_only_with_the_removal_of_the_node_that_named_it() {
 fn with_saved_point() -> (Fixture, ShardId) {
     let (mut fixture, other) = (writable(), (GroupId(1), ShardIndex(0)));
     fixture.gateway.points.all.insert(other, (LogPoint::default(), NodeId(5)));
-    fixture.saved = fixture.gateway.points.all.clone();
+    fixture.saved = fixture.gateway.points.all.clone().into_iter().collect();
     fixture.write(1, 512);
     fixture.run(IN_SYNC, 1200);
     (fixture, other)

@@ -59,6 +59,8 @@ pub(super) struct Connection {
 
 /// An NBD connection's handle on a volume. Dropping it tells the state machine that the host has gone.
 pub(in crate::gateway) struct ExportHandle {
+    /// It is the connection's, which a request then need not touch.
+    pub(super) id: ConnectionId,
     pub(super) connection: Rc<Connection>,
     all: Connections,
     volumes: Volumes,
@@ -103,6 +105,7 @@ impl NbdBackend {
             Handshake { address, host, is_certified: target.host.is_some(), attachment, identity };
         connection.tell(HostEvent::Connected(Box::new(handshake)));
         let handle = ExportHandle {
+            id,
             connection,
             all: self.connections.clone(),
             volumes: self.volumes.clone(),

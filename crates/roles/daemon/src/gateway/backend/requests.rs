@@ -3,6 +3,7 @@
 use std::rc::Rc;
 use std::task::Context;
 
+use tokio::time;
 use twinsite_nbd::{self as nbd, Budgets, Client, Key, RequestInfo, Table, Ticket};
 use twinsite_net::clock;
 use twinsite_protocol::gateway::{
@@ -39,13 +40,6 @@ impl Hosts {
     }
 }
 
-fn demand(
-    now: Instant,
-    RequestInfo { bytes, writes, is_glance, is_unseen, since }: RequestInfo,
-) -> Demand {
-    Demand { bytes, writes, is_glance, is_unseen, since: now.before(since.elapsed()) }
-}
-
 impl NbdBackend {
     pub(super) fn serve(&self, handle: ExportHandle, client: Client) {
         self.hosts.borrow_mut().table.insert(client, |key| {
@@ -61,7 +55,7 @@ impl NbdBackend {
         if !rounds.begin(now) {
             return;
         }
-        table.poll(cx, &mut Events { backend: self, running });
+        table.poll(cx, &mut Events { backend: self, running, began: (now, time::Instant::now()) });
         if running.len() > before {
             self.busy_poll.borrow_mut().worked();
             if !table.is_busy() {
@@ -119,11 +113,24 @@ impl NbdBackend {
 struct Events<'a> {
     backend: &'a NbdBackend,
     running: &'a mut Series<Tag, Running>,
+    /// When the poll began, by the state machine's clock and then by the table's.
+    began: (Instant, time::Instant),
 }
 
 impl Events<'_> {
+    /// Converts a time of the table's without reading a clock. It errs towards the past.
+    fn time_of(&self, time: time::Instant) -> Instant {
+        let (ours, theirs) = self.began;
+        ours.before(theirs - time) + (time - theirs)
+    }
+
+    fn demand(&self, info: RequestInfo) -> Demand {
+        let RequestInfo { bytes, writes, is_glance, is_unseen, since } = info;
+        Demand { bytes, writes, is_glance, is_unseen, since: self.time_of(since) }
+    }
+
     fn tell(&self, now: Instant, handle: &ExportHandle, event: HostEvent) {
-        self.backend.machine.tell_of_host(now, handle.connection.id, event);
+        self.backend.machine.tell_of_host(now, handle.id, event);
     }
 }
 
@@ -131,12 +138,11 @@ impl nbd::Backend for Events<'_> {
     type Volume = ExportHandle;
 
     fn announce(&mut self, handle: &ExportHandle, info: RequestInfo, checks: usize) {
-        let now = clock::now();
-        self.tell(now, handle, HostEvent::Announced { demand: demand(now, info), checks });
+        self.tell(clock::now(), handle, HostEvent::Announced { demand: self.demand(info), checks });
     }
 
     fn is_admitted(&self, handle: &ExportHandle) -> bool {
-        self.backend.machine.get().is_admitted(handle.connection.id)
+        self.backend.machine.get().is_admitted(handle.id)
     }
 
     fn withdraw(&mut self, handle: &ExportHandle) {
@@ -145,21 +151,25 @@ impl nbd::Backend for Events<'_> {
 
     fn is_overdue(&self, handle: &ExportHandle, info: RequestInfo) -> bool {
         let now = clock::now();
-        self.backend.machine.get().is_overdue(now, handle.connection.id, demand(now, info))
+        self.backend.machine.get().is_overdue(now, handle.id, self.demand(info))
     }
 
     fn refused(&mut self, info: RequestInfo) {
         let mut monitor = self.backend.monitor.borrow_mut();
-        monitor.answered(info.writes, clock::now().before(info.since.elapsed()), None);
+        monitor.answered(info.writes, self.time_of(info.since), None);
         monitor.vitals.unserved += 1;
     }
 
     fn submit(&mut self, handle: &ExportHandle, command: nbd::Command, ticket: Ticket) {
-        let (tag, now, waited) = (Tag(self.backend.new_number()), clock::now(), ticket.waited());
+        let (tag, now) = (Tag(self.backend.new_number()), clock::now());
+        let arrived = self.time_of(ticket.waiting_since());
         let (writes, data_bytes) = translate::work(&command);
-        self.running
-            .insert(tag, Running { ticket, arrived: now.before(waited), writes, data_bytes });
-        self.tell(now, handle, HostEvent::Sent(tag, translate::request(command), waited));
+        self.running.insert(tag, Running { ticket, arrived, writes, data_bytes });
+        self.tell(
+            now,
+            handle,
+            HostEvent::Sent(tag, translate::request(command), now.since(arrived)),
+        );
     }
 
     fn seen(&mut self, handle: &ExportHandle, check: u64, is_there: bool, checks: usize) {
