@@ -50,12 +50,13 @@ impl History {
         History { latest: version, candidates: smallvec![candidate] }
     }
 
-    /// Returns the version from which [`History::settled`] makes this history, if there is one.
-    pub(super) fn as_settled(&self) -> Option<Version> {
-        match self.candidates[..] {
-            [only] if only.happened && only.version == self.latest => Some(only.version),
-            _ => None,
-        }
+    pub(super) fn latest(&self) -> Version {
+        self.latest
+    }
+
+    /// Whether [`History::settled`] makes this history from its latest version.
+    pub(super) fn is_settled(&self) -> bool {
+        matches!(self.candidates[..], [only] if only.happened && only.version == self.latest)
     }
 
     pub(super) fn begin_write(&mut self) -> Version {

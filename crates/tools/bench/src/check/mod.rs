@@ -67,23 +67,22 @@ pub(crate) enum Initial {
     EarlierRuns,
 }
 
-/// A cell that is in neither table has not been written.
-#[derive(Default)]
-struct Stripe {
-    /// The cells that can hold only one version. A long run has tens of millions of these.
-    settled: FxHashMap<Key, Version>,
-    /// An entry here overrides one in `settled`.
-    unsettled: FxHashMap<Key, History>,
-}
-
 /// A [`Place`] in 12 bytes.
 type Key = [u32; 3];
+
+/// The cells of one volume that may hold another version than their latest, by offset. Most volumes have
+/// one thread, in whose cache this stays. Its lock is held throughout a change to any of their cells.
+#[derive(Default)]
+#[repr(align(64))]
+struct Unsettled(Mutex<FxHashMap<u64, History>>);
 
 pub(crate) struct Checker {
     /// The size of a cell in each volume.
     cell_bytes: Vec<u32>,
     pattern: Pattern,
-    stripes: Vec<Mutex<Stripe>>,
+    /// The latest version of each cell that has been written. A long run has tens of millions of these.
+    stripes: Vec<Mutex<FxHashMap<Key, Version>>>,
+    unsettled: Vec<Unsettled>,
 }
 
 impl Checker {
@@ -92,6 +91,7 @@ impl Checker {
             cell_bytes: volumes.all.iter().map(|volume| volume.cell).collect(),
             pattern: Pattern::new(compressible, initial),
             stripes: (0..STRIPES).map(|_| Mutex::default()).collect(),
+            unsettled: volumes.all.iter().map(|_| Unsettled::default()).collect(),
         }
     }
 
@@ -137,12 +137,7 @@ impl Checker {
             volume,
             offset: u64::from(high) << 32 | u64::from(low),
         };
-        let of_stripe = |stripe| {
-            let stripe = lock(stripe);
-            let unsettled =
-                stripe.unsettled.keys().filter(|key| !stripe.settled.contains_key(*key));
-            stripe.settled.keys().chain(unsettled).map(place).collect::<Vec<_>>()
-        };
+        let of_stripe = |stripe| lock::<FxHashMap<_, _>>(stripe).keys().map(place).collect::<Vec<_>>();
         let mut places: Vec<_> = self.stripes.iter().flat_map(of_stripe).take(limit).collect();
         places.sort_unstable();
         places
@@ -158,25 +153,27 @@ impl Checker {
 
     fn with<T>(&self, place: Place, change: impl FnOnce(&mut History) -> T) -> T {
         let key = [place.volume, (place.offset >> 32) as u32, place.offset as u32];
-        let stripe = &mut *lock(&self.stripes[FxBuildHasher.hash_one(place) as usize % STRIPES]);
-        let mut history = match stripe.unsettled.entry(key) {
+        let stripe = &self.stripes[FxBuildHasher.hash_one(place) as usize % STRIPES];
+        let mut unsettled = lock(&self.unsettled[place.volume as usize].0);
+        let mut history = match unsettled.entry(place.offset) {
             Entry::Occupied(entry) => entry,
             Entry::Vacant(entry) => {
-                let settled = stripe.settled.get(&key).copied().unwrap_or(Version::INITIAL);
-                entry.insert_entry(History::settled(settled))
+                let latest = lock(stripe).get(&key).copied().unwrap_or(Version::INITIAL);
+                entry.insert_entry(History::settled(latest))
             }
         };
+        let before = history.get().latest();
         let result = change(history.get_mut());
-        if let Some(version) = history.get().as_settled() {
+        if history.get().latest() != before {
+            lock(stripe).insert(key, history.get().latest());
+        }
+        if history.get().is_settled() {
             history.remove();
-            if version != Version::INITIAL {
-                stripe.settled.insert(key, version);
-            }
         }
         result
     }
 }
 
-fn lock(stripe: &Mutex<Stripe>) -> MutexGuard<'_, Stripe> {
-    stripe.lock().expect("no holder of the lock panics")
+fn lock<T>(table: &Mutex<T>) -> MutexGuard<'_, T> {
+    table.lock().expect("no holder of the lock panics")
 }
