@@ -229,7 +229,7 @@ impl Orders {
     }
 
     /// The version of the latest order to a lane about one group.
-    pub(super) fn version_about(&self, node: NodeId, group: GroupId) -> u64 {
+    pub(crate) fn version_about(&self, node: NodeId, group: GroupId) -> u64 {
         self.nodes
             .get(&node.disk())
             .map_or(0, |feed| feed.version_of(&(node.lane(), Subject::Group(group))))
