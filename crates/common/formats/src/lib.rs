@@ -7,7 +7,9 @@
 //! - Tests call [`pin_stored`], [`pin_json`] and [`pin_message`], which fail when a format changes.
 //! - An [`Upgrade`] reads a release's bytes by that release's schema. So whoever changes a stored
 //!   type lists a [`Conversion`] for that type alone, and for none of those that contain it.
+//! - [`InForce`] is what a running process knows of the version that it may use.
 
+mod in_force;
 mod pin;
 mod schema;
 #[cfg(test)]
@@ -15,6 +17,7 @@ mod tests;
 mod trace;
 mod upgrade;
 
+pub use in_force::{InForce, MARK_PREFIX, Outdated};
 pub use pin::{pin_json, pin_message, pin_stored};
 pub use upgrade::{Conversion, Released, Upgrade, decode_exactly};
 

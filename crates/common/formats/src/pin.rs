@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::{env, fs};
 
 use serde::de::DeserializeOwned;
+use twinsite_protocol::types::version::{ADDITIONS, Addition, Version};
 
 use crate::schema::{Members, Schema, Shape};
 use crate::trace::trace;
@@ -34,7 +35,7 @@ fn pin_converted<T: DeserializeOwned>(name: &str, conversions: &[Conversion]) {
              a `Conversion` for it. See docs/formats.md."
         );
     }
-    pin(name, &current);
+    pin_bytes(name, &current);
 }
 
 /// Pins a type that is stored as JSON, where names matter too. Only the fixtures show that it reads
@@ -43,15 +44,42 @@ pub fn pin_json<T: DeserializeOwned>(name: &str) {
     pin(name, &trace::<T>());
 }
 
-/// Pins a message. `version` is what makes a peer refuse another format.
-pub fn pin_message<T: DeserializeOwned>(name: &str, version: impl ToString) {
-    let current = Schema { version: version.to_string(), ..trace::<T>() };
-    if let Some(old) = read(RELEASE, name).filter(|old| old.version == current.version)
-        && let Err(change) = reads(&old, &current, &[]).and(reads(&current, &old, &[]))
-    {
-        panic!("{name} differs from {RELEASE}'s: {change}.\nRaise its version, {}.", old.version);
+/// Pins a message.
+pub fn pin_message<T: DeserializeOwned>(name: &str) {
+    pin_bytes(name, &trace::<T>());
+}
+
+/// Pins a type that is encoded by postcard, and holds it to each version that has been released.
+fn pin_bytes(name: &str, current: &Schema) {
+    for version in (Version::FIRST.0..=Version::NEWEST.0).map(Version) {
+        if let Some(released) = read(&version.to_string(), name)
+            && let Err(change) = runs_beside(&released, version, current, ADDITIONS)
+        {
+            panic!(
+                "{name} would not run beside version {version}: {change}.\nAdd a variant at the \
+                 end of an enum, and list it in `ADDITIONS` under a later version. See \
+                 docs/formats.md."
+            );
+        }
     }
-    pin(name, &current);
+    pin(name, current);
+}
+
+/// Whether `current` has the same bytes as `released` had at `version`, but for later `additions`.
+pub(crate) fn runs_beside(
+    released: &Schema,
+    version: Version,
+    current: &Schema,
+    additions: &[Addition],
+) -> Result<(), String> {
+    let mut held_back = current.clone();
+    for (name, shape) in &mut held_back.types {
+        let later = additions.iter().filter(|it| it.0 > version && it.1 == name.trim_matches('\''));
+        if let Shape::Enum(variants) = shape {
+            variants.retain(|(variant, _)| later.clone().all(|it| it.2 != variant));
+        }
+    }
+    reads(released, current, &[]).and(reads(&held_back, released, &[]))
 }
 
 fn pin(name: &str, current: &Schema) {
@@ -70,7 +98,7 @@ fn pin(name: &str, current: &Schema) {
     }
 }
 
-fn path(folder: &str, name: &str) -> PathBuf {
+pub(crate) fn path(folder: &str, name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("schemas/{folder}/{name}.json"))
 }
 

@@ -33,10 +33,8 @@ pub(crate) enum Shape {
     Named(String),
 }
 
-#[derive(Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub(crate) struct Schema {
-    /// Empty unless the type is a message.
-    pub(crate) version: String,
     pub(crate) root: Shape,
     /// Different types of one name are told apart by trailing apostrophes.
     pub(crate) types: BTreeMap<String, Shape>,
@@ -52,8 +50,8 @@ impl Schema {
     pub(crate) fn text(&self) -> String {
         let entry = |(name, shape): (_, &Shape)| format!("{}: {}", json(name), shape.text());
         let types = Vec::from_iter(self.types.iter().map(entry)).join(",\n\n");
-        let (version, root) = (json(&self.version), json(&self.root));
-        format!("{{\"version\": {version}, \"root\": {root}, \"types\": {{\n\n{types}\n\n}}}}\n")
+        let root = json(&self.root);
+        format!("{{\"root\": {root}, \"types\": {{\n\n{types}\n\n}}}}\n")
     }
 }
 

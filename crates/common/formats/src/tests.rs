@@ -2,8 +2,9 @@ use std::collections::BTreeMap;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use twinsite_protocol::types::version::{ADDITIONS, Version};
 
-use crate::schema::Schema;
+use crate::schema::{Schema, Shape};
 use crate::trace::trace;
 use crate::{Conversion, Released, Upgrade, decode_exactly, pin};
 
@@ -120,9 +121,47 @@ fn a_stored_type_is_held_to_the_release() {
 }
 
 #[test]
-#[should_panic(expected = "Raise its version, 16")]
-fn a_message_that_has_changed_cannot_keep_the_version_of_the_release() {
-    crate::pin_message::<Old>("wire", 16);
+fn a_released_version_allows_only_variants_at_the_end_that_are_listed_as_later() {
+    macro_rules! schema {
+        ($($variants:tt)*) => {{
+            #[derive(Deserialize)]
+            #[expect(dead_code)]
+            enum Toy { $($variants)* }
+            trace::<Vec<Toy>>()
+        }};
+    }
+    let runs = |current, listed| {
+        let additions = [(Version(listed), "Toy", "New")];
+        pin::runs_beside(&schema!(Old(u32)), Version(20), &current, &additions).is_ok()
+    };
+    assert!(runs(schema!(Old(u32), New(bool)), 21));
+    assert!(!runs(schema!(Old(u32), New(bool)), 20));
+    assert!(!runs(schema!(Old(u32), Unlisted), 21));
+    assert!(!runs(schema!(New(u32), Old(u32)), 21));
+    assert!(!runs(schema!(Old(u32, bool)), 21));
+    assert!(!runs(schema!(Old(u64)), 21));
+}
+
+#[test]
+fn a_release_has_frozen_its_formats() {
+    let is_released = !include_str!("../../../../CHANGELOG.md").contains("\n## Unreleased");
+    let is_frozen = pin::path(&Version::NEWEST.to_string(), "wire").exists();
+    assert!(is_frozen || !is_released, "run `scripts/pin-formats --release`");
+}
+
+#[test]
+fn every_addition_names_a_pinned_variant_and_a_known_version() {
+    let files = pin::path("current", "wire").parent().unwrap().read_dir().unwrap();
+    let schemas =
+        files.map(|it| Schema::parse(&std::fs::read_to_string(it.unwrap().path()).unwrap()));
+    let types = Vec::from_iter(schemas.flat_map(|it| it.types));
+    for (version, of, variant) in ADDITIONS {
+        assert!(Version::FIRST < *version && *version <= Version::NEWEST, "{of}::{variant}");
+        let has = |shape: &Shape| matches!(shape, Shape::Enum(all) if all.iter().any(|it| it.0 == *variant));
+        let is_pinned =
+            types.iter().any(|(name, shape)| name.trim_matches('\'') == *of && has(shape));
+        assert!(is_pinned, "no schema has {of}::{variant}");
+    }
 }
 
 #[test]

@@ -42,7 +42,7 @@ pub(crate) fn trace<T: DeserializeOwned>() -> Schema {
             panic!("cannot trace {}: {error}", type_name::<T>());
         }
     }
-    Schema { version: String::new(), root: root.shape(&mut types), types }
+    Schema { root: root.shape(&mut types), types }
 }
 
 impl Node {

@@ -44,6 +44,7 @@ async fn main() {
             cuts_file: None,
             compression: Compression::Off,
             revocations: Default::default(),
+            in_force: Default::default(),
         };
         Network::start(options).unwrap()
     };

@@ -4,6 +4,7 @@ use std::io;
 
 use twinsite_identity::Identity;
 use twinsite_protocol::types::ids::{GroupId, Peer, Site};
+use twinsite_protocol::types::version::Version;
 
 use crate::wire::{FrameError, HelloError};
 
@@ -37,6 +38,8 @@ pub enum Error {
     Evicted(#[from] twinsite_handshakes::Evicted),
     #[error(transparent)]
     Hello(#[from] HelloError),
+    #[error("the peer knows no version after {0}, and a later one is now in force; upgrade it")]
+    LeftBehind(Version),
     #[error("{expected:?} was dialled, but {found:?} is at that address")]
     Misdirected { expected: Peer, found: Peer },
     #[error("{0:?} was dialled, but this process does not run that lane")]

@@ -14,9 +14,11 @@ use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Interval, MissedTickBehavior};
+use twinsite_formats::InForce;
 use twinsite_identity::Credential;
 use twinsite_names::Names;
 use twinsite_protocol::types::ids::{Peer, Site};
+use twinsite_protocol::types::version::Version;
 use twinsite_protocol::wire::message::Channel;
 
 use crate::addresses::{AddressBook, Destination};
@@ -54,6 +56,8 @@ pub struct Options {
     pub cuts_file: Option<PathBuf>,
     pub compression: Compression,
     pub revocations: Revocations,
+    /// Peers that do not know the version in force are refused.
+    pub in_force: InForce,
 }
 
 /// The connections on which a process compresses what it sends, while that saves enough. It accepts
@@ -96,6 +100,8 @@ pub struct Network<P> {
     connections: BTreeMap<Peer, Connection>,
     revoked: watch::Receiver<BTreeSet<Peer>>,
     trust_checks: Interval,
+    /// No connection has an older version.
+    oldest: Version,
     /// The peers that the current round of those checks has yet to reach.
     unchecked: Vec<Peer>,
     ready: Ready,
@@ -107,6 +113,7 @@ pub struct Network<P> {
 
 struct Connection {
     site: Option<Site>,
+    version: Version,
     heartbeat: Stream,
     data: Stream,
     _in_use: Option<oneshot::Sender<()>>,
@@ -153,6 +160,7 @@ impl<P: Payload> Network<P> {
             connections: BTreeMap::new(),
             revoked,
             trust_checks,
+            oldest: Version::FIRST,
             unchecked: Vec::new(),
             ready: Ready::default(),
             woken: Vec::new(),
@@ -207,16 +215,19 @@ impl<P: Payload> Network<P> {
     pub fn receive(&mut self, cx: &mut Context<'_>, mut deliver: impl FnMut(Arrival<P>)) {
         self.ready.register(cx.waker());
         if let Poll::Ready(Some(mut opened)) = self.opened.poll_recv(cx) {
-            // Its dialler may have been stopped since, or its peer revoked.
+            // Its dialler may have been stopped since, or its peer revoked or left behind.
             let peer = opened.proven.peer;
             let wanted = opened.in_use.is_none() || self.diallers.contains_key(&peer);
-            if wanted && !self.endpoint.revocations.contains(peer) && opened.move_here().is_ok() {
+            let is_allowed =
+                !self.endpoint.revocations.contains(peer) && opened.version >= self.oldest;
+            if wanted && is_allowed && opened.move_here().is_ok() {
                 deliver(Arrival::Connected(peer));
                 self.adopt(opened);
             }
             cx.waker().wake_by_ref();
         }
         self.close_revoked(&mut deliver);
+        self.close_left_behind(&mut deliver);
         while self.trust_checks.poll_tick(cx).is_ready() {
             self.close_untrusted(&mut deliver);
         }
@@ -271,7 +282,7 @@ impl<P: Payload> Network<P> {
         unanswered.for_each(|&peer| visit(peer, None, 0));
     }
 
-    fn adopt(&mut self, Opened { proven, heartbeat, data, compress, in_use }: Opened) {
+    fn adopt(&mut self, Opened { proven, heartbeat, data, version, compress, in_use }: Opened) {
         let AuthenticatedPeer { peer, site } = proven;
         let replacing = self.remove(peer);
         let compress = compress && !matches!(self.process.compression, Compression::Off);
@@ -284,7 +295,8 @@ impl<P: Payload> Network<P> {
         );
         let data =
             Stream::new(data, Channel::Data, compress, self.ready.waker(peer, Channel::Data));
-        self.connections.insert(peer, Connection { site, heartbeat, data, _in_use: in_use });
+        self.connections
+            .insert(peer, Connection { site, version, heartbeat, data, _in_use: in_use });
     }
 
     fn close_revoked(&mut self, deliver: &mut impl FnMut(Arrival<P>)) {
@@ -295,6 +307,20 @@ impl<P: Payload> Network<P> {
         for peer in Vec::from_iter(self.connections.keys().copied()) {
             if revoked.contains(&peer.process()) && self.remove(peer) {
                 log_loss(peer, &Error::Revoked(peer));
+                deliver(Arrival::Disconnected(peer));
+            }
+        }
+    }
+
+    fn close_left_behind(&mut self, deliver: &mut impl FnMut(Arrival<P>)) {
+        let in_force = self.endpoint.in_force.get();
+        if std::mem::replace(&mut self.oldest, in_force) == in_force {
+            return;
+        }
+        let all = Vec::from_iter(self.connections.iter().map(|(peer, it)| (*peer, it.version)));
+        for (peer, version) in all {
+            if version < in_force && self.remove(peer) {
+                log_loss(peer, &Error::LeftBehind(version));
                 deliver(Arrival::Disconnected(peer));
             }
         }
@@ -318,10 +344,13 @@ impl<P: Payload> Network<P> {
         let mut woken = take(&mut self.woken);
         self.ready.take(channel, &mut woken);
         let share = (READ_BUDGET / woken.len().max(1)).max(READ_SHARE_MIN);
+        let newest = self.endpoint.in_force.versions().newest;
         for &peer in &woken {
             let Some(connection) = self.connections.get_mut(&peer) else { continue };
             let (site, stream) = (connection.site, connection.stream(channel));
-            match stream.receive(share, site, |message| deliver(Arrival::Message(peer, message))) {
+            match stream
+                .receive(share, site, newest, |message| deliver(Arrival::Message(peer, message)))
+            {
                 Ok(()) if stream.has_unsent() => self.unflushed.push(peer),
                 Ok(()) => {}
                 Err(error) => {

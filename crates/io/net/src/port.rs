@@ -41,8 +41,15 @@ impl Port {
 
     pub(crate) fn open_with(options: Options, lanes: u8, names: Names) -> io::Result<Vec<Port>> {
         assert!(lanes > 0, "a process has a lane");
-        let Options { credential, listener, mut addresses, cuts_file, compression, revocations } =
-            options;
+        let Options {
+            credential,
+            listener,
+            mut addresses,
+            cuts_file,
+            compression,
+            revocations,
+            in_force,
+        } = options;
         let me = credential.identity().role().peer().expect("only peers have a network");
         let (tls, mutes) = (Configs::new(&credential), Mutes::follow(cuts_file)?);
         let lane = |lane| {
@@ -52,6 +59,7 @@ impl Port {
                 tls: tls.clone(),
                 mutes: mutes.clone(),
                 revocations: revocations.clone(),
+                in_force: in_force.clone(),
                 names: names.clone(),
                 opened: sender,
                 runs: Arc::default(),

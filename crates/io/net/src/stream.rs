@@ -4,6 +4,7 @@ use std::task::{Context, Poll, Waker};
 
 use twinsite_identity::group_id_of;
 use twinsite_protocol::types::ids::Site;
+use twinsite_protocol::types::version::Version;
 use twinsite_protocol::wire::message::Channel;
 
 use crate::Error;
@@ -54,6 +55,7 @@ impl Stream {
         &mut self,
         mut budget: usize,
         site: Option<Site>,
+        newest: Version,
         mut deliver: impl FnMut(P),
     ) -> Result<(), Error> {
         if let Some(error) = self.send_failure.take() {
@@ -61,7 +63,7 @@ impl Stream {
         }
         let mut allowance = budget * EXPANSION_MAX;
         while allowance > 0 {
-            if let Some(len) = self.deliver_frame(site, &mut deliver)? {
+            if let Some(len) = self.deliver_frame(site, newest, &mut deliver)? {
                 allowance = allowance.saturating_sub(len);
                 continue;
             }
@@ -90,11 +92,13 @@ impl Stream {
     fn deliver_frame<P: Payload>(
         &mut self,
         site: Option<Site>,
+        newest: Version,
         deliver: &mut impl FnMut(P),
     ) -> Result<Option<usize>, Error> {
         let (mut data, mut false_claim) = (self.socket.data(), None);
         let len = self.inbox.deliver_frame(&mut data, |message: P| {
-            false_claim = false_claim.take().or_else(|| check_claims(&message, site).err());
+            let check = || check_claims(&message, site).and(check_version(&message, newest)).err();
+            false_claim = false_claim.take().or_else(check);
             if false_claim.is_none() {
                 deliver(message);
             }
@@ -175,5 +179,13 @@ fn check_claims(message: &impl Payload, site: Option<Site>) -> Result<(), Error>
     match message.claimed_group() {
         Some((group, key)) if group_id_of(key) != group => Err(Error::WrongGroupKey(group)),
         _ => Ok(()),
+    }
+}
+
+/// A build that is held back to `newest` refuses what an older build could not decode.
+fn check_version(message: &impl Payload, newest: Version) -> Result<(), Error> {
+    match newest == Version::NEWEST || Version::needed_by(message) <= newest {
+        true => Ok(()),
+        false => Err(Error::Frame(postcard::Error::DeserializeBadEnum.into())),
     }
 }

@@ -18,11 +18,13 @@ use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tokio_rustls::rustls::ClientConfig;
+use twinsite_formats::InForce;
 use twinsite_identity::{Anonymous, Authority, Identity, Role, Terms, server_name};
 use twinsite_names::Names;
 use twinsite_net::wire::{ConnectionId, Hello, Outbox, Payload};
 use twinsite_net::{Arrival, Compression, Network, Options, Port, Revocations};
 use twinsite_protocol::types::ids::{GatewayId, Lane, NodeId, Peer, Site, WitnessId};
+use twinsite_protocol::types::version::{Version, Versions};
 use twinsite_protocol::wire::message::Channel;
 use twinsite_settings::Cuts;
 
@@ -34,13 +36,14 @@ enum Toy {
     Heartbeat(u32),
     Data(u32, Bytes),
     Claim(Site),
+    Of(Version),
 }
 
 impl Payload for Toy {
     fn channel(&self) -> Channel {
         match self {
             Toy::Heartbeat(_) => Channel::Heartbeat,
-            Toy::Data(..) | Toy::Claim(_) => Channel::Data,
+            Toy::Data(..) | Toy::Claim(_) | Toy::Of(_) => Channel::Data,
         }
     }
 
@@ -56,6 +59,7 @@ fn data(number: u32, len: usize) -> Toy {
 struct End {
     network: Network<Toy>,
     revocations: Revocations,
+    in_force: InForce,
     arrivals: VecDeque<Arrival<Toy>>,
 }
 
@@ -72,12 +76,17 @@ impl End {
                 cuts_file,
                 compression: Compression::Towards([].into()),
                 revocations: Default::default(),
+                in_force: Default::default(),
             }),
             address,
         )
     }
 
     fn dialler(address: &str) -> End {
+        End::dialler_with(address, InForce::default())
+    }
+
+    fn dialler_with(address: &str, in_force: InForce) -> End {
         let addresses = [(ACCEPTOR, address.to_owned())].into();
         let mut end = End::start(Options {
             credential: credential(DIALLER),
@@ -86,14 +95,20 @@ impl End {
             cuts_file: None,
             compression: Compression::Off,
             revocations: Default::default(),
+            in_force,
         });
         end.network.dial(ACCEPTOR);
         end
     }
 
     fn start(options: Options) -> End {
-        let revocations = options.revocations.clone();
-        End { network: Network::start(options).unwrap(), revocations, arrivals: VecDeque::new() }
+        let (revocations, in_force) = (options.revocations.clone(), options.in_force.clone());
+        End {
+            network: Network::start(options).unwrap(),
+            revocations,
+            in_force,
+            arrivals: VecDeque::new(),
+        }
     }
 
     async fn next(&mut self) -> Arrival<Toy> {
@@ -139,11 +154,13 @@ async fn each_lane_has_its_own_connections_and_a_removal_ends_them_all() {
             cuts_file: None,
             compression: Compression::Off,
             revocations: revocations.clone(),
+            in_force: Default::default(),
         };
         let mut ports = Port::open(options, 2).unwrap();
         [(); 2].map(|()| End {
             network: Network::on(ports.remove(0)),
             revocations: revocations.clone(),
+            in_force: Default::default(),
             arrivals: VecDeque::new(),
         })
     };
@@ -190,9 +207,15 @@ async fn a_peer_is_first_dialled_after_the_name_server_has_been_lost() {
         cuts_file: None,
         compression: Compression::Off,
         revocations: Default::default(),
+        in_force: Default::default(),
     };
     let network = Network::start_with(options, names).unwrap();
-    let mut dialler = End { network, revocations: Default::default(), arrivals: VecDeque::new() };
+    let mut dialler = End {
+        network,
+        revocations: Default::default(),
+        in_force: Default::default(),
+        arrivals: VecDeque::new(),
+    };
     timeout(Duration::from_secs(60), was_asked.recv())
         .await
         .expect("the name is looked up unasked");
@@ -218,12 +241,13 @@ async fn greet(
     stream.write_all(&hello.encode()).await?;
     let mut answer = [0; Hello::LEN];
     stream.read_exact(&mut answer).await?;
-    assert_eq!(Hello::decode(&answer), Ok(hello.answer(ACCEPTOR)));
+    assert_eq!(Hello::decode(&answer), Ok(hello.answer(Versions::ALL)));
     Ok(stream)
 }
 
 fn hello(from: Peer, to: Peer) -> Hello {
     Hello {
+        versions: Versions::ALL,
         from,
         to,
         channel: Channel::Heartbeat,
@@ -535,4 +559,22 @@ async fn highly_compressed_data_arrives_in_bounded_batches() {
         assert!(acceptor.next().await == Arrival::Message(DIALLER, data(number, 256 << 10)));
         assert!(acceptor.arrivals.len() < 4);
     }
+}
+
+/// Sends `bytes` in place of a hello, and returns all that is said before the stream ends.
+async fn answer_to(address: &str, bytes: &[u8]) -> Vec<u8> {
+    let (tls, mut said) = (TlsConnector::from(credential(DIALLER).client()), Vec::new());
+    let stream = TcpStream::connect(address).await.unwrap();
+    let mut stream = tls.connect(server_name(), stream).await.unwrap();
+    stream.write_all(bytes).await.unwrap();
+    _ = stream.read_to_end(&mut said).await;
+    said
+}
+
+#[tokio::test]
+async fn the_short_hello_of_0_3_is_answered_with_a_version_that_it_can_log() {
+    let (_acceptor, address) = End::acceptor(None).await;
+    let said = answer_to(&address, &[&b"twinsite\x10\0"[..], &[0; 24]].concat()).await;
+    assert_eq!(said[..10], [&b"twinsite"[..], &Version::NEWEST.0.to_le_bytes()].concat());
+    assert!(said.len() >= 34);
 }

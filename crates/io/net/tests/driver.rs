@@ -86,6 +86,7 @@ fn play(me: Peer, listener: Option<std::net::TcpListener>, address: &str) -> Vec
         cuts_file: None,
         compression: Compression::Off,
         revocations: Default::default(),
+        in_force: Default::default(),
     })
     .unwrap();
     let player = Player { serves: me == SERVER, effects: Vec::new() };

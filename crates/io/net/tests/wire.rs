@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use twinsite_net::wire::{ConnectionId, FrameError, Hello, HelloError, Inbox, Outbox, Payload};
 use twinsite_protocol::types::extent::{Content, Piece};
 use twinsite_protocol::types::ids::{GatewayId, GroupId, NodeId, Peer, WitnessId};
+use twinsite_protocol::types::version::{Version, Versions};
 use twinsite_protocol::wire::message::{Channel, GroupMessage, Message, ViewMessage};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -84,9 +85,11 @@ fn hello() -> impl Strategy<Value = Hello> {
         peer(),
         peer(),
         prop_oneof![Just(Channel::Heartbeat), Just(Channel::Data)],
-        any::<(u64, bool)>(),
+        any::<(u64, bool, u16)>(),
+        Version::FIRST.0..,
     )
-        .prop_map(|(from, to, channel, (id, compress))| Hello {
+        .prop_map(|(from, to, channel, (id, compress, oldest), newest)| Hello {
+            versions: Versions { oldest: Version(oldest), newest: Version(newest) },
             from,
             to,
             channel,
@@ -218,18 +221,27 @@ fn the_format_is_pinned() {
     assert_eq!(crc_fast::crc32_iscsi(b"123456789"), 0xe306_9283);
 
     let (from, to) = (Peer::Gateway(GatewayId(1)), Peer::Node(NodeId(2)));
-    let mut bytes =
-        Hello { from, to, channel: Channel::Data, connection: ConnectionId(3), compress: true }
-            .encode();
+    let versions = Versions { oldest: Version(17), newest: Version(19) };
+    let mut bytes = Hello {
+        versions,
+        from,
+        to,
+        channel: Channel::Data,
+        connection: ConnectionId(3),
+        compress: true,
+    }
+    .encode();
     let expected = [
-        &b"twinsite\x11\0"[..],
+        &b"twinsite\x13\0\x11\0"[..],
         b"g\x01\0\0\0\0\0\0\0",
         b"n\x02\0\0\0\0\0\0\0",
         b"\x01\x03\0\0\0\0\0\0\0\x01",
     ];
-    assert_eq!(&bytes[..38], expected.concat());
-    bytes[8] = 1;
-    assert_eq!(Hello::decode(&bytes), Err(HelloError::Version(1)));
+    assert_eq!(&bytes[..40], expected.concat());
+    assert_eq!(bytes[40..], crc_fast::crc32_iscsi(&bytes[..40]).to_le_bytes());
+    bytes[8] = 16;
+    let refusal: HelloError = Hello::decode(&bytes).unwrap_err();
+    assert!(refusal.to_string().starts_with("the peer runs twinsite 0.3"));
 }
 
 fn frame_of(body: Vec<u8>) -> Vec<u8> {

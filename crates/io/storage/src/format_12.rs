@@ -7,7 +7,7 @@
 use twinsite_formats::{Conversion, Upgrade, v0_3};
 use twinsite_protocol::log::fence::Fences;
 use twinsite_protocol::log::history::Runs;
-use twinsite_protocol::log::{Entry, Place, format_12 as old};
+use twinsite_protocol::log::{Entry, LogVersion, Place, format_12 as old};
 use twinsite_protocol::types::config::ConfigId;
 use twinsite_protocol::types::fence::{Era, FencePolicy, FencingToken};
 use twinsite_protocol::types::position::Index;
@@ -20,6 +20,7 @@ pub const CONVERSIONS: &[Conversion] = &[
     Conversion::new_field::<Era>("ConfigInner"),
     Conversion::new_field::<Option<(ConfigId, Exposure)>>("DurableReplica"),
     Conversion::new_field::<Index>("Log"),
+    Conversion::new_field::<LogVersion>("Log"),
     Conversion::of::<Index, Place>("Write > Index"),
     Conversion::of::<old::Entry, Entry>("Entry"),
     Conversion::of::<old::Fences, Fences>("Fences"),

@@ -25,7 +25,10 @@ fn move_files(dir: &Path) -> io::Result<PathBuf> {
     DirBuilder::new().mode(0o700).create(&quarantine)?;
     let marker = dir.join(FileId::Marker.to_string());
     for entry in fs::read_dir(dir)?.collect::<io::Result<Vec<_>>>()? {
-        if entry.file_type()?.is_file() && entry.path() != marker {
+        // The mark of the version stands for the other lanes too.
+        let is_mark =
+            entry.file_name().to_string_lossy().starts_with(twinsite_formats::MARK_PREFIX);
+        if entry.file_type()?.is_file() && entry.path() != marker && !is_mark {
             fs::rename(entry.path(), quarantine.join(entry.file_name()))?;
         }
     }

@@ -4,6 +4,7 @@
 pub mod fence;
 pub mod format_12;
 pub mod history;
+mod version;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -21,6 +22,8 @@ use crate::types::position::{Index, Origin, Position, View};
 use crate::types::scrub::ScrubState;
 use crate::types::summed::Summed;
 use crate::types::validate::{self, RECORD_LEN_MAX, VOLUMES_MAX, Validate, Validity, at_most};
+
+pub use self::version::LogVersion;
 
 /// Far more entries than the members' windows let a tail have.
 const TAIL_ENTRIES_MAX: usize = 1 << 17;
@@ -222,6 +225,7 @@ pub struct Log {
     /// The last entry that changed any fences, or was a whole write and yet changed nothing. No write
     /// goes beneath an entry up to there, which may not have taken effect, or be a former holder's.
     last_void: Index,
+    version: LogVersion,
 }
 
 impl Log {
@@ -587,7 +591,9 @@ impl Validate for Log {
             tail_limits,
             reservations,
             last_void: _,
+            version: _,
         } = self;
+        self.version().validate()?;
         reservations.validate()?;
         validate::tail_limits(tail_limits)?;
         view.validate().and(tail.validate()).and(scrub.validate())?;

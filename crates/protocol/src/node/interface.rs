@@ -4,6 +4,7 @@ use super::{Diverged, Record};
 use crate::types::ids::{GroupId, Lsn, NodeId, VolumeId, WitnessId, newtype};
 use crate::types::layout::{InvalidLayout, Layout, ResyncLimit};
 use crate::types::store::{Answer, KeptId, QueryId, StoreOp};
+use crate::types::version::Version;
 
 /// What a node is told when it starts.
 #[derive(Clone, Debug)]
@@ -29,6 +30,8 @@ pub enum NodeInput {
     /// The manager's order to delete a group, with every volume of it that the operator has
     /// deleted.
     DeleteGroup(GroupId, Vec<VolumeId>),
+    /// This version is in force. The driver repeats that after each start.
+    InForce(Version),
     /// The records up to this one are durable.
     Synced(Lsn),
     Answer(QueryId, Answer),

@@ -328,6 +328,14 @@ impl Node {
                 };
                 self.shared.outputs.push(outcome);
             }
+            NodeInput::InForce(version) => {
+                if version > self.shared.in_force {
+                    self.shared.in_force = version;
+                    for group in Vec::from_iter(self.replicas.keys().copied()) {
+                        self.touch(now, group, |replica, _| replica.follow_layout_again());
+                    }
+                }
+            }
             NodeInput::Synced(lsn) => {
                 self.shared.journal.pace.note_synced(now, lsn);
                 self.shared.handle_synced(lsn);
@@ -382,7 +390,7 @@ impl Node {
         if self.durable_state.replica(group).is_some() {
             self.record(Record::Step(group, Step::BlocksLost));
             self.wake(now, group);
-            self.with(now, group, |replica, _| replica.handle_lost_blocks());
+            self.with(now, group, |replica, _| replica.follow_layout_again());
         }
     }
 

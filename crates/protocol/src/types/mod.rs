@@ -21,3 +21,4 @@ pub mod summed;
 pub mod time;
 pub mod traffic;
 pub mod validate;
+pub mod version;

@@ -10,6 +10,7 @@ use crate::types::position::Index;
 use crate::types::scrub::Completeness;
 use crate::types::store::KeptId;
 use crate::types::time::WallTime;
+use crate::types::version::Version;
 
 /// How a set of statuses, one for each group, has changed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +47,8 @@ pub struct ReplicaStatus {
     /// The newest configuration that the copy durably knows to be active. A blank copy has none.
     pub config: Option<Config>,
     pub state: ReplicaState,
+    /// The version that its log has committed.
+    pub version: Version,
     /// The committed volume table, with sizes.
     pub volumes: Vec<(VolumeId, u64)>,
     /// The committed fence state, for the volumes that have any.

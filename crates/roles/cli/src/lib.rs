@@ -19,6 +19,7 @@ mod status;
 mod target;
 mod text_block;
 mod top;
+mod upgrade;
 mod volume;
 mod wait;
 
@@ -54,6 +55,8 @@ pub enum Command {
     /// Back up, restore and recover the catalog: the list of groups and volumes.
     #[command(subcommand)]
     Catalog(catalog::Command),
+    /// Follow an upgrade of the processes, and end it.
+    Upgrade(upgrade::Args),
     /// Wait until the cluster reaches a given state.
     #[command(subcommand)]
     Wait(wait::Condition),
@@ -71,6 +74,7 @@ pub fn run(target: &Target, command: Command) -> anyhow::Result<()> {
         Command::Hosts(args) => hosts::run(&client, args),
         Command::Resync(args) => resync::run(&client, args),
         Command::Catalog(command) => catalog::run(&client, command),
+        Command::Upgrade(args) => upgrade::run(&client, args),
         Command::Wait(condition) => wait::run(&client, condition),
         Command::LoadBalancing(args) => load_balancing::run(&client, args),
         Command::Rebalance { format } => node::rebalance(&client, format),

@@ -13,6 +13,7 @@ use tokio::runtime::{Builder, LocalOptions, LocalRuntime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 use twinsite_busy_poll::BusyPoll;
+use twinsite_formats::InForce;
 use twinsite_net::{Compression, Destination};
 use twinsite_protocol::types::ids::{Lane, Peer, Site};
 use twinsite_settings::NodeEntry;
@@ -23,18 +24,20 @@ const LANE_STACK: usize = 8 << 20;
 /// For how long the addresses that were read from the settings file are used.
 const REREAD_PAUSE: Duration = Duration::from_millis(500);
 
-/// Runs a role on this thread until it fails or is told to stop.
+/// Runs a role on this thread until it fails, is told to stop, or is too old for the version in force.
 ///
 /// Stopping saves nothing, because everything that was acknowledged is durable already. Every start
 /// therefore runs crash recovery, which keeps that path well tested.
 pub(crate) fn run(
+    in_force: &InForce,
     role: impl Future<Output = anyhow::Result<Infallible>> + 'static,
 ) -> anyhow::Result<()> {
-    run_with_handover(role, async {})
+    run_with_handover(in_force, role, async {})
 }
 
 /// Like [`run`], but after a stop signal the role keeps running until `handover` completes.
 pub(crate) fn run_with_handover(
+    in_force: &InForce,
     role: impl Future<Output = anyhow::Result<Infallible>> + 'static,
     handover: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
@@ -47,6 +50,7 @@ pub(crate) fn run_with_handover(
         let role = tokio::task::spawn_local(role);
         tokio::select! {
             ended = role => match ended?? {},
+            outdated = in_force.outdated() => return Err(outdated.into()),
             _ = terminate.recv() => {}
             _ = interrupt.recv() => {}
         }

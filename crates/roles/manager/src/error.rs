@@ -360,6 +360,8 @@ pub(crate) enum Error {
     )]
     NoSuchSeat { volume: Name, seat: String },
 
+    #[error("{0}")]
+    Upgrade(String),
     #[error("nothing was restored: another {kind} is now called {name}; delete it and try again")]
     NameTaken { kind: &'static str, name: Name },
     #[error(

@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use tokio::sync::{Notify, OwnedMutexGuard, watch};
+use twinsite_formats::InForce;
 use twinsite_identity::Credential;
 use twinsite_settings::NodeEntry;
 
@@ -60,8 +61,13 @@ impl Manager {
         nodes: Vec<NodeEntry>,
         command_timeout: Duration,
         credential: Credential,
+        in_force: InForce,
     ) -> Result<Manager, CatalogError> {
-        let state = State::new(nodes, catalog.load()?);
+        let mut state = State::new(nodes, catalog.load()?);
+        state.versions.recorded.into_iter().for_each(|version| in_force.learn(version));
+        in_force.check().map_err(|outdated| CatalogError(outdated.into()))?;
+        state.versions.in_force = in_force;
+        state.versions.own_name = credential.identity().name().to_owned();
         let shared = Arc::new(Shared {
             started: Instant::now(),
             command_timeout,
@@ -310,7 +316,9 @@ mod tests {
         let credential =
             Authority::generate().unwrap().issue(&identity, &Terms::default()).unwrap();
         let catalog = Box::new(Scripted(script));
-        let manager = Manager::load(catalog, Vec::new(), COMMAND_TIMEOUT, credential).unwrap();
+        let manager =
+            Manager::load(catalog, Vec::new(), COMMAND_TIMEOUT, credential, InForce::default())
+                .unwrap();
         let change = |manager: Manager| async move {
             let edit = Edit::Put(Record::ResyncControl(ResyncControl::default()));
             manager.edit(|_| Ok((vec![edit], ()))).await

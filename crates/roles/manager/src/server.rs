@@ -12,6 +12,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use twinsite_api::admin::{CatalogState, FaultKind, ProcessFault};
+use twinsite_formats::InForce;
 use twinsite_identity::{Credential, Role, secret};
 use twinsite_settings::{LocalApi, ManagerSettings};
 use twinsite_storage::{Folder, OwnFolder, Owner};
@@ -37,19 +38,23 @@ pub struct Server {
     _election: Option<(ElectionHandle, Folder)>,
     runtime: Runtime,
     address: SocketAddr,
+    in_force: InForce,
 }
 
 impl Server {
     /// `command_timeout` is how long a command waits for work that makes no progress.
     pub fn start(settings: ManagerSettings, command_timeout: Duration) -> anyhow::Result<Server> {
         let credential = Credential::load_as(&settings.credential, Role::Manager)?;
+        let in_force = InForce::read(&settings.dir)?;
         let own_folder = OwnFolder::check(&settings.dir, &credential.deployment())?;
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
         let leadership = Leadership::without_leader();
         let (handle, own, held) = (runtime.handle().clone(), settings.clone(), credential.clone());
-        let start_leader =
-            move |catalog| start_leader(&handle, catalog, &own, command_timeout, held.clone());
+        let known = in_force.clone();
+        let start_leader = move |catalog| {
+            start_leader(&handle, catalog, &own, command_timeout, held.clone(), known.clone())
+        };
         let election = match &settings.etcd {
             Some(etcd) => {
                 let folder = Folder::claim(&settings.dir, Owner::Manager)?;
@@ -57,6 +62,7 @@ impl Server {
                     election::start(
                         etcd,
                         credential.clone(),
+                        in_force.clone(),
                         leadership.clone(),
                         Box::new(start_leader),
                     )?,
@@ -79,7 +85,7 @@ impl Server {
             twinsite_metrics::serve(address, "manager", leadership.clone())?;
         }
         runtime.spawn(http::serve_tls(listener, credential, http::tls_service(leadership)));
-        Ok(Server { _election: election, runtime, address })
+        Ok(Server { _election: election, runtime, address, in_force })
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -93,6 +99,7 @@ impl Server {
             tokio::select! {
                 _ = terminate.recv() => Ok(()),
                 _ = interrupt.recv() => Ok(()),
+                outdated = self.in_force.outdated() => Err(outdated.into()),
             }
         })
     }
@@ -105,8 +112,10 @@ fn start_leader(
     settings: &ManagerSettings,
     command_timeout: Duration,
     credential: Credential,
+    in_force: InForce,
 ) -> Result<Leader, CatalogError> {
-    let manager = Manager::load(catalog, settings.nodes.clone(), command_timeout, credential)?;
+    let manager =
+        Manager::load(catalog, settings.nodes.clone(), command_timeout, credential, in_force)?;
     let mut tasks = JoinSet::new();
     tasks.spawn_on(manager.clone().keep_reconciling(), runtime);
     tasks.spawn_on(manager.clone().keep_probing(), runtime);

@@ -1,8 +1,10 @@
 //! The command line.
 
+use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use anyhow::Context;
 use bytesize::ByteSize;
 use clap::{Subcommand, value_parser};
 use twinsite_link::Bandwidth;
@@ -46,7 +48,9 @@ pub(crate) enum Command {
         y: Option<String>,
     },
     /// Start a stopped process again, on whatever its folder holds.
-    Start(Target),
+    Start(Start),
+    /// Stop a process in good order, as a service manager would.
+    Stop(Target),
     /// Kill a process at once, as in a crash.
     Kill(Target),
     /// Freeze a process.
@@ -80,7 +84,7 @@ pub(crate) enum Command {
     },
     /// Run one process and note when it ends. The lab does this itself.
     #[command(hide = true)]
-    Keep(Target),
+    Keep(Start),
     /// Be a member of etcd. The lab does this itself.
     #[command(hide = true)]
     Catalog(Target),
@@ -99,6 +103,15 @@ pub(crate) struct Target {
     pub(crate) at: Dir,
     /// A process, or a site: a, b or witness.
     pub(crate) name: String,
+}
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct Start {
+    #[command(flatten)]
+    pub(crate) target: Target,
+    /// Start it from another build of twinsite, for this run only.
+    #[arg(long, value_name = "FILE", value_parser = program)]
+    pub(crate) binary: Option<PathBuf>,
 }
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
@@ -178,4 +191,12 @@ fn round_trip(text: &str) -> anyhow::Result<Duration> {
     let span = humantime::parse_duration(text)?;
     anyhow::ensure!(span <= Duration::from_secs(10), "a round trip is at most 10s");
     Ok(span)
+}
+
+/// Returns an absolute path, since a lab's processes run in its folder.
+fn program(text: &str) -> anyhow::Result<PathBuf> {
+    let file =
+        std::fs::metadata(text).ok().filter(|it| it.is_file()).context("there is no such file")?;
+    anyhow::ensure!(file.permissions().mode() & 0o111 != 0, "it is not executable");
+    Ok(std::path::absolute(text)?)
 }

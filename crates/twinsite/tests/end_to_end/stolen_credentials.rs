@@ -15,6 +15,7 @@ use twinsite_net::wire::{ConnectionId, Hello, Outbox};
 use twinsite_protocol::types::config::{Config, ConfigInner};
 use twinsite_protocol::types::ids::{GroupId, GroupKey, NodeId, Peer, ShardIndex, Site, WitnessId};
 use twinsite_protocol::types::layout::Placement;
+use twinsite_protocol::types::version::Versions;
 use twinsite_protocol::wire::message::{Channel, GroupMessage, Message};
 
 use crate::harness::*;
@@ -58,7 +59,9 @@ impl Thief {
             socket.set_read_timeout(Some(PATIENCE))?;
             let tls = ClientConnection::new(credential(lab, stolen_from).client(), server_name());
             let mut stream = StreamOwned::new(tls.unwrap(), socket);
-            stream.write_all(&Hello { from, to, channel, connection, compress: false }.encode())?;
+            let versions = Versions::ALL;
+            let hello = Hello { versions, from, to, channel, connection, compress: false };
+            stream.write_all(&hello.encode())?;
             stream.read_exact(&mut [0; Hello::LEN])?;
             stream.write_all(b"!")?;
             io::Result::Ok(stream)

@@ -10,6 +10,7 @@ mod promotion;
 mod request;
 mod resync;
 mod traffic;
+mod versions;
 mod view;
 
 pub use access::{Access, AccessError};
@@ -22,4 +23,5 @@ pub use promotion::*;
 pub use request::*;
 pub use resync::*;
 pub use traffic::*;
+pub use versions::*;
 pub use view::*;

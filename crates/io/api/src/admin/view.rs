@@ -6,7 +6,7 @@ use twinsite_protocol::types::fence::Access;
 use twinsite_protocol::types::ids::Site;
 use twinsite_protocol::types::status::Rule;
 
-use super::{GroupOptions, PromotionPlan, Resync, ResyncControl};
+use super::{GroupOptions, PromotionPlan, Resync, ResyncControl, UpgradeStatus};
 use crate::Name;
 
 /// The state of every group and every process.
@@ -14,6 +14,8 @@ use crate::Name;
 pub struct Status {
     pub groups: Vec<GroupView>,
     pub resync: ResyncControl,
+    #[serde(default)]
+    pub versions: Option<UpgradeStatus>,
     /// The nodes that have only their reserved space left, so that writes to them fail with
     /// `ENOSPC`.
     pub full_nodes: Vec<String>,

@@ -2,6 +2,7 @@
 //! resync overwrites it after a promotion.
 
 use serde::{Deserialize, Serialize};
+use twinsite_formats::InForce;
 use twinsite_protocol::types::config::{Term, Timeline};
 use twinsite_protocol::types::extent::Piece;
 use twinsite_protocol::types::ids::{GroupId, GroupKey, VolumeId};
@@ -80,12 +81,17 @@ pub type Upload = (OrderId, Result<ExportChunk, String>);
 /// reports.
 pub struct Uploader {
     agent: ureq::Agent,
+    in_force: InForce,
     discovery: LeaderDiscovery,
 }
 
 impl Uploader {
     pub fn new(manager: &Contact) -> Uploader {
-        Uploader { agent: manager.agent(), discovery: LeaderDiscovery::new(manager) }
+        Uploader {
+            agent: manager.agent(),
+            in_force: manager.in_force.clone(),
+            discovery: LeaderDiscovery::new(manager),
+        }
     }
 
     /// Sends one upload, and blocks meanwhile. A failure is only logged, and the command that
@@ -93,7 +99,7 @@ impl Uploader {
     pub fn deliver(&self, upload: &Upload) {
         self.discovery.refresh();
         let url = self.discovery.url(EXPORT_CHUNK_PATH);
-        if let Err(error) = exchange::post::<()>(&self.agent, &url, upload) {
+        if let Err(error) = exchange::post::<()>(&self.agent, &self.in_force, &url, upload) {
             tracing::warn!(url, %error, "cannot deliver diverged extents");
         }
     }

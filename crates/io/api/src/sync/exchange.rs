@@ -5,11 +5,14 @@ use std::time::{Duration, Instant};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use twinsite_formats::InForce;
 use twinsite_identity::Credential;
+use twinsite_protocol::types::version::Version;
+use ureq::http::StatusCode;
 
 use super::discovery::LeaderDiscovery;
 use super::wire::{Call, Cursor, LONG_POLL_MAX, Reply, Report, RunId, Stamp};
-use super::{Contact, KnownRemovals, MetricsCell};
+use super::{BUILD_HEADER, Build, Contact, IN_FORCE_HEADER, KnownRemovals, MetricsCell};
 use crate::LeaderState;
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -46,9 +49,22 @@ pub(super) enum CallError {
     #[error(transparent)]
     Http(#[from] ureq::Error),
     #[error("it answered {0}: {1}")]
-    Refused(ureq::http::StatusCode, String),
+    Refused(StatusCode, String),
+    #[error("it runs twinsite 0.3, which cannot work with a later release; upgrade the manager")]
+    Of0_3,
     #[error("its reply makes no sense: {0}")]
     InvalidResponse(#[from] postcard::Error),
+}
+
+impl CallError {
+    /// How the manager has refused, if it has. A new refusal is logged even after another failure.
+    fn refusal(&self) -> Option<StatusCode> {
+        match self {
+            CallError::Refused(status, _) => Some(*status),
+            CallError::Of0_3 => Some(StatusCode::UPGRADE_REQUIRED),
+            CallError::Http(_) | CallError::InvalidResponse(_) => None,
+        }
+    }
 }
 
 struct Exchange<R: Role> {
@@ -57,6 +73,7 @@ struct Exchange<R: Role> {
     run: RunId,
     metrics_cell: MetricsCell,
     removals: KnownRemovals,
+    in_force: InForce,
     credential: Credential,
     agent: ureq::Agent,
     discovery: LeaderDiscovery,
@@ -74,6 +91,7 @@ pub(super) fn spawn<R: Role>(manager: &Contact, id: R::Id, role: R) -> SyncThrea
         run: RunId(rand::random()),
         metrics_cell: manager.metrics_cell.clone(),
         removals: manager.removals.clone(),
+        in_force: manager.in_force.clone(),
         credential: manager.credential.clone(),
         agent: manager.agent(),
         discovery: LeaderDiscovery::new(manager),
@@ -92,11 +110,12 @@ pub(super) fn spawn<R: Role>(manager: &Contact, id: R::Id, role: R) -> SyncThrea
 impl<R: Role> Exchange<R> {
     fn repeat(mut self, dropped: &mpsc::Receiver<()>) {
         let mut pause = Duration::ZERO;
-        let mut in_reach = None;
+        let mut last_outcome = None;
         while dropped.recv_timeout(pause) == Err(RecvTimeoutError::Timeout) {
             let url = self.discovery.url(R::PATH);
             let result = self.once(&url);
-            if in_reach.replace(result.is_ok()) != Some(result.is_ok()) {
+            let outcome = result.as_ref().map(drop).map_err(CallError::refusal);
+            if last_outcome.replace(outcome) != Some(outcome) {
                 match &result {
                     Ok(_) => tracing::info!(url, "connected to the manager"),
                     Err(error) => {
@@ -134,8 +153,8 @@ impl<R: Role> Exchange<R> {
         };
         let (reply, from_read_only_leader): (Reply<R::Order>, _) =
             match &self.removals.durable().signed {
-                Some(signed) => post(&self.agent, url, &(call, signed))?,
-                None => post(&self.agent, url, &call)?,
+                Some(signed) => post(&self.agent, &self.in_force, url, &(call, signed))?,
+                None => post(&self.agent, &self.in_force, url, &call)?,
             };
         if from_read_only_leader {
             self.discovery.refresh_in_background();
@@ -163,20 +182,31 @@ impl<R: Role> Exchange<R> {
 /// leader.
 pub(super) fn post<Answer: DeserializeOwned>(
     agent: &ureq::Agent,
+    in_force: &InForce,
     url: &str,
     body: &impl Serialize,
 ) -> Result<(Answer, bool), CallError> {
     let mut response = agent
         .post(url)
+        .header(BUILD_HEADER, Build::own(in_force).encode())
         .config()
         .timeout_recv_response(Some(ANSWER_TIMEOUT))
         .timeout_global(Some(CALL_TIMEOUT))
         .build()
         .send(postcard::to_stdvec(body)?)?;
+    // This comes before the orders, which may rely on it.
+    let said = response.headers().get(IN_FORCE_HEADER);
+    if let Some(version) = said.and_then(|it| it.to_str().ok()?.parse().ok()) {
+        in_force.learn(Version(version));
+    }
     let body = crate::read_body(&mut response)?;
     if !response.status().is_success() {
         let reason = String::from_utf8_lossy(&body).into_owned();
-        return Err(CallError::Refused(response.status(), reason));
+        return Err(match response.status() {
+            // It knows none of these paths, and takes the call for an operator's.
+            StatusCode::NOT_FOUND if body.is_empty() => CallError::Of0_3,
+            status => CallError::Refused(status, reason),
+        });
     }
     Ok((
         postcard::from_bytes(&body)?,

@@ -15,11 +15,13 @@ mod removals;
 mod roles;
 mod tracker;
 pub mod validate;
+mod versions;
 mod vouchers;
 pub mod wire;
 
 use std::time::Duration;
 
+use twinsite_formats::InForce;
 use twinsite_identity::{Credential, Role};
 use twinsite_names::Names;
 
@@ -35,6 +37,7 @@ pub use metrics::{Connectivity, MetricsCell, ProcessMetrics, Requests};
 pub use removals::{KnownRemovals, Removal, Removals, SavedRemovals, SignedRemovals};
 pub use roles::{LaneStatus, NodeStatus, WitnessSync, gateway, node, witness};
 pub use tracker::Update;
+pub use versions::{BUILD_HEADER, Build, IN_FORCE_HEADER};
 pub use vouchers::Vouchers;
 pub use wire::GatewayStatus;
 pub use wire::{DiskUse, LaneTraffic, NodeOrder, WitnessOrder};
@@ -52,6 +55,8 @@ pub struct Contact {
     /// The latest metrics in this cell are sent with every call.
     pub metrics_cell: MetricsCell,
     pub removals: KnownRemovals,
+    /// It learns from the manager's answers.
+    pub in_force: InForce,
 }
 
 impl Contact {

@@ -1,5 +1,6 @@
 //! A gateway's question to the manager about a volume whose shard it cannot reach.
 
+use twinsite_formats::InForce;
 use twinsite_protocol::gateway::{VolumeAddress, Voucher};
 
 use super::discovery::LeaderDiscovery;
@@ -9,12 +10,17 @@ use super::{Contact, exchange};
 /// Asks on connections of its own, so that a handshake does not wait for the gateway's long poll.
 pub struct Vouchers {
     agent: ureq::Agent,
+    in_force: InForce,
     discovery: LeaderDiscovery,
 }
 
 impl Vouchers {
     pub fn new(manager: &Contact) -> Vouchers {
-        Vouchers { agent: manager.agent(), discovery: LeaderDiscovery::new(manager) }
+        Vouchers {
+            agent: manager.agent(),
+            in_force: manager.in_force.clone(),
+            discovery: LeaderDiscovery::new(manager),
+        }
     }
 
     /// Blocks until the manager has answered. There is none if it does not, or knows too little.
@@ -22,7 +28,7 @@ impl Vouchers {
         self.discovery.refresh();
         let url = self.discovery.url(VOUCHER_PATH);
         let (voucher, is_caretaker) =
-            exchange::post::<Option<Voucher>>(&self.agent, &url, &volume).ok()?;
+            exchange::post::<Option<Voucher>>(&self.agent, &self.in_force, &url, &volume).ok()?;
         voucher.map(|it| Voucher { is_sure: it.is_sure && !is_caretaker, ..it })
     }
 }

@@ -23,12 +23,12 @@ use super::{
 };
 use crate::Name;
 
-// Bodies are postcard, which cannot skip unknown fields, so any change needs a new version here.
-pub const NODE_PATH: &str = "/sync/12/node";
-pub const EXPORT_CHUNK_PATH: &str = "/sync/3/excerpt";
-pub const GATEWAY_PATH: &str = "/sync/13/gateway";
-pub const VOUCHER_PATH: &str = "/sync/1/voucher";
-pub const WITNESS_PATH: &str = "/sync/9/witness";
+// Bodies are postcard, so they change only as `docs/formats.md` says.
+pub const NODE_PATH: &str = "/sync/node";
+pub const EXPORT_CHUNK_PATH: &str = "/sync/excerpt";
+pub const GATEWAY_PATH: &str = "/sync/gateway";
+pub const VOUCHER_PATH: &str = "/sync/voucher";
+pub const WITNESS_PATH: &str = "/sync/witness";
 
 /// The longest time for which the manager holds a reply.
 pub const LONG_POLL_MAX: Duration = Duration::from_millis(400);
@@ -217,9 +217,9 @@ fn the_format_is_pinned() {
     use twinsite_protocol::types::ids::{GatewayId, Lane, NodeId, WitnessId};
 
     type Exchange<Id, Body, Order> = (Call<Id, Body>, Reply<Order>);
-    pin_message::<Exchange<NodeId, NodeReport, (Lane, NodeOrder)>>("sync-node", NODE_PATH);
-    pin_message::<Exchange<GatewayId, GatewayReport, GatewayOrder>>("sync-gateway", GATEWAY_PATH);
-    pin_message::<Exchange<WitnessId, WitnessReport, WitnessOrder>>("sync-witness", WITNESS_PATH);
-    pin_message::<super::Upload>("sync-excerpt", EXPORT_CHUNK_PATH);
-    pin_message::<(VolumeAddress, Option<Voucher>)>("sync-voucher", VOUCHER_PATH);
+    pin_message::<Exchange<NodeId, NodeReport, (Lane, NodeOrder)>>("sync-node");
+    pin_message::<Exchange<GatewayId, GatewayReport, GatewayOrder>>("sync-gateway");
+    pin_message::<Exchange<WitnessId, WitnessReport, WitnessOrder>>("sync-witness");
+    pin_message::<super::Upload>("sync-excerpt");
+    pin_message::<(VolumeAddress, Option<Voucher>)>("sync-voucher");
 }

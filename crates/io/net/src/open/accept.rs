@@ -10,6 +10,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use twinsite_handshakes::{Handshakes, Slot};
 use twinsite_protocol::types::ids::{Lane, Peer};
+use twinsite_protocol::types::version::Version;
 use twinsite_protocol::wire::message::Channel;
 use twinsite_settings::LANES_MAX;
 
@@ -18,7 +19,7 @@ use super::{
     read_hello, tls,
 };
 use crate::Error;
-use crate::wire::{ConnectionId, Hello};
+use crate::wire::{ConnectionId, Hello, HelloError};
 
 /// Longer than the dialler's timeout, so that the dialler gives up first.
 const ACCEPT_TIMEOUT: Duration = HANDSHAKE_TIMEOUT.saturating_add(Duration::from_secs(1));
@@ -66,6 +67,7 @@ struct ConfirmedChannel {
     lane: usize,
     proven: AuthenticatedPeer,
     hello: Hello,
+    version: Version,
     answered: Instant,
     socket: Socket,
 }
@@ -81,16 +83,26 @@ async fn answer(
     if endpoint.revocations.contains(proven.peer) {
         return Err(Error::Revoked(proven.peer));
     }
-    let hello = read_hello(&mut socket).await?;
+    let hello = read_hello(&mut socket).await;
+    let versions = endpoint.in_force.versions();
+    if let Err(Error::Hello(HelloError::Versions(_))) = hello {
+        // Release 0.3 reads no further than the version, which it then logs.
+        let (from, to, connection) = (endpoint.me, proven.peer, ConnectionId(0));
+        let ours =
+            Hello { versions, from, to, channel: Channel::Data, connection, compress: false };
+        _ = socket.send(&ours.encode()).await;
+    }
+    let hello = hello?;
     check(&hello, proven.peer, endpoint.me)?;
     let lane = lanes.iter().position(|it| it.me == hello.to && it.runs.load(Relaxed));
     let lane = lane.ok_or(Error::NoSuchLane(hello.to))?;
     let proven = AuthenticatedPeer { peer: hello.from, ..proven };
     endpoint.mutes.lifted(hello.from).await;
     let answered = Instant::now();
-    socket.send(&hello.answer(hello.to).encode()).await?;
+    socket.send(&hello.answer(versions).encode()).await?;
+    let version = versions.agree(hello.versions).map_err(HelloError::from)?;
     match socket.receive().await? {
-        [CONFIRMATION] => Ok(ConfirmedChannel { lane, proven, hello, answered, socket }),
+        [CONFIRMATION] => Ok(ConfirmedChannel { lane, proven, hello, version, answered, socket }),
         _ => Err(Error::Handshake),
     }
 }
@@ -137,8 +149,9 @@ impl Pairing {
             return None;
         }
         *newest = heartbeat.answered;
+        let version = heartbeat.version.min(data.version);
         let (proven, heartbeat, data) = (data.proven, heartbeat.socket, data.socket);
-        Some((lane, Opened { proven, heartbeat, data, compress, in_use: None }))
+        Some((lane, Opened { proven, heartbeat, data, version, compress, in_use: None }))
     }
 
     /// Waits until the oldest unpaired channel times out, and drops it.

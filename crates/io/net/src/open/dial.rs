@@ -9,6 +9,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use twinsite_names::Names;
 use twinsite_protocol::types::ids::Peer;
+use twinsite_protocol::types::version::Version;
 use twinsite_protocol::wire::message::Channel;
 
 use super::{
@@ -17,7 +18,7 @@ use super::{
 };
 use crate::Error;
 use crate::addresses::{AddressBook, Destination};
-use crate::wire::{ConnectionId, Hello};
+use crate::wire::{ConnectionId, Hello, HelloError};
 
 /// The least time from the start of one attempt to the start of the next.
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -57,10 +58,10 @@ pub(crate) async fn dial_forever(
         let outcome = timeout(HANDSHAKE_TIMEOUT, attempt).await.unwrap_or(Err(Error::TimedOut));
         turn += usize::from(outcome.is_err());
         match outcome {
-            Ok((proven, heartbeat, data)) => {
+            Ok(opened) => {
                 last_failure = LastFailure::default();
                 let (in_use, dropped) = oneshot::channel();
-                let opened = Opened { proven, heartbeat, data, compress, in_use: Some(in_use) };
+                let opened = Opened { in_use: Some(in_use), ..opened };
                 let _ = endpoint.opened.send(opened).await;
                 let _ = dropped.await;
                 lost = Some(Instant::now());
@@ -97,16 +98,17 @@ async fn dial(
     address: &[SocketAddr],
     compress: bool,
     eager: bool,
-) -> Result<(AuthenticatedPeer, Socket, Socket), Error> {
+) -> Result<Opened, Error> {
     let (from, connection) = (endpoint.me, ConnectionId(rand::random()));
-    let hello = |channel| Hello { from, to: peer, channel, connection, compress };
+    let versions = endpoint.in_force.versions();
+    let hello = |channel| Hello { versions, from, to: peer, channel, connection, compress };
     let channel = |channel| greet(endpoint, address, hello(channel), eager);
-    let ((mut heartbeat, proven), (mut data, _)) =
+    let ((mut heartbeat, proven, version), (mut data, ..)) =
         tokio::try_join!(channel(Channel::Heartbeat), channel(Channel::Data))?;
     endpoint.mutes.lifted(peer).await;
     heartbeat.send(&[CONFIRMATION]).await?;
     data.send(&[CONFIRMATION]).await?;
-    Ok((proven, heartbeat, data))
+    Ok(Opened { proven, heartbeat, data, version, compress, in_use: None })
 }
 
 async fn greet(
@@ -114,7 +116,7 @@ async fn greet(
     address: &[SocketAddr],
     hello: Hello,
     eager: bool,
-) -> Result<(Socket, AuthenticatedPeer), Error> {
+) -> Result<(Socket, AuthenticatedPeer, Version), Error> {
     let stream = timeout(CONNECT_TIMEOUT, connect(address, eager)).await;
     let (mut socket, proven) =
         tls::connect(&endpoint.tls, stream.map_err(|_| Error::TimedOut)??).await?;
@@ -122,10 +124,17 @@ async fn greet(
         return Err(Error::Misdirected { expected: hello.to, found: proven.peer });
     }
     socket.send(&hello.encode()).await?;
-    if read_hello(&mut socket).await? != hello.answer(hello.to) {
+    let answer = read_hello(&mut socket).await.map_err(|error| match error {
+        Error::Closed if !socket.answers_every_version => {
+            HelloError::before_first(Version::OF_0_3).into()
+        }
+        other => other,
+    })?;
+    if answer != hello.answer(answer.versions) {
         return Err(Error::Handshake);
     }
-    Ok((socket, AuthenticatedPeer { peer: hello.to, ..proven }))
+    let version = hello.versions.agree(answer.versions).map_err(HelloError::from)?;
+    Ok((socket, AuthenticatedPeer { peer: hello.to, ..proven }, version))
 }
 
 /// Opens a TCP connection. The kernel retransmits a lost SYN only after a second, so an eager

@@ -4,6 +4,9 @@
 //! with its certificate, and the acceptor answers with its own. Once it has both answers, the
 //! dialler sends a confirmation on both channels. An attempt that the dialler gave up is never
 //! confirmed, so however late its hellos arrive, it cannot replace a newer connection.
+//!
+//! Each hello has a range of versions. If the two share none, the acceptor still answers, so that both
+//! ends can say why they close the connection.
 
 mod accept;
 mod dial;
@@ -19,8 +22,10 @@ pub(crate) use accept::accept_forever;
 pub(crate) use dial::dial_forever;
 pub(crate) use tls::AuthenticatedPeer;
 use tokio::sync::{mpsc, oneshot};
+use twinsite_formats::InForce;
 use twinsite_names::Names;
 use twinsite_protocol::types::ids::Peer;
+use twinsite_protocol::types::version::Version;
 
 use crate::cuts::Mutes;
 use crate::tls::{Configs, Socket};
@@ -40,6 +45,7 @@ pub(crate) struct Endpoint {
     pub(crate) tls: Configs,
     pub(crate) mutes: Mutes,
     pub(crate) revocations: Revocations,
+    pub(crate) in_force: InForce,
     pub(crate) names: Names,
     pub(crate) opened: mpsc::Sender<Opened>,
     /// Whether the lane has started.
@@ -51,6 +57,8 @@ pub(crate) struct Opened {
     pub(crate) proven: AuthenticatedPeer,
     pub(crate) heartbeat: Socket,
     pub(crate) data: Socket,
+    /// The newest version that both ends know.
+    pub(crate) version: Version,
     /// Whether the dialler's hello asked for compression.
     pub(crate) compress: bool,
     /// Dropped with the connection, which tells its dialler to dial again.
@@ -66,7 +74,10 @@ impl Opened {
 }
 
 async fn read_hello(socket: &mut Socket) -> Result<Hello, Error> {
-    Ok(Hello::decode(&socket.receive().await?)?)
+    let start: [u8; Hello::START_LEN] = socket.receive().await?;
+    Hello::check_start(&start)?;
+    let rest: [u8; Hello::LEN - Hello::START_LEN] = socket.receive().await?;
+    Ok(Hello::decode(&[&start[..], &rest].concat().try_into().expect("the lengths add up"))?)
 }
 
 /// Keeps a failure that recurs with every attempt from flooding the log.

@@ -17,6 +17,10 @@ use crate::Error;
 /// The most bytes that a peer may send in a handshake, and that one step of ours can.
 const HANDSHAKE_MAX: usize = 64 << 10;
 
+/// Release 0.3 names no protocol in TLS. Nothing else tells it from a peer that has just died, since
+/// it closes the connection on a hello of another version.
+const PROTOCOL: &[u8] = b"twinsite";
+
 /// A process's settings for both ends of a connection.
 #[derive(Clone)]
 pub(crate) struct Configs {
@@ -30,6 +34,8 @@ impl Configs {
         let mut client = Arc::unwrap_or_clone(credential.client());
         let mut server = Arc::unwrap_or_clone(credential.server(Anonymous::Refused));
         (client.enable_secret_extraction, server.enable_secret_extraction) = (true, true);
+        client.alpn_protocols = vec![PROTOCOL.into()];
+        server.alpn_protocols = vec![PROTOCOL.into()];
         Configs { client: client.into(), server: server.into(), credential: credential.clone() }
     }
 
@@ -74,7 +80,9 @@ impl Configs {
         }
         let identity = Identity::of_peer(end.state())?;
         let certificate = self.credential.peer_certificate(end.state());
-        Ok((Socket::new(tcp, end.into_keys()?, certificate, received.split_off(offered)), identity))
+        let answers_every_version = end.state().alpn_protocol().is_some();
+        let socket = Socket::new(tcp, end.into_keys()?, certificate, received.split_off(offered));
+        Ok((Socket { answers_every_version, ..socket }, identity))
     }
 }
 

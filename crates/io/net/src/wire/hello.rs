@@ -1,14 +1,15 @@
 //! The first bytes that each end of a stream sends.
+//!
+//! They are the same in every version, so that any two builds can agree on one or say why not.
+//! Whatever else a later version has to say follows the hellos, once they have agreed on that version.
 
 use bytes::{Buf, BufMut};
 use crc_fast::crc32_iscsi as crc32c;
 use twinsite_protocol::types::ids::{GatewayId, NodeId, Peer, WitnessId};
+use twinsite_protocol::types::version::{Disagreement, Version, Versions};
 use twinsite_protocol::wire::message::Channel;
 
 const MAGIC: [u8; 8] = *b"twinsite";
-
-/// Raised with every change to the hello, the frames or the messages.
-const VERSION: u16 = 17;
 
 /// Drawn at random for each attempt to dial. It pairs the two channels.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -17,6 +18,8 @@ pub struct ConnectionId(pub u64);
 /// The message that identifies a channel and its two ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Hello {
+    /// The sender's.
+    pub versions: Versions,
     pub from: Peer,
     pub to: Peer,
     pub channel: Channel,
@@ -30,21 +33,30 @@ pub struct Hello {
 pub enum HelloError {
     #[error("the peer does not speak twinsite's protocol")]
     Foreign,
-    #[error("the peer speaks version {0} of the protocol, and this process version {VERSION}")]
-    Version(u16),
+    #[error(transparent)]
+    Versions(#[from] Disagreement),
     #[error("the peer's hello is damaged")]
     Damaged,
 }
 
+impl HelloError {
+    pub(crate) fn before_first(version: Version) -> HelloError {
+        Disagreement { ours: Versions::ALL, theirs: Versions::only(version) }.into()
+    }
+}
+
 impl Hello {
-    pub const LEN: usize = 42;
+    pub const LEN: usize = 44;
+    /// The bytes that the shorter hello of 0.3 begins with too.
+    pub(crate) const START_LEN: usize = MAGIC.len() + size_of::<u16>();
     const CHECKED_LEN: usize = Hello::LEN - size_of::<u32>();
 
     pub fn encode(&self) -> [u8; Hello::LEN] {
         let mut bytes = [0; Hello::LEN];
         let mut fields = &mut bytes[..];
         fields.put_slice(&MAGIC);
-        fields.put_u16_le(VERSION);
+        fields.put_u16_le(self.versions.newest.0);
+        fields.put_u16_le(self.versions.oldest.0);
         put_peer(&mut fields, self.from);
         put_peer(&mut fields, self.to);
         fields.put_u8(u8::from(self.channel == Channel::Data));
@@ -55,15 +67,22 @@ impl Hello {
         bytes
     }
 
+    /// Fails unless a whole hello can follow.
+    pub(crate) fn check_start(bytes: &[u8]) -> Result<(), HelloError> {
+        let newest = Version(bytes.strip_prefix(&MAGIC).ok_or(HelloError::Foreign)?.get_u16_le());
+        if newest < Version::FIRST { Err(HelloError::before_first(newest)) } else { Ok(()) }
+    }
+
     pub fn decode(bytes: &[u8; Hello::LEN]) -> Result<Hello, HelloError> {
+        Hello::check_start(bytes)?;
         let (checked, mut checksum) = bytes.split_at(Hello::CHECKED_LEN);
-        let mut fields = checked.strip_prefix(&MAGIC).ok_or(HelloError::Foreign)?;
-        match fields.get_u16_le() {
-            VERSION if checksum.get_u32_le() == crc32c(checked) => {}
-            VERSION => return Err(HelloError::Damaged),
-            other => return Err(HelloError::Version(other)),
+        if checksum.get_u32_le() != crc32c(checked) {
+            return Err(HelloError::Damaged);
         }
+        let mut fields = &checked[MAGIC.len()..];
+        let (newest, oldest) = (Version(fields.get_u16_le()), Version(fields.get_u16_le()));
         Ok(Hello {
+            versions: Versions { oldest, newest },
             from: get_peer(&mut fields)?,
             to: get_peer(&mut fields)?,
             channel: if get_flag(&mut fields)? { Channel::Data } else { Channel::Heartbeat },
@@ -72,9 +91,9 @@ impl Hello {
         })
     }
 
-    /// What `me` says in reply.
-    pub fn answer(&self, me: Peer) -> Hello {
-        Hello { from: me, to: self.from, ..*self }
+    /// What a receiver with these versions says in reply.
+    pub fn answer(&self, versions: Versions) -> Hello {
+        Hello { versions, from: self.to, to: self.from, ..*self }
     }
 }
 
@@ -107,5 +126,5 @@ fn get_flag(fields: &mut impl Buf) -> Result<bool, HelloError> {
 
 #[test]
 fn the_format_is_pinned() {
-    twinsite_formats::pin_message::<twinsite_protocol::wire::message::Message>("wire", VERSION);
+    twinsite_formats::pin_message::<twinsite_protocol::wire::message::Message>("wire");
 }

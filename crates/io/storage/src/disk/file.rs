@@ -403,6 +403,7 @@ impl Disk for FileDisk {
                     && name != FileId::Deployment.to_string()
                     && !name.ends_with(".log")
                     && !name.starts_with(LANE_PREFIX)
+                    && !name.starts_with(twinsite_formats::MARK_PREFIX)
                 {
                     return Ok(Some(name));
                 }

@@ -223,6 +223,7 @@ impl Replica {
             unvouched: self.self_vouched,
             repaired_bytes: self.repaired_bytes,
             completeness: self.completeness(durable),
+            version: durable.log.version(),
             lost_blocks: durable.lacking.lost().blocks(),
             unsaved: self.joiner.unsaved(durable),
         }

@@ -365,13 +365,11 @@ impl Replica {
         self.proposer_client.probe(cx);
         self.meet_peers(cx);
         self.sources.drop_unwanted(cx);
-        if let Some(view) = &mut self.view {
-            view.layout_changed();
-        }
+        self.follow_layout_again();
     }
 
-    /// The view asks for a scrub when it follows the layout.
-    pub(super) fn handle_lost_blocks(&mut self) {
+    /// The view then also logs a new version, and asks for a scrub that is owed.
+    pub(super) fn follow_layout_again(&mut self) {
         if let Some(view) = &mut self.view {
             view.layout_changed();
         }
@@ -574,7 +572,7 @@ impl Replica {
                 let rescrub = cx.durable.rescrub;
                 self.sources.handle_answer(cx, joiner, attempt, query, answer);
                 if cx.durable.rescrub != rescrub {
-                    self.handle_lost_blocks();
+                    self.follow_layout_again();
                 }
             }
             Purpose::BlockSearch(id) => self.joiner.handle_search_answer(cx, id, answer),

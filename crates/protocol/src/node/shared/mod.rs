@@ -29,6 +29,7 @@ use crate::types::layout::ResyncLimit;
 use crate::types::resync::Attempt;
 use crate::types::store::{Asker, Change, Query};
 use crate::types::time::Instant;
+use crate::types::version::Version;
 use crate::util::ready_queue::ReadyQueue;
 use crate::util::rng::Rng;
 use crate::wire::message::{GroupMessage, Reply, ViewNonce};
@@ -40,6 +41,8 @@ pub(super) struct Shared {
     pub(super) incarnation: Incarnation,
     pub(super) rng: Rng,
     view_nonces: u64,
+    /// The latest version that the driver has said is in force.
+    pub(super) in_force: Version,
 
     // Other processes.
     pub(super) connections: Connections,
@@ -102,6 +105,7 @@ impl Shared {
             incarnation,
             rng,
             view_nonces: 0,
+            in_force: Version::FIRST,
             connections,
             witnesses,
             records_at_siblings: false,

@@ -23,6 +23,7 @@ pub(super) fn draw(Report { summary, status }: &Report, term: TermSize) -> Strin
     }
     text_block.field("at risk", at_risk(summary));
     text_block.field("up", [process_counts(&status.roles)]);
+    text_block.field("version", status.versions.as_ref().map(crate::upgrade::summary));
     text_block.field("resync", resync(status));
     text_block.list("to do", &summary.advice);
     let mut lines = text_block.lines();

@@ -35,6 +35,7 @@ use std::rc::Rc;
 use tokio::sync::watch;
 use tokio::task::{JoinSet, spawn_local};
 use twinsite_api::sync::{Contact, Directory};
+use twinsite_formats::InForce;
 use twinsite_identity::{Credential, Role};
 use twinsite_nbd::Limits;
 use twinsite_net::{Compression, Options, Port};
@@ -56,9 +57,10 @@ use crate::{Args, checksummed, format_12, process, removals};
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let reception = Rc::new(OnceCell::new());
-    let role =
-        serve(twinsite_settings::load(&args.config)?, args.config.clone(), reception.clone());
-    process::run_with_handover(role, async {
+    let settings: GatewaySettings = twinsite_settings::load(&args.config)?;
+    let in_force = InForce::read(&settings.dir)?;
+    let role = serve(settings, args.config.clone(), in_force.clone(), reception.clone());
+    process::run_with_handover(&in_force, role, async {
         if let Some(reception) = reception.get() {
             reception.stop().await;
         }
@@ -69,6 +71,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 async fn serve(
     settings: GatewaySettings,
     settings_file: PathBuf,
+    in_force: InForce,
     started: Rc<OnceCell<Rc<Reception>>>,
 ) -> anyhow::Result<Infallible> {
     let role = Role::Gateway(settings.site, settings.id);
@@ -86,7 +89,8 @@ async fn serve(
     let saver = Saver::start("save-removals")?;
     let (removals, revocations) =
         removals::load_with(&settings.dir, &credential, move |save| saver.run(save))?;
-    let manager = Contact { address, credential: credential.clone(), metrics_cell, removals };
+    let manager =
+        Contact { address, credential: credential.clone(), metrics_cell, removals, in_force };
     let (volumes, _manager) = Volumes::follow(&settings, &manager)?;
     let listener = listen::listen(&settings).await?;
     let records = settings
@@ -101,6 +105,7 @@ async fn serve(
         compression: compression(&settings),
         cuts_file: settings.cuts_file.clone(),
         revocations,
+        in_force: manager.in_force.clone(),
     };
     let ports = Port::open(options, count.get())?;
     tracing::info!(volumes = volumes.current().volumes.len(), lanes = count, "the gateway is up");

@@ -20,6 +20,7 @@ use super::engines::{Engines, Storage};
 use super::orders::LaneHandle;
 use super::shutdown::Handover;
 use super::space::SpaceWatcher;
+use super::version::LaneVersion;
 use super::{NodeEnvironment, addresses, compression};
 use crate::mailbox::mailbox;
 use crate::monitor::Monitor;
@@ -71,6 +72,7 @@ impl Lanes {
             diverged_data,
             mailbox,
             shutdown: self.handover.add_lane(),
+            version: LaneVersion::new(self.manager.in_force.clone()),
             bidder: Bidder::new(self.bids.clone(), lane),
             busy_poll: process::busy_poll(settings.poll),
         };

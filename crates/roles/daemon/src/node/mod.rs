@@ -22,6 +22,7 @@ mod orders;
 mod shutdown;
 mod space;
 mod traffic;
+mod version;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -32,6 +33,7 @@ use std::task::{Context, Poll};
 use tokio::sync::mpsc;
 use twinsite_api::sync::Contact;
 use twinsite_busy_poll::BusyPoll;
+use twinsite_formats::InForce;
 use twinsite_identity::{Credential, Role};
 use twinsite_net::{Compression, Environment, Network, Options, Port, Revocations, clock};
 use twinsite_protocol::node::{Node, NodeInput, NodeOutput, Record};
@@ -62,9 +64,11 @@ const EARLY_COMPLETIONS: usize = 4;
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let handover = Handover::default();
-    let settings = twinsite_settings::load(&args.config)?;
+    let settings: NodeSettings = twinsite_settings::load(&args.config)?;
+    let in_force = InForce::read(&settings.dir)?;
     process::run_with_handover(
-        serve(settings, args.config.clone(), handover.clone()),
+        &in_force,
+        serve(settings, args.config.clone(), in_force.clone(), handover.clone()),
         handover.run(),
     )
 }
@@ -72,6 +76,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 async fn serve(
     settings: NodeSettings,
     settings_file: PathBuf,
+    in_force: InForce,
     handover: Handover,
 ) -> anyhow::Result<Infallible> {
     let site = settings.site().expect("settings are checked as they are loaded");
@@ -89,8 +94,10 @@ async fn serve(
     let (address, metrics_cell) = (settings.manager.clone(), monitor.metrics_cell());
     let (space, (fail, mut failures)) = (Space::new(&settings), mpsc::channel(1));
     let mut lanes = Lanes {
-        ports: open_ports(&settings, credential.clone(), revocations).await?.into_iter(),
-        manager: Contact { address, credential, metrics_cell, removals },
+        ports: open_ports(&settings, credential.clone(), revocations, in_force.clone())
+            .await?
+            .into_iter(),
+        manager: Contact { address, credential, metrics_cell, removals, in_force },
         space: space.clone().watch()?,
         seed: rand::random(),
         main_runtime: tokio::runtime::Handle::current(),
@@ -113,6 +120,7 @@ async fn open_ports(
     settings: &NodeSettings,
     credential: Credential,
     revocations: Revocations,
+    in_force: InForce,
 ) -> anyhow::Result<Vec<Port>> {
     let options = Options {
         credential,
@@ -121,6 +129,7 @@ async fn open_ports(
         cuts_file: settings.cuts_file.clone(),
         compression: compression(settings),
         revocations,
+        in_force,
     };
     Ok(Port::open(options, LANES_MAX)?)
 }
@@ -152,6 +161,7 @@ struct NodeEnvironment {
     written: SpaceUse,
     diverged_data: DivergedHandle,
     shutdown: Shutdown,
+    version: version::LaneVersion,
     bidder: bids::Bidder,
     busy_poll: BusyPoll,
     mailbox: Mailbox<NodeInput, orders::News>,
@@ -186,6 +196,7 @@ impl Environment<Node> for NodeEnvironment {
         self.mailbox.poll(cx, inputs, || {
             Some((node.take_changes(clock::now())?, node.take_traffic(clock::now())))
         });
+        self.version.poll(inputs);
         Ok(())
     }
 
@@ -199,6 +210,7 @@ impl Environment<Node> for NodeEnvironment {
         match output {
             NodeOutput::Journal(lsn, record) => {
                 self.monitor.journaled(lsn, &record);
+                self.version.note(&record);
                 // Even the smallest write takes a whole block in the store.
                 self.written.add(record.write().map_or(0, |write| write.payload().max(BLOCK)));
                 self.records.push((lsn, record));
@@ -213,6 +225,9 @@ impl Environment<Node> for NodeEnvironment {
     }
 
     fn before_sending(&mut self) {
+        if self.version.awaits_mark() {
+            return;
+        }
         if !self.records.is_empty() {
             self.busy_poll.worked();
         }

@@ -13,6 +13,7 @@ use std::task::{Context, Poll};
 
 use anyhow::Context as _;
 use twinsite_api::sync::{self, Contact, OrderId, Update, WitnessOrder, WitnessSync};
+use twinsite_formats::InForce;
 use twinsite_identity::{Credential, Role};
 use twinsite_net::{Compression, Environment, Network, Options, clock, drive};
 use twinsite_protocol::types::ids::WitnessId;
@@ -32,10 +33,12 @@ use crate::monitor::Monitor;
 use crate::{Args, process, removals};
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
-    process::run(serve(twinsite_settings::load(&args.config)?))
+    let settings: WitnessSettings = twinsite_settings::load(&args.config)?;
+    let in_force = InForce::read(&settings.dir)?;
+    process::run(&in_force, serve(settings, in_force.clone()))
 }
 
-async fn serve(settings: WitnessSettings) -> anyhow::Result<Infallible> {
+async fn serve(settings: WitnessSettings, in_force: InForce) -> anyhow::Result<Infallible> {
     let credential = Credential::load_as(&settings.credential, Role::Witness(settings.id))?;
     let own_folder = OwnFolder::check(&settings.dir, &credential.deployment())?;
     let _folder = Folder::claim(&settings.dir, Owner::Witness(settings.id))?;
@@ -43,7 +46,8 @@ async fn serve(settings: WitnessSettings) -> anyhow::Result<Infallible> {
     let monitor = Monitor::start(Role::Witness(settings.id), &[], settings.metrics)?;
     let (address, metrics_cell) = (settings.manager, monitor.metrics_cell());
     let (removals, revocations) = removals::load(&settings.dir, &credential)?;
-    let manager = Contact { address, credential: credential.clone(), metrics_cell, removals };
+    let manager =
+        Contact { address, credential: credential.clone(), metrics_cell, removals, in_force };
     let (mut store, known) = Store::open(&settings.dir)
         .with_context(|| format!("cannot read the group records in {}", settings.dir.display()))?;
     let network = Network::start(Options {
@@ -53,6 +57,7 @@ async fn serve(settings: WitnessSettings) -> anyhow::Result<Infallible> {
         cuts_file: None,
         compression: Compression::Off,
         revocations,
+        in_force: manager.in_force.clone(),
     })?;
     tracing::info!(group_records = known.len(), "the witness is up");
 

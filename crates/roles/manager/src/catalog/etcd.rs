@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use twinsite_etcd::{Client, Op};
+use twinsite_protocol::types::version::Version;
 
 use super::records::{self, Records};
 use super::{Catalog, CatalogError, Edit, Record};
@@ -59,6 +60,9 @@ enum Failure {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Head {
     format: u32,
+    /// What a manager must know in order to read the log.
+    #[serde(default)]
+    version: Version,
     /// The log is the chunks `first..end`.
     first: u64,
     end: u64,
@@ -128,6 +132,12 @@ impl Etcd {
         Ok(etcd.get(HEAD)?.map_or(0, |head| head.mod_revision))
     }
 
+    /// The version that the catalog needs. A damaged head is left to [`Etcd::open`].
+    pub(crate) fn version(etcd: &Client) -> Result<Version, twinsite_etcd::Error> {
+        let head = etcd.get(HEAD)?.and_then(|it| serde_json::from_slice::<Head>(&it.value).ok());
+        Ok(head.map(|it| it.version).unwrap_or_default())
+    }
+
     pub(crate) fn head_tracker(&self) -> HeadTracker {
         self.head_tracker.clone()
     }
@@ -155,11 +165,11 @@ impl Etcd {
         if self.records.checksum() == self.head.checksum { Ok(()) } else { Err(Failure::Damaged) }
     }
 
-    /// Atomically appends `text` to the log and drops the chunks before `first`.
-    fn append(&mut self, text: &str, first: u64, checksum: u64) -> Result<(), Failure> {
+    /// Atomically appends `text` to the log and moves to the head `next`, whose end it sets.
+    fn append(&mut self, text: &str, next: Head) -> Result<(), Failure> {
         let (before, chunks) = (self.head, text.as_bytes().chunks(CHUNK_BYTES));
-        let after = Head { first, end: before.end + chunks.len() as u64, checksum, ..before };
-        let (oldest, kept) = (chunk_key(0), chunk_key(first));
+        let after = Head { end: before.end + chunks.len() as u64, ..next };
+        let (oldest, kept) = (chunk_key(0), chunk_key(after.first));
         for (number, chunk) in (before.end..).zip(chunks) {
             let key = chunk_key(number);
             let (head, mut ops) =
@@ -173,7 +183,7 @@ impl Etcd {
 
     fn rewrite(&mut self) -> Result<(), Failure> {
         let text: String = self.records.iter().map(|(key, json)| line(key, json)).collect();
-        self.append(&text, self.head.end, self.head.checksum)?;
+        self.append(&text, Head { first: self.head.end, ..self.head })?;
         self.log_bytes = text.len();
         Ok(())
     }
@@ -216,7 +226,12 @@ impl Catalog for Etcd {
         let lines =
             changes.iter().map(|(key, json)| line(key, json.as_deref().unwrap_or_default()));
         let text = String::from_iter(lines);
-        self.append(&text, self.head.first, self.records.checksum_after(&changes))?;
+        let checksum = self.records.checksum_after(&changes);
+        let version = edits.iter().fold(self.head.version, |latest, edit| match edit {
+            Edit::Put(Record::Version(version)) => latest.max(*version),
+            _ => latest,
+        });
+        self.append(&text, Head { checksum, version, ..self.head })?;
         self.records.apply(changes);
         self.log_bytes += text.len();
         Ok(())
@@ -224,7 +239,8 @@ impl Catalog for Etcd {
 }
 
 impl Head {
-    const EMPTY: Head = Head { format: FORMAT, first: 0, end: 0, checksum: 0, nonce: 0 };
+    const EMPTY: Head =
+        Head { format: FORMAT, version: Version::FIRST, first: 0, end: 0, checksum: 0, nonce: 0 };
 
     fn parse(bytes: &[u8]) -> Result<Head, Failure> {
         let head: Head = serde_json::from_slice(bytes).map_err(|_| Failure::Damaged)?;

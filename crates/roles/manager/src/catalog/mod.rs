@@ -9,6 +9,7 @@ mod host_set;
 mod last_known;
 mod node;
 mod records;
+mod roster;
 #[cfg(test)]
 mod tests;
 pub(crate) mod upgrade;
@@ -23,10 +24,12 @@ pub(crate) use group::{Group, SCRUB_SECONDS, Tombstone, Volume};
 pub(crate) use host_set::HostSet;
 pub(crate) use last_known::{Finding, Fork, LastKnown};
 pub(crate) use node::Node;
+pub(crate) use roster::Roster;
 use serde::{Deserialize, Serialize};
 use twinsite_api::Name;
 use twinsite_api::admin::{Event, LoadBalancing, ResyncControl};
 use twinsite_protocol::types::ids::{GroupId, NodeId, Site};
+use twinsite_protocol::types::version::Version;
 
 /// How long a command waits for one commit. The embedded catalog undoes a commit that took longer.
 pub(crate) const COMMIT_TIMEOUT: Duration = Duration::from_secs(60);
@@ -58,6 +61,9 @@ pub(crate) enum Record {
     Event(u64, Event),
     ResyncControl(ResyncControl),
     Node(Node),
+    /// The version that is in force.
+    Version(Version),
+    Roster(Roster),
     /// The site of each gateway that has been heard, and that some volume is attached to.
     Gateways(BTreeMap<Name, Site>),
     LoadBalancing(LoadBalancing),
@@ -83,6 +89,8 @@ pub(crate) enum Key {
     Event(u64),
     ResyncControl,
     Node(NodeId),
+    Version,
+    Roster,
     Gateways,
     LoadBalancing,
     HostSet(Name),
@@ -105,6 +113,8 @@ impl Record {
             Record::Event(number, _) => Key::Event(*number),
             Record::ResyncControl(_) => Key::ResyncControl,
             Record::Node(node) => Key::Node(node.id),
+            Record::Version(_) => Key::Version,
+            Record::Roster(_) => Key::Roster,
             Record::Gateways(_) => Key::Gateways,
             Record::LoadBalancing(_) => Key::LoadBalancing,
             Record::HostSet(set) => Key::HostSet(set.name.clone()),
@@ -120,6 +130,8 @@ impl std::fmt::Display for Key {
             Key::Event(number) => write!(f, "event/{number:016x}"),
             Key::ResyncControl => f.write_str("resync"),
             Key::Node(node) => write!(f, "node/{:08x}", node.0),
+            Key::Version => f.write_str("version"),
+            Key::Roster => f.write_str("roster"),
             Key::Gateways => f.write_str("gateways"),
             Key::LoadBalancing => f.write_str("load-balancing"),
             Key::HostSet(name) => write!(f, "hosts/{name}"),

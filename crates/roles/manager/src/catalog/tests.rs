@@ -421,7 +421,7 @@ fn the_format_is_pinned() {
     use twinsite_api::admin::GroupOptions;
     type Parts =
         (Volume, GroupOptions, Disregard, LastKnown, Event, ResyncControl, Node, LoadBalancing);
-    twinsite_formats::pin_json::<Parts>("catalog");
+    twinsite_formats::pin_json::<(Parts, super::Roster)>("catalog");
 
     // These two have a flattened field, so no schema describes them.
     let copies = json!([{"node": 1, "shard": 0, "site": "a"}]);

@@ -18,7 +18,7 @@ use crate::manager::{Manager, joined};
 use crate::ops::backup::{self, Backup};
 use crate::ops::{
     adoption, bulk, diverged, groups, host_sets, hosts, import, inspect, nodes, recovery, resync,
-    traffic, verify, volumes,
+    traffic, upgrade, verify, volumes,
 };
 
 // Handlers receive the extractors' rejections, so that those get the same JSON body as other
@@ -88,6 +88,8 @@ pub(super) fn routes_that_need_reports() -> ApiRouter<Manager> {
         post_with "/volumes/{volume}/hosts/{host}" attach: "Let a host use a volume",
         delete_with "/volumes/{volume}/hosts/{host}" detach: "Stop a host from using a volume",
         delete_with "/gateways/{gateway}" forget_gateway: "Stop missing a gateway that has been retired",
+        get_with "/upgrade" upgrade_status: "The version in force, and what each process runs",
+        post_with "/upgrade/finalize" finalize: "Put the newest version in force, for good",
         get_with "/catalog" back_up: "Take a backup of the catalog",
         post_with "/catalog" restore: "Bring back what a backup has and the catalog lacks",
         post_with "/catalog/adopt" adopt: "Take in what the nodes hold and the catalog lacks",
@@ -121,6 +123,14 @@ async fn status(State(manager): State<Manager>) -> Json<Status> {
 
 async fn roles(State(manager): State<Manager>) -> Json<Roles> {
     Json(inspect::roles(&manager.state()))
+}
+
+async fn upgrade_status(State(manager): State<Manager>) -> Json<UpgradeStatus> {
+    Json(upgrade::status(&manager.state()))
+}
+
+async fn finalize(Acting(manager): Acting, body: Body<Finalize>) -> Answer<UpgradeStatus> {
+    run_detached(upgrade::finalize(manager, body?.0)).await
 }
 
 async fn certificates(State(manager): State<Manager>) -> Json<Vec<CertificateView>> {

@@ -8,6 +8,7 @@ mod openapi;
 mod plain;
 mod sync;
 mod tls;
+mod versions;
 
 use std::sync::Arc;
 
@@ -47,7 +48,7 @@ pub(crate) fn router(manager: Manager, captures: Arc<CaptureCache>) -> Router {
     console::routes(captures)
         .nest("/v1", admin::routes(&manager))
         .layer(map_request(auth::operators_only))
-        .merge(sync::routes().route_layer(map_request(auth::peers_only)))
+        .merge(sync::routes(&manager).route_layer(map_request(auth::peers_only)))
         .layer(DefaultBodyLimit::max(twinsite_api::BODY_BYTES_MAX))
         .with_state(manager)
 }
@@ -111,6 +112,7 @@ fn status_of(error: &Error) -> StatusCode {
         | UnvouchedSurvivor(_)
         | NameAtGateway(_)
         | NamesUnknown
+        | Upgrade(_)
         | NameLost(_)
         | NamesUnheard(_)
         | Shrink { .. }

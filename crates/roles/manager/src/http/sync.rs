@@ -7,6 +7,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::body::{Body, to_bytes};
 use axum::extract::{ConnectInfo, State};
+use axum::middleware::from_fn_with_state;
 use axum::routing::post;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -15,7 +16,7 @@ use twinsite_api::sync::{Removals, SignedRemovals, Upload};
 use twinsite_protocol::types::validate::Validate;
 use twinsite_protocol::util::budget;
 
-use super::Caller;
+use super::{Caller, versions};
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::state::{Certificate, Gateways, Nodes, Role, Witnesses, make_printable};
@@ -38,13 +39,15 @@ const SIGNED_BYTES_MAX: usize = 4 << 20;
 /// How long a body may take to arrive, which is as long as a caller waits for a whole call.
 const BODY_TIMEOUT: Duration = Duration::from_secs(8);
 
-pub(super) fn routes() -> Router<Manager> {
+pub(super) fn routes(manager: &Manager) -> Router<Manager> {
     Router::new()
         .route(wire::NODE_PATH, post(exchange::<Nodes>))
         .route(wire::GATEWAY_PATH, post(exchange::<Gateways>))
         .route(wire::WITNESS_PATH, post(exchange::<Witnesses>))
         .route(wire::EXPORT_CHUNK_PATH, post(receive_upload))
         .route(wire::VOUCHER_PATH, post(vouch))
+        .route_layer(from_fn_with_state(manager.clone(), versions::agree))
+        .route(versions::PATH_OF_0_3, post(versions::refuse_0_3))
 }
 
 async fn vouch(

@@ -19,9 +19,11 @@ use std::time::{Duration, Instant, SystemTime};
 use twinsite_api::admin::{CatalogState, Event, FaultKind, ProcessFault};
 use twinsite_api::transport;
 use twinsite_etcd::{Client, LeaseId, Op};
+use twinsite_formats::InForce;
 use twinsite_identity::{Credential, Role};
 use twinsite_settings::EtcdSettings;
 
+use super::builds::Builds;
 use super::members::Member;
 use super::{Leader, Leadership};
 use crate::catalog::{Catalog, CatalogError, Etcd, HeadTracker, LEADER_KEY};
@@ -59,6 +61,7 @@ struct Candidate {
     leadership: Leadership,
     start_leader: StartLeader,
     lease: LeaseId,
+    builds: Builds,
     /// The value that this process writes to the keys that it holds. It differs after each restart.
     name: Vec<u8>,
     preferred: bool,
@@ -86,6 +89,7 @@ struct Candidate {
 pub(crate) fn start(
     settings: &EtcdSettings,
     credential: Credential,
+    in_force: InForce,
     leadership: Leadership,
     start_leader: StartLeader,
 ) -> anyhow::Result<ElectionHandle> {
@@ -97,6 +101,7 @@ pub(crate) fn start(
         leadership,
         start_leader,
         lease,
+        builds: Builds { in_force, lease, name: credential.identity().name().to_owned() },
         name: format!("{lease:?}").into_bytes(),
         preferred: settings.preferred,
         credential,
@@ -193,6 +198,12 @@ impl Candidate {
             let key = self.candidate_key();
             self.etcd.transact(&[], &[Op::PutLeased(&key, &value, self.lease)])?;
         }
+        let builds = self.builds.exchange(&self.etcd)?;
+        if let Some(leader) = self.leadership.leader()
+            && leader.manager.state().versions.other_managers != builds
+        {
+            leader.manager.update(|state| state.versions.other_managers = builds);
+        }
         Ok(())
     }
 
@@ -214,6 +225,7 @@ impl Candidate {
     }
 
     fn run_election_step(&mut self) -> anyhow::Result<()> {
+        self.builds.follow_catalog(&self.etcd)?;
         if self.credential.expires() <= SystemTime::now() {
             self.withdraw()?;
             anyhow::bail!(

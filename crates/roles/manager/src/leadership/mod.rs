@@ -4,6 +4,7 @@
 //! A manager with the embedded catalog is always the leader. Managers that share an etcd hold an
 //! [`election`].
 
+mod builds;
 pub(crate) mod election;
 mod members;
 mod metrics;

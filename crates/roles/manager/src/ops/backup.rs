@@ -16,6 +16,7 @@ use twinsite_protocol::types::fence::FencePolicy;
 use twinsite_protocol::types::ids::{GroupId, NodeId, ShardIndex};
 use twinsite_protocol::types::layout::Placement;
 use twinsite_protocol::types::status::ReplicaState;
+use twinsite_protocol::types::version::Version;
 use twox_hash::XxHash3_64;
 
 use super::record;
@@ -251,6 +252,8 @@ fn check(records: &[Record]) -> Result<(), String> {
             | Record::LoadBalancing(_)
             | Record::HostSet(_)
             | Record::Tombstone(_)
+            | Record::Version(_)
+            | Record::Roster(_)
             | Record::Disregarded(..)
             | Record::Event(..)
             | Record::Gateways(_) => {}
@@ -323,7 +326,18 @@ fn plan(
                     last_known_states.insert(group, last_known);
                 }
             }
-            Record::Event(..) | Record::Disregarded(..) => {}
+            Record::Event(..) | Record::Disregarded(..) | Record::Roster(_) => {}
+            // A lost catalog learns its version from the nodes, unless too few of them are heard.
+            Record::Version(version) if state.versions.recorded.is_none() => {
+                let known = Version::FIRST..=state.versions.in_force.versions().newest;
+                if !known.contains(&version) {
+                    return Err(refusal(format!(
+                        "this build does not know its version, {version}"
+                    )));
+                }
+                edits.push(Edit::Put(Record::Version(version)));
+            }
+            Record::Version(version) => state.versions.require(version, "that backup")?,
             Record::Gateways(mut gateways) => {
                 gateways.extend(state.saved_gateways.clone());
                 edits.push(Edit::Put(Record::Gateways(gateways)));

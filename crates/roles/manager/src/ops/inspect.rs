@@ -60,6 +60,7 @@ pub(crate) fn status(state: &State) -> Status {
     Status {
         groups,
         resync: state.resync_control,
+        versions: Some(super::upgrade::status(state)),
         full_nodes,
         faults: crate::rules::faults::of(state),
         catalog_is_incomplete,

@@ -18,6 +18,7 @@ pub(crate) mod preference;
 pub(crate) mod recovery;
 pub(crate) mod resync;
 pub(crate) mod traffic;
+pub(crate) mod upgrade;
 pub(crate) mod verify;
 pub(crate) mod volumes;
 

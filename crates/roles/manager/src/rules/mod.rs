@@ -16,6 +16,7 @@ pub(crate) mod relocation;
 pub(crate) mod revisions;
 pub(crate) mod spare;
 pub(crate) mod unlisted;
+pub(crate) mod versions;
 mod volumes;
 pub(crate) mod vouchers;
 pub(crate) mod warnings;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use twinsite_protocol::types::ids::GroupId;
 
-use super::{fences, gateways, relocation, revisions, volumes};
+use super::{fences, gateways, relocation, revisions, versions, volumes};
 use crate::catalog::{Edit, Group, Key, LastKnown, Record};
 use crate::state::State;
 
@@ -19,6 +19,7 @@ pub(crate) fn edits(state: &State) -> Vec<Edit> {
         .chain(abandoned)
         .chain(turned_up(state))
         .chain(removals(state))
+        .chain(versions::edits(state))
         .chain(gateways::edit(state))
         .chain(last_known_states(state))
         .chain(state.history.edits())

@@ -18,6 +18,7 @@ mod reports;
 mod resync;
 mod traffic;
 mod traffic_history;
+mod versions;
 mod wanted;
 mod writers;
 
@@ -43,6 +44,7 @@ use twinsite_protocol::types::ids::{GroupId, NodeId, Peer, Site};
 use twinsite_protocol::types::status::{Exposure, ReplicaState};
 use twinsite_protocol::util::tables::Map;
 use twinsite_settings::NodeEntry;
+pub(crate) use versions::{KnownVersions, VersionCall};
 
 use crate::catalog::{Disregard, Edit, Group, HostSet, Key, LastKnown, Record};
 use crate::clock;
@@ -59,6 +61,7 @@ pub(crate) struct State {
     /// What is wrong with this manager's own certificate.
     pub own_fault: Option<ProcessFault>,
     pub fleet: Fleet,
+    pub versions: KnownVersions,
     /// The removed nodes, merged from the catalog and from what other processes agree on. Reconciliation saves any that
     /// the catalog lacks.
     pub removals: Removals,
@@ -100,6 +103,7 @@ impl State {
             catalog_health: Default::default(),
             own_fault: None,
             fleet: Fleet::new(nodes),
+            versions: KnownVersions::default(),
             removals: Removals::default(),
             wanted: Default::default(),
             disregarded: BTreeMap::new(),
@@ -193,6 +197,9 @@ impl State {
                 self.fleet.put(node);
                 self.share_resync_cap();
             }
+            Edit::Put(Record::Version(version)) => self.versions.record(version),
+            Edit::Put(Record::Roster(roster)) => self.versions.roster = roster,
+            Edit::Remove(Key::Version | Key::Roster) => unreachable!("these are only replaced"),
             Edit::Put(Record::Gateways(gateways)) => self.set_gateways(gateways),
             Edit::Remove(Key::Gateways) => self.saved_gateways.clear(),
             // Node records are never deleted: a removed node keeps its record, which overrides the

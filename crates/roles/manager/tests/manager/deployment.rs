@@ -11,9 +11,10 @@ use twinsite_api::admin::*;
 use twinsite_api::sync::{
     self, Contact, LaneStatus, NodeStatus, SyncThread, WitnessOrder, WitnessSync,
 };
+use twinsite_formats::InForce;
 use twinsite_identity::{Authority, Credential, Identity, Role, Terms};
 use twinsite_manager::{COMMAND_TIMEOUT, Server};
-use twinsite_protocol::types::ids::{GatewayId, NodeId, Site, WitnessId};
+use twinsite_protocol::types::ids::{GatewayId, NodeId, Peer, Site, WitnessId};
 use twinsite_protocol::types::status::Rule;
 use twinsite_settings::{ManagerSettings, NodeEntry};
 
@@ -40,6 +41,8 @@ pub(crate) struct Deployment {
     pub nodes: HashMap<NodeId, SyncThread>,
     pub witness: Option<Arc<WitnessSync>>,
     pub gateway: Option<SyncThread>,
+    /// What each process runs from its next start, unless that is this build on an empty folder.
+    pub builds: HashMap<Peer, InForce>,
     authority: Authority,
     world: Arc<Mutex<World>>,
     _folder: tempfile::TempDir,
@@ -47,6 +50,10 @@ pub(crate) struct Deployment {
 
 impl Deployment {
     pub(crate) fn new(nodes_per_site: u32) -> Deployment {
+        Deployment::with_builds(nodes_per_site, HashMap::new())
+    }
+
+    pub(crate) fn with_builds(nodes_per_site: u32, builds: HashMap<Peer, InForce>) -> Deployment {
         let folder = tempfile::tempdir().unwrap();
         let node = |id: u32| {
             let site = Site::BOTH[id as usize % 2];
@@ -88,6 +95,7 @@ impl Deployment {
             nodes: HashMap::new(),
             witness: None,
             gateway: None,
+            builds,
             world: Arc::default(),
             _folder: folder,
         };
@@ -118,6 +126,7 @@ impl Deployment {
             credential: issue(&self.authority, role),
             metrics_cell,
             removals: Default::default(),
+            in_force: role.peer().and_then(|it| self.builds.get(&it)).cloned().unwrap_or_default(),
         }
     }
 

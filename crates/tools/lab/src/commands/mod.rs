@@ -6,7 +6,8 @@ mod network;
 mod processes;
 mod up;
 
-use crate::args::{Args, Command};
+use self::processes::Manner;
+use crate::args::{Args, Command, Start};
 use crate::process::{catalog, keeper};
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -16,16 +17,21 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Command::Cut { at, x, y, one_way } => network::cut(&at.dir, &x, &y, one_way),
         Command::Heal { at, x, y } => network::heal(&at.dir, x.zip(y)),
         Command::LinkStats { at, json } => network::link_stats(&at.dir, json),
-        Command::Start(target) => processes::start(&target),
+        Command::Start(start) => processes::start(&start),
+        Command::Stop(target) => processes::stop_target(&target, Manner::Gentle),
         // Storage keeps whatever is not yet synced in its own memory, so a kill loses all of it.
-        Command::Kill(target) | Command::PowerLoss(target) => processes::kill(&target),
+        Command::Kill(target) | Command::PowerLoss(target) => {
+            processes::stop_target(&target, Manner::Abrupt)
+        }
         Command::Pause(target) => processes::pause(&target),
         Command::Resume(target) => processes::resume(&target),
         Command::AddNode { at, site } => add_node::add_node(&at.dir, site),
         Command::Wipe(target) => disks::wipe(&target),
         Command::DiskFault { target, fault } => disks::disk_fault(&target, fault),
         Command::Catalog(target) => catalog::run(&target.at.dir, &target.name),
-        Command::Keep(target) => keeper::keep(&target.at.dir, &target.name),
+        Command::Keep(Start { target, binary }) => {
+            keeper::keep(&target.at.dir, &target.name, binary)
+        }
     }
 }
 

@@ -1,12 +1,13 @@
 //! `start`, `kill`, `pause` and `resume`.
 
 use std::net::TcpStream;
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use rustix::process::Signal;
 
-use crate::args::Target;
+use crate::args::{Start, Target};
 use crate::folder::Folder;
 use crate::lab::Lab;
 use crate::plan::{Member, Role, names};
@@ -19,7 +20,7 @@ const SHUTDOWN_PATIENCE: Duration = Duration::from_secs(5);
 /// A signal takes effect only once a disk operation in progress has ended.
 const SIGNAL_PATIENCE: Duration = Duration::from_secs(120);
 
-pub(super) fn start(target: &Target) -> anyhow::Result<()> {
+pub(super) fn start(Start { target, binary }: &Start) -> anyhow::Result<()> {
     let mut lab = Lab::open(&target.at.dir)?;
     let was_down = lab.state.session.is_none();
     if was_down {
@@ -30,7 +31,7 @@ pub(super) fn start(target: &Target) -> anyhow::Result<()> {
     let mut members = plan.select(&target.name)?;
     // Without the link, processes that are started one by one after a `down` could never meet.
     members.extend(was_down.then(|| plan.link()));
-    let launch = Launch::begin(&mut lab, &members)?;
+    let launch = Launch::begin_from(&mut lab, &members, binary.as_deref())?;
     drop(lab);
     if launch.started.is_empty() {
         println!("{} is running already.", target.name);
@@ -39,10 +40,10 @@ pub(super) fn start(target: &Target) -> anyhow::Result<()> {
     launch.require_alive()
 }
 
-pub(super) fn kill(target: &Target) -> anyhow::Result<()> {
+pub(super) fn stop_target(target: &Target, manner: Manner) -> anyhow::Result<()> {
     let lab = Lab::open(&target.at.dir)?;
     let plan = lab.plan();
-    stop(lab, &plan.select(&target.name)?, Manner::Abrupt)
+    stop(lab, &plan.select(&target.name)?, manner)
 }
 
 pub(super) fn pause(target: &Target) -> anyhow::Result<()> {
@@ -110,13 +111,21 @@ pub(super) struct Launch {
 impl Launch {
     /// Starts those of `members` that are not running.
     pub(super) fn begin(lab: &mut Lab, members: &[&Member]) -> anyhow::Result<Launch> {
+        Launch::begin_from(lab, members, None)
+    }
+
+    fn begin_from(
+        lab: &mut Lab,
+        members: &[&Member],
+        binary: Option<&Path>,
+    ) -> anyhow::Result<Launch> {
         if members.iter().any(|member| member.role == Role::Catalog) {
             catalog::require_installed()?;
         }
         let mut started = Vec::new();
         for &member in members {
             if lab.process(member).is_none() {
-                let run = keeper::spawn(&lab.folder, member);
+                let run = keeper::spawn(&lab.folder, member, binary);
                 let run = run.with_context(|| format!("cannot start {}", member.name))?;
                 lab.state.runs.insert(member.name.clone(), run);
                 lab.save().or_else(|error| run.process.signal(Signal::KILL).and(Err(error)))?;

@@ -6,7 +6,7 @@
 use std::env::current_exe;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::SystemTime;
 
@@ -21,12 +21,17 @@ use crate::plan::{Member, Plan, Role};
 pub(crate) const STARTING: &str = "the lab is starting";
 
 /// Starts `member` under a keeper. Neither holds on to our terminal or pipes.
-pub(crate) fn spawn(folder: &Folder, member: &Member) -> anyhow::Result<Run> {
+pub(crate) fn spawn(
+    folder: &Folder,
+    member: &Member,
+    binary: Option<&Path>,
+) -> anyhow::Result<Run> {
     fs::create_dir_all(folder.disk(member))?;
     let log = File::options().create(true).append(true).open(folder.log(member))?;
     let mut child = Command::new(current_exe()?)
         .args(["lab", "keep", &member.name, "--dir"])
         .arg(folder.path())
+        .args(binary.into_iter().flat_map(|it| [Path::new("--binary"), it]))
         .current_dir(folder.path())
         .stdin(Stdio::null())
         .stdout(Stdio::piped())
@@ -44,14 +49,15 @@ pub(crate) fn spawn(folder: &Folder, member: &Member) -> anyhow::Result<Run> {
 }
 
 /// The keeper itself. Whoever spawned it holds the lab's lock until the run is on record.
-pub(crate) fn keep(dir: &Path, name: &str) -> anyhow::Result<()> {
+pub(crate) fn keep(dir: &Path, name: &str, binary: Option<PathBuf>) -> anyhow::Result<()> {
     rustix::process::setsid().context("cannot leave the terminal's session")?;
     let folder = Folder::at(dir)?;
     let state = State::read(&folder)?.context("there is no lab")?;
     let plan = Plan::new(state.topology, state.first_port);
     let member = plan.select(name)?[0];
     note(format_args!("{STARTING} {name}"));
-    let mut child = command(&folder, &plan, member)?.stdout(std::io::stderr()).spawn()?;
+    let binary = binary.map_or_else(current_exe, Ok)?;
+    let mut child = command(&binary, &folder, &plan, member)?.stdout(std::io::stderr()).spawn()?;
     let report = serde_json::to_string(&Process::identify(child.id())?)?;
     if writeln!(std::io::stdout(), "{report}").is_err() {
         // The spawner is gone, so nobody would ever know of this process or stop it.
@@ -61,8 +67,13 @@ pub(crate) fn keep(dir: &Path, name: &str) -> anyhow::Result<()> {
     Lab::open(dir)?.save()
 }
 
-fn command(folder: &Folder, plan: &Plan, member: &Member) -> anyhow::Result<Command> {
-    let mut command = Command::new(current_exe()?);
+fn command(
+    binary: &Path,
+    folder: &Folder,
+    plan: &Plan,
+    member: &Member,
+) -> anyhow::Result<Command> {
+    let mut command = Command::new(binary);
     if member.role == Role::Catalog {
         // Left to itself, etcd would take settings and a proxy from the user's environment.
         command.env_clear().envs(std::env::var_os("PATH").map(|path| ("PATH", path)));

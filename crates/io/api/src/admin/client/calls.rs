@@ -143,6 +143,14 @@ impl Client {
         self.post_empty(&format!("nodes/{node}/check"), Some(CHANGE_TIMEOUT))
     }
 
+    pub fn upgrade(&self) -> Result<UpgradeStatus, Error> {
+        self.get("upgrade")
+    }
+
+    pub fn finalize(&self, request: &Finalize) -> Result<UpgradeStatus, Error> {
+        self.post("upgrade/finalize", request, Some(CHANGE_TIMEOUT))
+    }
+
     pub fn load_balancing(&self) -> Result<LoadBalancing, Error> {
         self.get("load-balancing")
     }

@@ -74,6 +74,7 @@ impl Fixture {
                 unvouched: false,
                 repaired_bytes: 0,
                 completeness: Completeness::Whole,
+                version: Default::default(),
                 lost_blocks: 0,
                 unsaved: None,
             });

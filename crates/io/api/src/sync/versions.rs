@@ -1,0 +1,45 @@
+//! How a process and the manager agree on a version.
+//!
+//! It is said in headers, which every build can read, whatever the bodies hold.
+
+use serde::{Deserialize, Serialize};
+use twinsite_formats::InForce;
+use twinsite_protocol::types::version::{Version, Versions};
+
+/// The header of a call that has the caller's [`Build`], as JSON.
+pub const BUILD_HEADER: &str = "twinsite-build";
+
+/// The header of an answer or a refusal that has the version in force, once there is one.
+pub const IN_FORCE_HEADER: &str = "twinsite-in-force";
+
+/// What a process runs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, schemars::JsonSchema)]
+pub struct Build {
+    pub release: String,
+    pub versions: Versions,
+    /// Builds that do not know this version refuse the process's folder.
+    pub marked: Option<Version>,
+}
+
+impl Build {
+    pub fn own(in_force: &InForce) -> Build {
+        let release = env!("CARGO_PKG_VERSION").to_owned();
+        Build { release, versions: in_force.versions(), marked: in_force.marked() }
+    }
+
+    pub fn of_0_3() -> Build {
+        Build { release: "0.3".into(), versions: Versions::only(Version::OF_0_3), marked: None }
+    }
+
+    pub fn encode(&self) -> String {
+        serde_json::to_string(self).expect("a build is plain data")
+    }
+
+    /// Returns `None` unless it is fit to keep and to show.
+    pub fn decode(json: &[u8]) -> Option<Build> {
+        const RELEASE_LEN_MAX: usize = 64;
+        serde_json::from_slice(json).ok().filter(|Build { release, .. }| {
+            release.len() <= RELEASE_LEN_MAX && release.bytes().all(|it| it.is_ascii_graphic())
+        })
+    }
+}

@@ -1,0 +1,119 @@
+//! The one number that stands for all messages, stored records and rules. See `docs/formats.md`.
+//!
+//! A deployment has one version **in force**, which rises only when the operator finalises an
+//! upgrade. The one rule: nothing of a version is sent or stored until that version is in force.
+
+mod needs;
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::types::validate::{Validate, Validity, require};
+
+/// Every variant that a version after the first has added, by the names that serde gives it and its
+/// enum. Formats change in no other way.
+pub const ADDITIONS: &[Addition] = &[];
+
+pub type Addition = (Version, &'static str, &'static str);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
+pub struct Version(pub u16);
+
+impl Version {
+    /// What release 0.3 says in its hello. It runs beside no other version.
+    pub const OF_0_3: Version = Version(16);
+    pub const FIRST: Version = Version(17);
+    pub const NEWEST: Version = Version(17);
+
+    /// The version that a build must know in order to read `value`: the latest of the [`ADDITIONS`]
+    /// and the versions that occur in it.
+    pub fn needed_by(value: &impl Serialize) -> Version {
+        needs::of(value, ADDITIONS)
+    }
+}
+
+impl Default for Version {
+    fn default() -> Version {
+        Version::FIRST
+    }
+}
+
+impl fmt::Display for Version {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl Validate for Version {
+    fn validate(&self) -> Validity {
+        require(*self <= Version::NEWEST, "this build does not know that version")
+    }
+}
+
+/// The versions at which a process can work: from the one that it knows to be in force, to the
+/// newest that its build knows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
+pub struct Versions {
+    pub oldest: Version,
+    pub newest: Version,
+}
+
+impl Versions {
+    pub const ALL: Versions = Versions { oldest: Version::FIRST, newest: Version::NEWEST };
+
+    pub const fn only(version: Version) -> Versions {
+        Versions { oldest: version, newest: version }
+    }
+
+    /// The newest version that both can work at.
+    pub fn agree(self, theirs: Versions) -> Result<Version, Disagreement> {
+        let newest = self.newest.min(theirs.newest);
+        let is_shared = newest >= self.oldest.max(theirs.oldest);
+        is_shared.then_some(newest).ok_or(Disagreement { ours: self, theirs })
+    }
+}
+
+/// Two processes have no version in common.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{}", self.between("this process", "the peer"))]
+pub struct Disagreement {
+    pub ours: Versions,
+    pub theirs: Versions,
+}
+
+impl Disagreement {
+    /// Says which of the two must be upgraded.
+    pub fn between(self, us: &str, them: &str) -> String {
+        let mut both = [(us, self.ours), (them, self.theirs)];
+        both.sort_by_key(|(_, versions)| versions.newest);
+        match both {
+            [(older, Versions { newest: Version::OF_0_3, .. }), (newer, _)] => format!(
+                "{older} runs twinsite 0.3 and {newer} a later release, which cannot work \
+                 together; upgrade {older}"
+            ),
+            [(older, Versions { newest, .. }), (newer, Versions { oldest, .. })] => format!(
+                "{older} knows no version after {newest}, and version {oldest} is in force at \
+                 {newer}; upgrade {older}"
+            ),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_ranges_agree_on_their_newest_common_version_or_name_the_older_end() {
+        let range = |oldest, newest| Versions { oldest: Version(oldest), newest: Version(newest) };
+        assert_eq!(range(17, 19).agree(range(17, 18)), Ok(Version(18)));
+        assert_eq!(range(17, 18).agree(range(18, 20)), Ok(Version(18)));
+        let refusal = |ours: Versions, theirs| ours.agree(theirs).unwrap_err().to_string();
+        assert!(refusal(range(18, 18), range(17, 17)).ends_with("upgrade the peer"));
+        assert!(refusal(range(17, 17), range(18, 19)).ends_with("upgrade this process"));
+        assert!(refusal(range(17, 18), range(16, 16)).starts_with("the peer runs twinsite 0.3"));
+    }
+}

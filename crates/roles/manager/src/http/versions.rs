@@ -1,0 +1,70 @@
+//! Agrees on a version with each node, gateway and witness that calls, before its body is read.
+
+use axum::body::to_bytes;
+use axum::extract::{ConnectInfo, Request, State};
+use axum::http::StatusCode;
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use tokio::time::timeout;
+use twinsite_api::sync::wire::LONG_POLL_MAX;
+use twinsite_api::sync::{BUILD_HEADER, Build, IN_FORCE_HEADER};
+
+use super::Caller;
+use crate::error::Error;
+use crate::manager::Manager;
+use crate::state::VersionCall;
+
+/// Release 0.3 has a number in each of its paths.
+pub(super) const PATH_OF_0_3: &str = "/sync/{number}/{role}";
+
+/// A caller that is refused has no stamp, so its next calls carry no report and are shorter than this.
+const GREETING_LEN_MAX: usize = 64 << 10;
+
+pub(super) async fn agree(
+    State(manager): State<Manager>,
+    ConnectInfo(caller): ConnectInfo<Caller>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let build = request.headers().get(BUILD_HEADER).map(|it| Build::decode(it.as_bytes()));
+    let mut response = match build.map(|build| build.map(|it| hear(&manager, &caller, it))) {
+        Some(None) => Error::Malformed(format!("{BUILD_HEADER} makes no sense")).into_response(),
+        Some(Some(Err(why))) => refuse(request, why).await,
+        // A caller that does not say what it runs counts as unheard in an upgrade.
+        None | Some(Some(Ok(()))) => next.run(request).await,
+    };
+    if let Some(version) = manager.state().versions.in_force.known() {
+        response.headers_mut().insert(IN_FORCE_HEADER, version.0.into());
+    }
+    response
+}
+
+pub(super) async fn refuse_0_3(
+    State(manager): State<Manager>,
+    ConnectInfo(caller): ConnectInfo<Caller>,
+    request: Request,
+) -> Response {
+    let why = hear(&manager, &caller, Build::of_0_3()).expect_err("no version runs beside 0.3");
+    refuse(request, why).await
+}
+
+/// Notes what the caller runs, and says why it cannot be served if it cannot.
+fn hear(manager: &Manager, caller: &Caller, build: Build) -> Result<(), String> {
+    let peer = caller.identity.role().peer().expect("only peers get this far");
+    let (mut state, name) = (manager.state(), caller.identity.name());
+    let agreed = state.versions.in_force.versions().agree(build.versions);
+    let agreed = agreed.map(drop).map_err(|it| it.between("the manager", name));
+    if state.versions.calls.get(&peer).is_none_or(|last| last.build != build) {
+        manager.reconcile_soon();
+        _ = agreed.as_ref().inspect_err(|why| tracing::warn!("refused a call: {why}"));
+    }
+    let call = VersionCall { at: state.now, name: name.to_owned(), build };
+    state.versions.calls.insert(peer, call);
+    agreed
+}
+
+async fn refuse(request: Request, why: String) -> Response {
+    // A connection that is closed with bytes unread is reset, and the reason may then be lost.
+    _ = timeout(LONG_POLL_MAX, to_bytes(request.into_body(), GREETING_LEN_MAX)).await;
+    (StatusCode::UPGRADE_REQUIRED, why).into_response()
+}

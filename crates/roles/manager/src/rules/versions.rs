@@ -1,0 +1,167 @@
+//! When a version may be put in force.
+
+use std::collections::BTreeSet;
+
+use twinsite_api::admin::{ProcessBuild, UpgradeStatus};
+use twinsite_api::sync::Build;
+use twinsite_api::words::some_of;
+use twinsite_protocol::types::ids::Peer;
+use twinsite_protocol::types::version::Version;
+
+use super::gateways;
+use crate::catalog::{Edit, Record, Roster};
+use crate::error::Error;
+use crate::state::{KnownVersions, Moment, REPORT_TTL, State};
+
+/// Only calls since `since` count as recent.
+pub(crate) fn status(state: &State, since: Moment) -> UpgradeStatus {
+    let (in_force, processes) = (state.versions.in_force.get(), processes(state, since));
+    let newest = known_to(&processes).max().unwrap_or_default();
+    let behind = state.wanted.groups().filter(|group| {
+        let mut copies = state.reports.serving_copies(group.id);
+        copies.any(|it| it.version < in_force && state.reports.hears(it.placement.node, state.now))
+    });
+    let obstacle = obstacle(&processes, newest).filter(|_| newest > in_force);
+    UpgradeStatus { in_force, newest, obstacle, processes, groups_behind: behind.count() }
+}
+
+/// Every process that the deployment is known to have.
+pub(crate) fn processes(state: &State, since: Moment) -> Vec<ProcessBuild> {
+    let KnownVersions { in_force, own_name, calls, other_managers, .. } = &state.versions;
+    let is_heard = |peer: &Peer| {
+        calls.get(peer).is_some_and(|it| it.at >= since && state.now < it.at + REPORT_TTL)
+    };
+    let heard = |name: &String, build| ProcessBuild {
+        name: name.clone(),
+        reachable: true,
+        build: Some(build),
+    };
+    let unheard = |name| ProcessBuild { name, reachable: false, build: None };
+    let Roster { witnesses, mut managers } = roster(state);
+
+    let nodes = state.fleet.present().map(|node| Peer::Node(node.id));
+    let gateways = state.reports.gateways(state.now).map(|(id, _)| Peer::Gateway(id));
+    let refused = calls.keys().copied().filter(|it| matches!(it, Peer::Gateway(_)) && is_heard(it));
+    let peers =
+        nodes.chain(gateways).chain(refused).chain(witnesses.keys().copied().map(Peer::Witness));
+    let mut all = Vec::from_iter(BTreeSet::from_iter(peers).into_iter().map(|peer| {
+        let name = match (peer, calls.get(&peer)) {
+            (Peer::Witness(id), _) => witnesses[&id].clone(),
+            (Peer::Gateway(_), Some(call)) => call.name.clone(),
+            _ => state.name_of(peer),
+        };
+        let build = calls.get(&peer).map(|it| it.build.clone());
+        ProcessBuild { name, reachable: is_heard(&peer), build }
+    }));
+    let missing = gateways::missing(state).filter(|it| all.iter().all(|one| one.name != it.name));
+    all.extend(Vec::from_iter(missing.map(|it| unheard(it.name))));
+    for (name, build) in
+        [&(own_name.clone(), Build::own(in_force))].into_iter().chain(other_managers)
+    {
+        managers.remove(name);
+        all.push(heard(name, build.clone()));
+    }
+    all.extend(managers.into_iter().map(unheard));
+    all.extend(witnesses.is_empty().then(|| unheard("witness".to_owned())));
+    all
+}
+
+/// The catalog's roster, and those who have been heard since.
+fn roster(state: &State) -> Roster {
+    let KnownVersions { own_name, roster, calls, other_managers, .. } = &state.versions;
+    let mut roster = roster.clone();
+    for (peer, call) in calls {
+        if let Peer::Witness(id) = peer {
+            roster.witnesses.insert(*id, call.name.clone());
+        }
+    }
+    // A lone manager is left out, so that it can be given another name.
+    roster.managers.extend(other_managers.iter().flat_map(|it| [it.0.clone(), own_name.clone()]));
+    roster
+}
+
+/// The newest version of each process that is heard.
+fn known_to(processes: &[ProcessBuild]) -> impl Iterator<Item = Version> {
+    processes.iter().filter_map(newest_of)
+}
+
+fn newest_of(process: &ProcessBuild) -> Option<Version> {
+    Some(process.build.as_ref().filter(|_| process.reachable)?.versions.newest)
+}
+
+/// Why `version` cannot be put in force, if it cannot.
+fn obstacle(processes: &[ProcessBuild], version: Version) -> Option<String> {
+    let names = |pick: &dyn Fn(Option<Version>) -> bool| {
+        let picked = processes.iter().filter(|it| pick(newest_of(it)));
+        Some(some_of(picked.map(|it| &*it.name))).filter(|names| !names.is_empty())
+    };
+    let older = names(&|newest| newest.is_some_and(|it| it < version))
+        .map(|names| format!("an older build still runs on {names}"));
+    let unheard =
+        names(&|newest| newest.is_none()).map(|names| format!("nothing is heard from {names}"));
+    [older, unheard].into_iter().flatten().reduce(|one, other| format!("{one}, and {other}"))
+}
+
+/// Plans to put the newest version in force, and returns that unless it is already.
+pub(crate) fn finalize(
+    state: &State,
+    since: Moment,
+    without: &[String],
+) -> Result<(Vec<Edit>, Option<Version>), Error> {
+    let refusal = |why| Error::Upgrade(format!("nothing was finalised: {why}"));
+    let mut processes = processes(state, since);
+    let is_unheard = |name| processes.iter().any(|it| it.name == name && !it.reachable);
+    if let Some(name) = without.iter().find(|name| !is_unheard(name.as_str())) {
+        return Err(refusal(format!("no process called {name:?} is unheard")));
+    }
+    processes.retain(|it| it.reachable || !without.contains(&it.name));
+    let newest = known_to(&processes).max().unwrap_or_default();
+    if state.versions.recorded >= Some(newest) {
+        return Ok((Vec::new(), None));
+    }
+    if let Some(why) = obstacle(&processes, newest) {
+        let advice = match processes.iter().all(|it| it.reachable) {
+            true => "upgrade every process first",
+            false => "start each on the new build, or name one that stays down with --without",
+        };
+        return Err(refusal(format!("{why}; {advice}")));
+    }
+    let mut roster = roster(state);
+    roster.witnesses.retain(|_, name| !without.contains(name));
+    roster.managers.retain(|name| !without.contains(name));
+    Ok(([Record::Version(newest), Record::Roster(roster)].map(Edit::Put).into(), Some(newest)))
+}
+
+/// Keeps the roster, and gives a version to a catalog that is new or has forgotten it.
+pub(crate) fn edits(state: &State) -> impl Iterator<Item = Edit> {
+    let roster = Some(roster(state)).filter(|it| *it != state.versions.roster);
+    let version = evident(state).filter(|it| Some(*it) > state.versions.recorded);
+    roster.map(Record::Roster).into_iter().chain(version.map(Record::Version)).map(Edit::Put)
+}
+
+/// The version that is in force with no word from the operator.
+///
+/// That is the latest with which two nodes or witnesses have marked their folders, so that one stolen
+/// credential changes nothing. If no folder has a mark, the deployment is new or comes from 0.3, and
+/// there is nothing to go back to.
+fn evident(state: &State) -> Option<Version> {
+    let KnownVersions { in_force, recorded, calls, .. } = &state.versions;
+    if *recorded == Some(in_force.versions().newest) {
+        return None;
+    }
+    let heard = state.fleet.present().filter(|it| calls.contains_key(&Peer::Node(it.id)));
+    if 2 * heard.count() <= state.fleet.present().count() {
+        return in_force.known();
+    }
+    let keepers = calls.iter().filter(|(peer, _)| !matches!(peer, Peer::Gateway(_)));
+    let mut marks = Vec::from_iter(keepers.filter_map(|(_, call)| call.build.marked));
+    marks.sort();
+    let common =
+        known_to(&processes(state, Moment::ZERO)).filter(|it| *it >= Version::FIRST).min()?;
+    let marked = match marks[..] {
+        [] if in_force.known().is_none() => common,
+        [.., second, _] => second,
+        _ => Version::FIRST,
+    };
+    Some(marked.min(common).max(in_force.get()))
+}
