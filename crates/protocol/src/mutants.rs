@@ -19,6 +19,8 @@ pub enum Mutant {
     ServeIsolated,
     /// A read does not wait for the entries that overlap it.
     ReadPastTail,
+    /// A sequencer logs the newest version that it knows, before that is in force.
+    SwitchUnasked,
     /// A request that is in the log twice is applied twice.
     ApplyRetryTwice,
     /// A write is numbered however late it arrives.
@@ -255,6 +257,7 @@ impl Mutant {
         Mutant::IgnoreLeases,
         Mutant::ServeIsolated,
         Mutant::ReadPastTail,
+        Mutant::SwitchUnasked,
         Mutant::ApplyRetryTwice,
         Mutant::IgnoreExpiry,
         Mutant::ExpireByClockAlone,

@@ -578,3 +578,28 @@ async fn the_short_hello_of_0_3_is_answered_with_a_version_that_it_can_log() {
     assert_eq!(said[..10], [&b"twinsite"[..], &Version::NEWEST.0.to_le_bytes()].concat());
     assert!(said.len() >= 34);
 }
+
+#[tokio::test]
+async fn an_older_peer_is_welcome_until_a_later_version_is_in_force() {
+    let (mut acceptor, address) = End::acceptor(None).await;
+    let mut older = End::dialler_with(&address, InForce::without_folder(Version::FIRST));
+    assert_eq!(older.next().await, Arrival::Connected(ACCEPTOR));
+    assert_eq!(acceptor.next().await, Arrival::Connected(DIALLER));
+    older.network.stop_dialling(ACCEPTOR);
+
+    acceptor.in_force.learn(Version::NEWEST);
+    assert_eq!(acceptor.next().await, Arrival::Disconnected(DIALLER));
+    let hello = Hello { versions: Versions::only(Version::FIRST), ..hello(DIALLER, ACCEPTOR) };
+    let refusal = hello.answer(Versions::only(Version::NEWEST));
+    assert_eq!(answer_to(&address, &hello.encode()).await, refusal.encode());
+}
+
+#[tokio::test]
+async fn a_build_that_is_held_back_takes_no_message_of_a_later_version() {
+    let (mut acceptor, address) = End::acceptor(None).await;
+    let mut older = End::dialler_with(&address, InForce::without_folder(Version::FIRST));
+    assert_eq!(older.next().await, Arrival::Connected(ACCEPTOR));
+    assert_eq!(acceptor.next().await, Arrival::Connected(DIALLER));
+    acceptor.network.send(DIALLER, &Toy::Of(Version::NEWEST));
+    assert_eq!(older.next_beside(&mut acceptor).await, Arrival::Disconnected(ACCEPTOR));
+}

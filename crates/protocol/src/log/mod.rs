@@ -22,6 +22,7 @@ use crate::types::position::{Index, Origin, Position, View};
 use crate::types::scrub::ScrubState;
 use crate::types::summed::Summed;
 use crate::types::validate::{self, RECORD_LEN_MAX, VOLUMES_MAX, Validate, Validity, at_most};
+use crate::types::version::Version;
 
 pub use self::version::LogVersion;
 
@@ -58,6 +59,8 @@ pub enum Entry {
     Quorum(Quorum),
     /// A change of fences or a reservation that release 0.3 had logged.
     Format12(VolumeId, format_12::Update),
+    /// The entries after this one are applied by the rules of this version.
+    Version(Version),
 }
 
 /// How many of a shard's members a view needs. See `node/replica/omission.rs`.
@@ -125,6 +128,7 @@ impl Entry {
             | Entry::Change(_)
             | Entry::Rescrub(_)
             | Entry::Quorum(_)
+            | Entry::Version(_)
             | Entry::Scrubbed(_) => false,
         }
     }
@@ -499,6 +503,10 @@ impl Log {
             }
             Entry::Quorum(quorum) => {
                 self.quorum = quorum;
+                None
+            }
+            Entry::Version(version) => {
+                self.version = LogVersion::Raised(self.version().max(version));
                 None
             }
             Entry::Scrubbed(state) => {

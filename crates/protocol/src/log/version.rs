@@ -10,6 +10,7 @@ use crate::types::version::Version;
 pub enum LogVersion {
     #[default]
     First,
+    Raised(Version),
 }
 
 impl Log {
@@ -17,6 +18,7 @@ impl Log {
     pub(crate) fn version(&self) -> Version {
         match self.version {
             LogVersion::First => Version::FIRST,
+            LogVersion::Raised(version) => version,
         }
     }
 }

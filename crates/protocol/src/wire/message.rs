@@ -28,6 +28,7 @@ use crate::types::status::Exposure;
 use crate::types::store::{Digests, LostSum};
 use crate::types::time::Instant;
 use crate::types::validate::RECORD_LEN_MAX;
+use crate::types::version::Version;
 use crate::util::tables::SmallVec;
 use crate::wire::heartbeat::Heartbeat;
 
@@ -512,6 +513,8 @@ pub enum ViewMessage {
     /// The bytes of writes that the receiver may admit while they outpace a resync that the sender
     /// feeds, or `None` for no limit.
     Allowance(Option<u64>),
+    /// Asks the sequencer, which may not hear the manager, to log the version that is in force.
+    Version(Version),
 }
 
 /// A gateway's entry on its way to the sequencer.

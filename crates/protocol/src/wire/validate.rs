@@ -195,6 +195,7 @@ impl Validate for ViewMessage {
             }
             ViewMessage::Numbered(_, index, place) => index.validate().and(validate_place(place)),
             ViewMessage::Allowance(_) => Ok(()),
+            ViewMessage::Version(version) => version.validate(),
             ViewMessage::Refused(_, _)
             | ViewMessage::Ask(_, _)
             | ViewMessage::Answer(_, _)
@@ -277,6 +278,7 @@ impl Validate for Entry {
                 change.validate()
             }
             Entry::Format12(_, update) => update.validate(),
+            Entry::Version(version) => version.validate(),
             Entry::Delete { volume: _ } | Entry::Rescrub(_) | Entry::Quorum(_) => Ok(()),
         }
     }

@@ -29,6 +29,8 @@ pub struct Options {
     pub heartbeats: bool,
     pub family: Family,
     pub lanes: Lanes,
+    /// Whether the processes run mixed versions, until an upgrade is finalised during the storm.
+    pub upgrade: bool,
     /// Whether the known issues of stopped clocks and of aftershocks count as failures.
     pub strict: bool,
     pub record_at_sibling: bool,

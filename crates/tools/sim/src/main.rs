@@ -46,6 +46,11 @@ struct Arguments {
     scenario: Family,
     #[command(flatten)]
     lanes: Lanes,
+    /// Run mixed versions, and finalise the upgrade during the storm.
+    // It checks P12. It is off so that other campaigns can use the newest version from the start.
+    // Turn it on after adding anything to a version. See `journal/rolling-upgrades.md`.
+    #[arg(long)]
+    upgrade: bool,
     /// Count the known issues of stopped clocks and aftershocks as failures.
     // This shows the failures that the checks excuse. There is no gain to measure. It is off
     // because they would hide new ones in a campaign, so turn it on to reproduce one or to test its
@@ -79,6 +84,7 @@ fn main() -> ExitCode {
         heartbeats,
         scenario,
         lanes,
+        upgrade,
         strict,
         record_at_sibling,
         local_reads,
@@ -90,6 +96,7 @@ fn main() -> ExitCode {
         heartbeats,
         family: scenario,
         lanes,
+        upgrade,
         strict,
         record_at_sibling,
         local_reads,

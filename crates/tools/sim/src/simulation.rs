@@ -67,6 +67,9 @@ impl Simulation {
         world.witnesses_await_recall = scenario.recalls;
         world.records_at_siblings = options.record_at_sibling;
         world.has_local_reads = options.local_reads;
+        if options.upgrade {
+            world.begin_upgrade(scenario.storm.end);
+        }
         trace!(world, "seed", "{seed} {scenario:?}");
         Simulation {
             referee: Referee::default(),
@@ -93,6 +96,14 @@ impl Simulation {
         }
         self.converge()?;
         trace!(self.world, "phase", "converged");
+        let has_upgraded = self.world.has_upgraded()
+            || self.wait_for(CONVERGENCE_TIME, |it| it.world.has_upgraded())?;
+        require!(
+            has_upgraded,
+            "P12 a log never switched",
+            "{}",
+            p9_recovery::describe(&self.evidence)
+        );
         self.hosts.probe(&mut self.world, &mut self.evidence);
         self.await_answers()?;
         sockets::close_outdated(&mut self.world, &mut self.evidence);

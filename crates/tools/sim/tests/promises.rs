@@ -44,6 +44,15 @@ fn a_group_on_lanes_does_all_that_is_demanded_of_one_without() {
 }
 
 #[test]
+fn every_promise_holds_through_an_upgrade() {
+    let summary = sweep(0..SEEDS / 10, Options { upgrade: true, ..Options::default() }, 20);
+    assert_eq!(summary.failed(), 0, "{summary}");
+    for state in ["upgrade WentBack", "upgrade Unheard", "upgrade Heard", "rule promotion"] {
+        assert!(summary.reach.seeds(state) > 0, "no seed reached {state}\n{}", summary.reach);
+    }
+}
+
+#[test]
 fn a_sibling_that_records_gives_up_no_more_than_it_says() {
     for family in [Family::Availability, Family::WitnessStorms] {
         let summary = sweep(0..SEEDS / 20, Options { record_at_sibling: true, ..only(family) }, 20);
@@ -303,7 +312,7 @@ fn every_deliberate_bug_is_caught() {
             Mutant::RemoveLaneAlone | Mutant::AdmitLaneAlone | Mutant::TrustLaneAlone => LANES,
             _ => Lanes::default(),
         };
-        let sound = Options { lanes, ..only(family) };
+        let sound = Options { lanes, upgrade: *bug == Mutant::SwitchUnasked, ..only(family) };
         let summary = sweep(0..SEEDS_MAX, Options { bug: Some(*bug), ..sound }, 1);
         println!("{bug:?}: {summary}");
         // It counts only if the same seed passes without the bug.

@@ -29,6 +29,7 @@ mod resync;
 mod resync_bench;
 mod rollbacks;
 mod rolling_restart;
+mod rolling_upgrade;
 mod rotation;
 mod scrub;
 mod siblings;

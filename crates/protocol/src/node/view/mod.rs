@@ -23,6 +23,7 @@ mod reads;
 mod repair;
 mod service;
 mod verify;
+mod version;
 mod writes;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -252,6 +253,7 @@ impl OpenView {
             ViewMessage::Fence(volume, policy) if sequencing => {
                 self.append(cx, Entry::Fence { volume, policy });
             }
+            ViewMessage::Version(version) if sequencing => self.log_version(cx, version),
             ViewMessage::Rescrub if sequencing => self.rescrub(cx, from),
             ViewMessage::Digests(index, digests) => self.handle_digests(from, index, digests),
             _ => return Err(OutOfStep),
@@ -348,6 +350,7 @@ impl OpenView {
         if std::mem::replace(&mut self.follows_layout, true) {
             return;
         }
+        self.log_version(cx, cx.shared.in_force);
         for volume in cx.durable.log.deleted_early().clone() {
             match self.sequencer == cx.shared.id {
                 true => _ = self.append(cx, Entry::Delete { volume }),

@@ -13,7 +13,11 @@ use crate::types::validate::{Validate, Validity, require};
 
 /// Every variant that a version after the first has added, by the names that serde gives it and its
 /// enum. Formats change in no other way.
-pub const ADDITIONS: &[Addition] = &[];
+pub const ADDITIONS: &[Addition] = &[
+    (Version(18), "Entry", "Version"),
+    (Version(18), "LogVersion", "Raised"),
+    (Version(18), "ViewMessage", "Version"),
+];
 
 pub type Addition = (Version, &'static str, &'static str);
 
@@ -25,7 +29,8 @@ impl Version {
     /// What release 0.3 says in its hello. It runs beside no other version.
     pub const OF_0_3: Version = Version(16);
     pub const FIRST: Version = Version(17);
-    pub const NEWEST: Version = Version(17);
+    pub const SNAPSHOTS: Version = Version(18);
+    pub const NEWEST: Version = Version(18);
 
     /// The version that a build must know in order to read `value`: the latest of the [`ADDITIONS`]
     /// and the versions that occur in it.

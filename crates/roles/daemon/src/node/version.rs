@@ -48,3 +48,28 @@ impl LaneVersion {
         self.in_force.marked().unwrap_or_default()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use twinsite_protocol::log::Entry;
+    use twinsite_protocol::node::Step;
+    use twinsite_protocol::types::ids::GroupId;
+
+    use super::*;
+
+    #[test]
+    fn a_record_of_a_new_version_waits_until_the_folder_is_marked() {
+        let scratch = tempfile::tempdir().unwrap();
+        let folder = scratch.path().join("node");
+        let mut lane = LaneVersion::new(InForce::read(&folder).unwrap());
+        lane.note(&Record::Flush);
+        assert!(!lane.awaits_mark());
+        lane.note(&Record::Step(GroupId(1), Step::Append(Entry::Version(Version::NEWEST))));
+        assert!(lane.awaits_mark());
+        std::fs::create_dir(&folder).unwrap();
+        while lane.awaits_mark() {
+            std::thread::yield_now();
+        }
+        assert_eq!(InForce::read(&folder).unwrap().get(), Version::NEWEST);
+    }
+}

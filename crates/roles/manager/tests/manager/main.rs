@@ -12,4 +12,5 @@ mod provisioning;
 mod resync;
 mod succession;
 mod unlisted;
+mod versions;
 mod world;

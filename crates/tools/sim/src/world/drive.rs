@@ -122,6 +122,9 @@ impl World {
     }
 
     pub(super) fn submit(&mut self, node: NodeId, output: NodeOutput) {
+        if let NodeOutput::Journal(_, record) = &output {
+            self.check_readable(Peer::Node(node), record);
+        }
         let Drive { engine: Some(engine), watch, .. } = &mut self.drives[node] else {
             return;
         };

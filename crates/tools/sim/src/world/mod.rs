@@ -13,6 +13,7 @@ mod process;
 mod program;
 mod salvage;
 mod server;
+mod upgrade;
 mod wire;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -58,6 +59,7 @@ pub(crate) struct World {
     pub(crate) wall_origin: WallTime,
     agenda: Agenda<Happening>,
     network: network::Network,
+    upgrade: Option<upgrade::Upgrade>,
     processes: Vec<process::Process>,
     disk_health: Vec<DiskHealth>,
     drives: ByNode<drive::Drive>,
@@ -143,6 +145,7 @@ enum Happening {
     Save(WitnessId, u32),
     SavePoints(GatewayId, u32),
     Handshake(Route),
+    Upgrade(upgrade::UpgradeStep),
     Arrival(Route, Channel),
 }
 
@@ -168,6 +171,7 @@ impl World {
             wall_origin: WallTime(1 << 40),
             agenda: Agenda::default(),
             network: network::Network::new(topology, medium),
+            upgrade: None,
             processes: topology.peers().map(|_| Default::default()).collect(),
             disk_health: topology.peers().map(|_| DiskHealth::Good).collect(),
             drives: topology.for_each_node(|_| drive::Drive::new(&mut rng, roomy)),
@@ -212,6 +216,7 @@ impl World {
             Some(Happening::SavePoints(id, run)) if self.process(Peer::Gateway(id)).run == run => {
                 self.save_points(id);
             }
+            Some(Happening::Upgrade(step)) => self.step_upgrade(step),
             Some(Happening::Handshake(route)) => self.handshake(route),
             Some(Happening::Arrival(route, channel)) => self.arrive(route, channel),
             _ => {}

@@ -122,6 +122,7 @@ impl World {
         if lanes.iter().any(|lane| self.is_up(*lane)) {
             return;
         }
+        self.choose_build(peer);
         let Peer::Node(node) = peer else {
             return lanes.into_iter().for_each(|lane| _ = self.boot(lane, None));
         };
@@ -151,6 +152,9 @@ impl World {
         let run = self.process(peer).run + 1;
         *self.process(peer) = Process { program: Some(program), run, clock, ..Process::default() };
         self.after(us(1), Happening::Tick(peer, run));
+        if let Peer::Node(node) = peer {
+            self.tell_version_soon(node);
+        }
         self.notices.push_back(Notice::Started(peer));
         seed
     }
@@ -320,6 +324,7 @@ impl World {
                 self.hang_up(Route { from, to }, true);
             }
             (Effect::Send(to, message), _) => {
+                self.check_readable(to, &message);
                 if message.channel() == Channel::Data {
                     trace!(self, "send", "{}>{} {message:?}", Name(from), Name(to));
                     self.notices.push_back(Notice::Did(from, Mark::of("message", &message)));
