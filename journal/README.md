@@ -43,6 +43,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [knowing-local-processes](knowing-local-processes.md): how a gateway knows a process, and how a hypervisor claims.
 - [grants-for-operators](grants-for-operators.md): showing holders, and refusing to delete a volume that is in use.
 - [sets-of-hosts](sets-of-hosts.md): attaching whole groups, and acts in bulk.
+- [used-space-and-maintenance](used-space-and-maintenance.md): measuring volumes off the write path, trying unused paths, and planned work.
 - [following-the-writers](following-the-writers.md): how `--prefer auto` knows which site writes.
 
 ## Storage
@@ -60,6 +61,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [direct-store](direct-store.md): the store without the page cache, and what that costs reads.
 - [one-disk-path](one-disk-path.md): one way to queue I/O, which the fault tests reach; whose folder it is; scrubbing the maps.
 - [formats](formats.md): pinning the formats, and opening what 0.3 stored.
+- [rolling-upgrades](rolling-upgrades.md): one version for everything, and a test that needs no old build.
 - [an-aged-store](an-aged-store.md): **An attempt that did not ship.** The store's design, chosen again on an aged store.
 
 ## Membership and scale

@@ -23,6 +23,7 @@ pub(super) fn draw(Report { summary, status }: &Report, term: TermSize) -> Strin
     }
     text_block.field("at risk", at_risk(summary));
     text_block.field("up", [process_counts(&status.roles)]);
+    text_block.field("version", status.versions.as_ref().map(crate::upgrade::summary));
     text_block.field("resync", resync(status));
     text_block.list("to do", &summary.advice);
     let mut lines = text_block.lines();
@@ -41,6 +42,7 @@ pub(super) fn draw(Report { summary, status }: &Report, term: TermSize) -> Strin
 fn health(Summary { health, states, .. }: &Summary) -> String {
     let verdict = match health {
         Health::Ok => style("OK").green(),
+        Health::Maintenance => style("MAINTENANCE").cyan(),
         Health::Warning => style("WARNING").yellow(),
         Health::AtRisk => style("AT RISK").red(),
         Health::Down => style("DOWN").red().reverse(),

@@ -2,12 +2,15 @@
 
 pub(crate) mod attachments;
 pub(crate) mod balancing;
+pub(crate) mod capacity;
+pub(crate) mod copies;
 pub(crate) mod diverged;
 pub(crate) mod faults;
 pub(crate) mod fences;
 pub(crate) mod gateways;
 pub(crate) mod guests;
 pub(crate) mod health;
+pub(crate) mod maintenance;
 pub(crate) mod names;
 pub(crate) mod placement;
 pub(crate) mod preference;
@@ -16,6 +19,7 @@ pub(crate) mod relocation;
 pub(crate) mod revisions;
 pub(crate) mod spare;
 pub(crate) mod unlisted;
+pub(crate) mod versions;
 mod volumes;
 pub(crate) mod vouchers;
 pub(crate) mod warnings;
