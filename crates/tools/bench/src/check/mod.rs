@@ -137,7 +137,8 @@ impl Checker {
             volume,
             offset: u64::from(high) << 32 | u64::from(low),
         };
-        let of_stripe = |stripe| lock::<FxHashMap<_, _>>(stripe).keys().map(place).collect::<Vec<_>>();
+        let of_stripe =
+            |stripe| lock::<FxHashMap<_, _>>(stripe).keys().map(place).collect::<Vec<_>>();
         let mut places: Vec<_> = self.stripes.iter().flat_map(of_stripe).take(limit).collect();
         places.sort_unstable();
         places
