@@ -764,7 +764,7 @@ impl Shard {
             Reply::Retry if sums_of(&pending.part) != pending.sums => {
                 self.fail(now, jobs, id, Failure::Lost)
             }
-            Reply::Retry => _ = self.unsent[pending.class()].insert(id),
+            Reply::Retry => self.unsent[pending.class()].insert(id),
             Reply::Overtaken => {
                 jobs.note_overtaken(pending.part.tag, now);
                 pending.setbacks.overtaken = pending.setbacks.overtaken.saturating_add(1);
