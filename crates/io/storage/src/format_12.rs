@@ -10,7 +10,7 @@ use twinsite_formats::{Conversion, Upgrade, v0_3};
 use twinsite_protocol::log::fence::Fences;
 use twinsite_protocol::log::history::Runs;
 use twinsite_protocol::log::snapshots::Snapshots;
-use twinsite_protocol::log::{Entry, Place, format_12 as old};
+use twinsite_protocol::log::{Entry, LogVersion, Place, format_12 as old};
 use twinsite_protocol::node::StagedSnapshots;
 use twinsite_protocol::types::config::ConfigId;
 use twinsite_protocol::types::fence::{Era, FencePolicy, FencingToken};
@@ -26,6 +26,7 @@ pub const CONVERSIONS: &[Conversion] = &[
     Conversion::new_field::<Era>("ConfigInner"),
     Conversion::new_field::<Option<(ConfigId, Exposure)>>("DurableReplica"),
     Conversion::new_field::<Index>("Log"),
+    Conversion::new_field::<LogVersion>("Log"),
     Conversion::new_field::<Snapshots>("Log"),
     Conversion::new_field::<SnapshotOrders>("Layout"),
     Conversion::new_field::<StagedSnapshots>("Staging"),

@@ -6,6 +6,7 @@ pub mod format_12;
 pub mod history;
 pub(crate) mod scrub_order;
 pub mod snapshots;
+mod version;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -25,6 +26,9 @@ use crate::types::scrub::ScrubState;
 use crate::types::snapshot::{SnapshotMark, SnapshotOrder};
 use crate::types::summed::Summed;
 use crate::types::validate::{self, RECORD_LEN_MAX, VOLUMES_MAX, Validate, Validity, at_most};
+use crate::types::version::Version;
+
+pub use self::version::LogVersion;
 
 /// Far more entries than the members' windows let a tail have.
 const TAIL_ENTRIES_MAX: usize = 1 << 17;
@@ -59,6 +63,8 @@ pub enum Entry {
     Quorum(Quorum),
     /// A change of fences or a reservation that release 0.3 had logged.
     Format12(VolumeId, format_12::Update),
+    /// The entries after this one are applied by the rules of this version.
+    Version(Version),
     /// Takes a snapshot of every volume, unless the log has one for the same order.
     Snapshot(SnapshotMark),
     DeleteSnapshot(SnapshotOrder),
@@ -138,6 +144,7 @@ impl Entry {
             | Entry::Change(_)
             | Entry::Rescrub(_)
             | Entry::Quorum(_)
+            | Entry::Version(_)
             | Entry::Scrubbed(_) => false,
         }
     }
@@ -241,6 +248,7 @@ pub struct Log {
     /// The last entry that changed any fences, or was a whole write and yet changed nothing. No write
     /// goes beneath an entry up to there, which may not have taken effect, or be a former holder's.
     last_void: Index,
+    version: LogVersion,
     snapshots: Snapshots,
 }
 
@@ -562,6 +570,10 @@ impl Log {
                 self.quorum = quorum;
                 None
             }
+            Entry::Version(version) => {
+                self.version = LogVersion::Raised(self.version().max(version));
+                None
+            }
             Entry::Scrubbed(state) => {
                 self.scrub = state;
                 None
@@ -653,7 +665,9 @@ impl Validate for Log {
             reservations,
             last_void: _,
             snapshots,
+            version: _,
         } = self;
+        self.version().validate()?;
         snapshots.validate()?;
         reservations.validate()?;
         validate::tail_limits(tail_limits)?;

@@ -22,3 +22,4 @@ pub mod summed;
 pub mod time;
 pub mod traffic;
 pub mod validate;
+pub mod version;

@@ -31,6 +31,7 @@ use crate::types::status::Exposure;
 use crate::types::store::{Digests, LostSum};
 use crate::types::time::Instant;
 use crate::types::validate::RECORD_LEN_MAX;
+use crate::types::version::Version;
 use crate::util::tables::SmallVec;
 use crate::wire::heartbeat::Heartbeat;
 
@@ -520,6 +521,8 @@ pub enum ViewMessage {
     /// The bytes of writes that the receiver may admit while they outpace a resync that the sender
     /// feeds, or `None` for no limit.
     Allowance(Option<u64>),
+    /// Asks the sequencer, which may not hear the manager, to log the version that is in force.
+    Version(Version),
 }
 
 /// The steps by which shards agree on an instant, in order. See `node/view/snapshot.rs`.

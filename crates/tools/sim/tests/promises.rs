@@ -62,6 +62,15 @@ fn snapshots_are_instants_and_survive_every_fault() {
 }
 
 #[test]
+fn every_promise_holds_through_an_upgrade() {
+    let summary = sweep(0..SEEDS / 10, Options { upgrade: true, ..Options::default() }, 20);
+    assert_eq!(summary.failed(), 0, "{summary}");
+    for state in ["upgrade WentBack", "upgrade Unheard", "upgrade Heard", "rule promotion"] {
+        assert!(summary.reach.seeds(state) > 0, "no seed reached {state}\n{}", summary.reach);
+    }
+}
+
+#[test]
 fn a_sibling_that_records_gives_up_no_more_than_it_says() {
     for family in [Family::Availability, Family::WitnessStorms] {
         let summary = sweep(0..SEEDS / 20, Options { record_at_sibling: true, ..only(family) }, 20);
@@ -331,7 +340,7 @@ fn every_deliberate_bug_is_caught() {
             | Mutant::ScrubOnlyVolumes => {
                 Options { snapshots: true, lanes: Lanes { most: 2, ..LANES }, ..only(family) }
             }
-            _ => Options { lanes, ..only(family) },
+            _ => Options { lanes, upgrade: *bug == Mutant::SwitchUnasked, ..only(family) },
         };
         let summary = sweep(0..SEEDS_MAX, Options { bug: Some(*bug), ..sound }, 1);
         println!("{bug:?}: {summary}");

@@ -13,6 +13,7 @@ mod request;
 mod resync;
 mod snapshots;
 mod traffic;
+mod versions;
 mod view;
 
 pub use access::{Access, AccessError};
@@ -28,4 +29,5 @@ pub use request::*;
 pub use resync::*;
 pub use snapshots::*;
 pub use traffic::*;
+pub use versions::*;
 pub use view::*;

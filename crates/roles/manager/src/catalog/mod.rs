@@ -10,6 +10,7 @@ mod last_known;
 mod maintenance;
 mod node;
 mod records;
+mod roster;
 mod snapshot;
 #[cfg(test)]
 mod tests;
@@ -26,11 +27,13 @@ pub(crate) use host_set::HostSet;
 pub(crate) use last_known::{Finding, Fork, LastKnown};
 pub(crate) use maintenance::{Maintenance, Window};
 pub(crate) use node::Node;
+pub(crate) use roster::Roster;
 use serde::{Deserialize, Serialize};
 pub(crate) use snapshot::{Phase, Snapshot};
 use twinsite_api::Name;
 use twinsite_api::admin::{Event, LoadBalancing, ResyncControl};
 use twinsite_protocol::types::ids::{GroupId, NodeId, Site};
+use twinsite_protocol::types::version::Version;
 
 /// How long a command waits for one commit. The embedded catalog undoes a commit that took longer.
 pub(crate) const COMMIT_TIMEOUT: Duration = Duration::from_secs(60);
@@ -62,6 +65,9 @@ pub(crate) enum Record {
     Event(u64, Event),
     ResyncControl(ResyncControl),
     Node(Node),
+    /// The version that is in force.
+    Version(Version),
+    Roster(Roster),
     /// The site of each gateway that has been heard, and that some volume is attached to.
     Gateways(BTreeMap<Name, Site>),
     LoadBalancing(LoadBalancing),
@@ -88,6 +94,8 @@ pub(crate) enum Key {
     Event(u64),
     ResyncControl,
     Node(NodeId),
+    Version,
+    Roster,
     Gateways,
     LoadBalancing,
     HostSet(Name),
@@ -112,6 +120,8 @@ impl Record {
             Record::ResyncControl(_) => Key::ResyncControl,
             Record::Node(node) => Key::Node(node.id),
             Record::Maintenance(_) => Key::Maintenance,
+            Record::Version(_) => Key::Version,
+            Record::Roster(_) => Key::Roster,
             Record::Gateways(_) => Key::Gateways,
             Record::LoadBalancing(_) => Key::LoadBalancing,
             Record::HostSet(set) => Key::HostSet(set.name.clone()),
@@ -128,6 +138,8 @@ impl std::fmt::Display for Key {
             Key::ResyncControl => f.write_str("resync"),
             Key::Node(node) => write!(f, "node/{:08x}", node.0),
             Key::Maintenance => f.write_str("maintenance"),
+            Key::Version => f.write_str("version"),
+            Key::Roster => f.write_str("roster"),
             Key::Gateways => f.write_str("gateways"),
             Key::LoadBalancing => f.write_str("load-balancing"),
             Key::HostSet(name) => write!(f, "hosts/{name}"),

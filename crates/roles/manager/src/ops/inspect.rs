@@ -62,6 +62,7 @@ pub(crate) fn status(state: &State) -> Status {
     Status {
         groups,
         resync: state.resync_control,
+        versions: Some(super::upgrade::status(state)),
         full_nodes,
         filling_nodes,
         maintenance: super::maintenance::list(state),

@@ -20,6 +20,7 @@ pub(crate) mod recovery;
 pub(crate) mod resync;
 pub(crate) mod snapshots;
 pub(crate) mod traffic;
+pub(crate) mod upgrade;
 pub(crate) mod verify;
 pub(crate) mod volumes;
 

@@ -7,6 +7,7 @@ use twinsite_api::Name;
 use twinsite_api::admin::{EventKind, SnapshotView};
 use twinsite_protocol::types::ids::GroupId;
 use twinsite_protocol::types::snapshot::{SNAPSHOTS_MAX, SnapshotOrder};
+use twinsite_protocol::types::version::Version;
 
 use super::volumes::await_gateways;
 use super::{await_service, reason, record};
@@ -38,6 +39,7 @@ pub(crate) async fn create(
     group: Name,
     name: Name,
 ) -> Result<SnapshotView, Error> {
+    manager.state().versions.require(Version::SNAPSHOTS, "snapshots")?;
     check_new(manager.state().wanted.founded_group(&group)?, &name)?;
     let _fast_reports = manager.request_fast_reports();
     await_service(&manager, &group).await?;

@@ -113,6 +113,14 @@ pub(crate) fn at_end(world: &mut World, evidence: &mut Evidence, group: GroupId)
     Ok(())
 }
 
+/// Whether no copy reports a snapshot whose deletion has been ordered.
+pub(crate) fn has_deleted(evidence: &Evidence) -> bool {
+    evidence.copies.iter().flatten().filter(|it| !evidence.is_deleted(it.group)).all(|copy| {
+        let deleted = &evidence.layout(copy.group).snapshots.deleted;
+        copy.snapshots.iter().all(|mark| !deleted.contains(&mark.order))
+    })
+}
+
 /// Only a promotion gives up a snapshot, and only one that a copy which it chose had missed.
 fn has_the_right_ones(
     evidence: &Evidence,
