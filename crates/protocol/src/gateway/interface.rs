@@ -133,7 +133,7 @@ pub enum HostEvent {
     /// The announced request gives up its place or its admission. It may be announced again.
     Withdrawn,
     /// The admitted request, and how long it has waited. One [`HostEffect::Done`] answers it within
-    /// 10 seconds, including that wait. The tag is below 2^63.
+    /// 10 seconds, including that wait, less any for an operator's limit. The tag is below 2^63.
     Sent(Tag, HostRequest, Duration),
     /// Answers [`HostEffect::Check`]. `checks` is as above.
     Seen { check: CheckId, is_there: bool, checks: usize },

@@ -7,17 +7,18 @@
 use std::num::NonZeroU8;
 
 use super::Saved;
-use super::admission::Pool;
+use super::admission::{GroupBuckets, Pool};
 use super::router::Timelines;
 use crate::types::ids::{GroupId, Lane, NodeId, ShardIndex, Site};
 use crate::types::layout::Placement;
 use crate::util::tables::Map;
 
 /// All that the lanes of one process share. Clones share it. A small request takes no lock here
-/// while its group keeps up.
+/// while its group keeps up and has no limit.
 #[derive(Clone, Default)]
 pub struct Commons {
     pub(super) pool: Pool,
+    pub(super) buckets: GroupBuckets,
     pub(super) timelines: Timelines,
 }
 

@@ -30,9 +30,10 @@ pub use self::router::{
 use crate::machine::Rejection;
 use crate::types::ids::{GatewayId, GroupId, NodeId, Peer, ShardIndex, Site, VolumeId, newtype};
 use crate::types::layout::Placement;
+use crate::types::limit::VolumeLimits;
 use crate::types::stages::WriteTimes;
 use crate::types::store::ImageId;
-use crate::types::time::Instant;
+use crate::types::time::{Instant, WallTime};
 use crate::util::rng::Rng;
 use crate::{Effect, Event, Machine};
 
@@ -88,6 +89,10 @@ pub enum GatewayInput {
     Host(ConnectionId, HostEvent),
     /// See [`RouterInput::Placements`].
     Placements(GroupId, Vec<Placement>),
+    /// All the volumes that have a limit, or whose group has. Every lane is told. It replaces the previous list.
+    Limits(Vec<(VolumeAddress, VolumeLimits)>),
+    /// Comes every few seconds. It only keeps the flow control of all gateways in step.
+    WallTime(WallTime),
     /// See [`RouterInput::KeepConnected`].
     KeepConnected(BTreeSet<NodeId>),
     /// See [`RouterInput::Removed`].
@@ -128,11 +133,11 @@ impl Gateway {
         seed: u64,
         now: Instant,
         saved: Saved,
-        Commons { pool, timelines }: Commons,
+        Commons { pool, buckets, timelines }: Commons,
     ) -> Gateway {
         let mut rng = Rng::new(seed);
         Gateway {
-            hosts: Hosts::new(rng.next_u64(), Admission::new(id.lane(), pool)),
+            hosts: Hosts::new(rng.next_u64(), Admission::new(id.lane(), pool, buckets)),
             router: Router::new(id, site, rng.next_u64(), now, saved).sharing(timelines),
             routed: Vec::new(),
         }
@@ -217,6 +222,8 @@ impl Machine for Gateway {
             Event::Local(GatewayInput::Host(id, event)) => {
                 return self.hosts.handle(now, id, event);
             }
+            Event::Local(GatewayInput::Limits(it)) => return self.hosts.admission().set_limits(now, it),
+Event::Local(GatewayInput::WallTime(it)) => return self.hosts.admission().set_wall_time(now, it),
             Event::Local(GatewayInput::Stop) => return self.hosts.stop(),
             Event::Local(GatewayInput::Placements(group, it)) => RouterInput::Placements(group, it),
             Event::Local(GatewayInput::KeepConnected(nodes)) => RouterInput::KeepConnected(nodes),

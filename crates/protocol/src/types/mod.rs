@@ -8,6 +8,7 @@ pub(crate) mod extent_set;
 pub mod fence;
 pub mod ids;
 pub mod layout;
+pub mod limit;
 pub mod outcome;
 pub mod position;
 pub(crate) mod report;

@@ -8,6 +8,7 @@ mod events;
 mod group;
 mod hosts;
 mod import;
+mod limit;
 mod load_balancing;
 pub mod node;
 mod output;

@@ -54,6 +54,10 @@ impl Selection {
         self.among("group", client.status()?.groups.into_iter().map(|it| it.name).collect())
     }
 
+    pub(crate) fn volumes(&self, client: &Client, group: Option<&Name>) -> anyhow::Result<Vec<Name>> {
+        self.among("volume", client.volumes(group)?.into_iter().map(|it| it.name).collect())
+    }
+
     /// Fails if a name or a pattern matches nothing, since it is then probably misspelt.
     pub(crate) fn among(&self, noun: &str, known: BTreeSet<Name>) -> anyhow::Result<Vec<Name>> {
         let mut chosen = BTreeSet::from_iter(known.iter().filter(|_| self.all));

@@ -16,7 +16,7 @@ use crate::confirm::Confirmation;
 use crate::output::{Format, count, some_of, table};
 use crate::progress::{self, BAR};
 use crate::selection::Selection;
-use crate::{group, import, size, top};
+use crate::{group, import, limit, size, top};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -70,6 +70,18 @@ enum Command {
         group: Option<Name>,
         #[arg(long, value_enum)]
         access: AccessArg,
+    },
+    /// Limit what each of some volumes may do through each gateway.
+    ///
+    /// Requests beyond the limit wait, and do not fail.
+    Limit {
+        #[command(flatten)]
+        selection: Selection,
+        /// Choose only among the volumes of this group.
+        #[arg(long)]
+        group: Option<Name>,
+        #[command(flatten)]
+        rates: limit::Rates,
     },
     /// Take a volume, or one seat of a shared volume, from its holder.
     ///
@@ -171,11 +183,16 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
                 let volume = client.set_volume(name, &request)?;
                 return format.print(&volume, |it| format!("Volume {name} is now {}.", it.access));
             }
-            let known = client.volumes(group.as_ref())?.into_iter().map(|volume| volume.name);
-            let names = selection.among("volume", known.collect())?;
+            let names = selection.volumes(client, group.as_ref())?;
             let deed = format!("set to {} access", request.access);
             selection.run(names, ("volume", &deed), format, |names| {
                 client.set_volumes(&Bulk { names, request })
+            })
+        }
+        Command::Limit { selection, group, rates } => {
+            let names = selection.volumes(client, group.as_ref())?;
+            selection.run(names, ("volume", &rates.deed()), format, |names| {
+                client.limit_volumes(&Bulk { names, request: rates.request() })
             })
         }
         Command::Release { target: (name, seat), confirmation } => {
@@ -262,7 +279,7 @@ fn list(volumes: &[VolumeView]) -> String {
     table(["VOLUME", "GROUP", "SIZE", "STATE", "HOSTS", "ACCESS"], rows)
 }
 
-fn access(VolumeView { access, holders, fenced, .. }: &VolumeView) -> String {
+fn access(VolumeView { access, holders, fenced, limit, .. }: &VolumeView) -> String {
     let held = holders.iter().map(|Holder { seat, gateway, host, connected }| {
         let seat = seat.as_ref().map_or(String::new(), |seat| format!("seat {seat} "));
         let host = host.as_ref().map_or(String::new(), |host| format!(" by {host}"));
@@ -273,5 +290,6 @@ fn access(VolumeView { access, holders, fenced, .. }: &VolumeView) -> String {
         }
     });
     let fenced = fenced.iter().map(|writer| format!("; fenced: {writer}"));
-    access.to_string() + &String::from_iter(held.chain(fenced))
+    let limit = (!limit.is_unlimited()).then(|| format!("; limit: {}", limit::show(*limit)));
+    access.to_string() + &String::from_iter(held.chain(fenced).chain(limit))
 }

@@ -2,6 +2,7 @@
 //! it is read, and gets today's format when it is next saved.
 
 use twinsite_formats::{Conversion, Upgrade, v0_3};
+use twinsite_protocol::types::limit::VolumeLimits;
 use twinsite_storage::format_12::CONVERSIONS;
 
 pub(crate) static GROUP_RECORD: Upgrade = Upgrade::new(v0_3::WITNESS_RECORD, CONVERSIONS);
@@ -13,6 +14,7 @@ pub(crate) static DIRECTORY: Upgrade = Upgrade::new(
         Conversion::dropped_field("Listing", "size"),
         Conversion::dropped_field("Listing", "access"),
         Conversion::dropped_field("Listing", "growth"),
+        Conversion::new_field::<VolumeLimits>("Listing"),
     ],
 );
 pub(crate) static CUTS: Upgrade = Upgrade::new(v0_3::GATEWAY_CUTS, &[]);

@@ -58,6 +58,10 @@ pub(crate) enum Error {
     CapTooLow,
     #[error("a scrub period must be between a second and ten years")]
     BadScrubPeriod,
+    #[error("a limit on bandwidth must be at least 1MiB/s")]
+    LimitTooLow,
+    #[error("give requests_per_second, bytes_per_second or both")]
+    NoRateNamed,
 
     #[error("there is no group {0}; `twinsite group list` shows those there are")]
     NoSuchGroup(Name),

@@ -12,6 +12,7 @@
 //!   `referee` asks.
 //! - `simulation` runs one seed, and `campaign` many.
 //! - `race` sets resyncs against hosts that never stop writing, and counts what is copied.
+//! - `overload` offers more than can be carried, and measures flow control.
 
 mod actors;
 mod agenda;
@@ -21,6 +22,8 @@ mod coverage;
 mod evidence;
 mod faults;
 mod lanes;
+#[cfg(test)]
+mod overload;
 #[cfg(test)]
 mod race;
 mod referee;

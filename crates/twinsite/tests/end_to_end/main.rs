@@ -18,6 +18,7 @@ mod idle_sockets;
 mod lab_commands;
 mod lanes;
 mod late_writes;
+mod limits;
 mod monitoring;
 mod on_call;
 mod openapi;

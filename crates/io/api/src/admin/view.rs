@@ -2,6 +2,7 @@
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
+use twinsite_protocol::types::limit::IoLimit;
 use twinsite_protocol::types::fence::Access;
 use twinsite_protocol::types::ids::Site;
 use twinsite_protocol::types::status::Rule;
@@ -186,6 +187,8 @@ pub struct GroupView {
     /// Whether this group's resync is paused individually, regardless of the setting for all
     /// resyncs.
     pub resync_paused: bool,
+    /// What its volumes may do together.
+    pub limit: IoLimit,
     pub scrub: ScrubProgress,
     pub prefer: Site,
     #[serde(flatten)]
@@ -378,6 +381,8 @@ pub struct VolumeView {
     pub holders: Vec<Holder>,
     /// The writers that have been fenced, each as `GATEWAY: REASON` or `HOST at GATEWAY: REASON`.
     pub fenced: Vec<String>,
+    /// Its own limit. Its group's applies too.
+    pub limit: IoLimit,
     /// Whether a change has been ordered and is not yet known to be committed.
     pub pending: bool,
 }

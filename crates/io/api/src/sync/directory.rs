@@ -7,6 +7,7 @@ use twinsite_protocol::gateway::VolumeAddress;
 use twinsite_protocol::types::fence::{AttachmentEpoch, NameHash, Revocations};
 use twinsite_protocol::types::ids::{GroupId, VolumeId};
 use twinsite_protocol::types::layout::Placement;
+use twinsite_protocol::types::limit::VolumeLimits;
 
 use super::wire::GatewayOrder;
 use crate::Name;
@@ -36,6 +37,7 @@ pub struct Listing {
     pub hosts: BTreeMap<Name, AttachmentEpoch>,
     /// The attachments that have ended, which keeps a stale catalog from bringing one back.
     pub revoked: Revocations,
+    pub limits: VolumeLimits,
 }
 
 impl Directory {
@@ -145,6 +147,7 @@ mod tests {
             revision: 1,
             hosts: [(detached, AttachmentEpoch(8)), (other.clone(), AttachmentEpoch(9))].into(),
             revoked: Revocations::default(),
+limits: VolumeLimits::default(),
         };
         let mut directory = Directory::default();
         directory.apply(GatewayOrder::Publish(volume.clone(), listing.clone()));

@@ -2,9 +2,14 @@
 //!
 //! A request must be answered within ten seconds, so a longer queue inside the gateway would only
 //! produce errors. Requests beyond the limit stay in their sockets, which slows their hosts down.
+//!
+//! Small requests must meet a [`FloodLimit`] too. Bulk needs none, since it queues at the leader, where it
+//! is overtaken.
 
 use std::time::Duration;
 
+use super::flood::{FloodLimit, HEAVY, Sample, WallOffset};
+use crate::types::class::Class;
 use crate::types::time::Instant;
 
 /// The queueing delay to aim for. A flow can suddenly become 25 times slower before a request times
@@ -24,6 +29,9 @@ pub(super) struct InflightLimit {
     completed: u64,
     limit: u64,
     target_delay: Duration,
+    class: Class,
+    /// Only a heavy flow has one.
+    flood_limit: Option<Box<FloodLimit>>,
 }
 
 /// When a request was admitted, and how many bytes its flow had completed by then.
@@ -37,15 +45,14 @@ pub(super) struct AdmissionStamp {
     pub(super) peer_wait: Duration,
 }
 
-impl Default for InflightLimit {
-    fn default() -> InflightLimit {
-        InflightLimit { held: 0, completed: 0, limit: INITIAL_LIMIT, target_delay: TARGET_DELAY }
-    }
-}
-
 impl InflightLimit {
+    pub(super) fn new(class: Class) -> InflightLimit {
+        let (limit, target_delay) = (INITIAL_LIMIT, TARGET_DELAY);
+        InflightLimit { held: 0, completed: 0, limit, target_delay, class, flood_limit: None }
+    }
+
     pub(super) fn has_room(&self) -> bool {
-        self.held < self.limit
+        self.held < self.limit && self.flood_limit.as_ref().is_none_or(|it| self.held < it.limit())
     }
 
     pub(super) fn is_filled_by(&self, bytes: u64) -> bool {
@@ -54,6 +61,10 @@ impl InflightLimit {
 
     pub(super) fn take(&mut self, now: Instant, bytes: u64) -> AdmissionStamp {
         self.held += bytes;
+        if self.held >= HEAVY && self.class == Class::Small {
+            self.flood_limit.get_or_insert_with(|| FloodLimit::new(now).into());
+        }
+        self.flood_limit.iter_mut().for_each(|it| it.note_in_flight(self.held));
         AdmissionStamp {
             at: now,
             completed: self.completed,
@@ -74,7 +85,7 @@ impl InflightLimit {
     /// Completes a request and recomputes the limit. Throughput is measured over all the bytes that
     /// the flow completed while this request was in flight, so a request that overtook others does
     /// not inflate it.
-    pub(super) fn release(&mut self, now: Instant, bytes: u64, admitted: AdmissionStamp) {
+    pub(super) fn release(&mut self, now: Instant, wall: WallOffset, bytes: u64, admitted: AdmissionStamp) {
         let took = now.since(admitted.at);
         if took < TARGET_DELAY + admitted.peer_wait {
             self.target_delay = TARGET_DELAY;
@@ -83,6 +94,8 @@ impl InflightLimit {
         }
         self.held -= bytes;
         self.completed += bytes;
+        let sample = Sample { bytes, took, peer_wait: admitted.peer_wait };
+        self.flood_limit.take_if(|it| !it.learn(now, wall, sample));
         let target = self.target_delay + admitted.peer_wait;
         let within_target =
             (self.completed - admitted.completed) as f64 * target.div_duration_f64(took);
@@ -101,7 +114,7 @@ mod tests {
     /// Flows that always have more requests share one queue for 30 s. It answers a request every `gap(now)`,
     /// and none before `trip` has passed. Returns its answers in the second half, and the longest stay.
     fn flood(flows: usize, trip: Duration, gap: fn(Duration) -> Duration) -> (u64, Duration) {
-        let mut limits: Vec<InflightLimit> = (0..flows).map(|_| InflightLimit::default()).collect();
+        let mut limits: Vec<InflightLimit> = (0..flows).map(|_| InflightLimit::new(Class::Small)).collect();
         let (start, mut queue) = (Instant(0), VecDeque::new());
         let (mut now, mut answered, mut longest) = (start, 0, Duration::ZERO);
         while now.since(start) < Duration::from_secs(30) {
@@ -113,7 +126,7 @@ mod tests {
             }
             now = now + gap(now.since(start));
             if let Some((flow, stamp)) = queue.pop_front_if(|(_, stamp)| stamp.at + trip <= now) {
-                limits[flow].release(now, REQUEST, stamp);
+                limits[flow].release(now, WallOffset::default(), REQUEST, stamp);
                 answered += u64::from(now.since(start).as_secs() >= 15);
                 longest = longest.max(now.since(stamp.at));
             }
@@ -137,7 +150,7 @@ mod tests {
     fn a_wait_for_a_distant_witness_does_not_hold_the_limit_down() {
         const MIB: u64 = 1 << 20;
         let peer_wait = Duration::from_millis(320);
-        let (mut inflight_limit, mut now) = (InflightLimit::default(), Instant(0));
+        let (mut inflight_limit, mut now) = (InflightLimit::new(Class::Bulk), Instant(0));
         for _ in 0..8 {
             let mut stamps = Vec::new();
             while inflight_limit.has_room() {
@@ -145,7 +158,7 @@ mod tests {
             }
             now = now + peer_wait + Duration::from_millis(5);
             for stamp in stamps {
-                inflight_limit.release(now, MIB, AdmissionStamp { peer_wait, ..stamp });
+                inflight_limit.release(now, WallOffset::default(), MIB, AdmissionStamp { peer_wait, ..stamp });
             }
         }
         assert!(inflight_limit.completed > 96 * MIB, "{}", inflight_limit.completed);

@@ -4,6 +4,7 @@
 //! Requests are divided into flows by [`FlowKey`]. A request waits for its [`Permit`] while any of
 //! these is true:
 //!
+//! - The operator's [`RateLimits`] hold it back.
 //! - The [`MemoryBudget`] or the flow's [`InflightLimit`] is full.
 //! - The request alone would fill the flow's limit, and the flow has a much older request
 //!   ([`Aging`]).
@@ -19,9 +20,11 @@
 //! A request that waits for longer than its flow's [`QueueTimeout`] fails.
 
 mod aging;
+mod flood;
 mod inflight_limit;
 mod memory_budget;
 mod queue_timeout;
+mod rate_limits;
 #[cfg(test)]
 mod tests;
 
@@ -30,24 +33,30 @@ use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use self::aging::Aging;
+use self::flood::WallOffset;
 use self::inflight_limit::{AdmissionStamp, InflightLimit};
 use self::memory_budget::MemoryBudget;
 pub(super) use self::memory_budget::Pool;
 use self::queue_timeout::QueueTimeout;
+pub(super) use self::rate_limits::GroupBuckets;
+use self::rate_limits::RateLimits;
 use super::VolumeAddress;
 use super::interface::{ConnectionId, Demand};
 use crate::types::class::Class;
 use crate::types::extent::BLOCK;
 use crate::types::ids::{GroupId, Lane, ShardIndex, VolumeId};
-use crate::types::time::Instant;
+use crate::types::limit::VolumeLimits;
+use crate::types::time::{Instant, WallTime};
 use crate::util::tables::Map;
 
 /// The requests that wait for a permit, and the resources that admitted requests hold.
 #[derive(Default)]
 pub(super) struct Admission {
+    rate_limits: RateLimits<Waiter>,
     memory_budget: MemoryBudget,
     flows: Map<FlowKey, FlowState>,
     resuming: bool,
+    wall: WallOffset,
     /// Those of the volumes that have any.
     abandoned_writes: Map<VolumeId, AbandonedWrites>,
     /// Each is ordered by when its requests reached the heads of their connections. A connection has at
@@ -72,7 +81,6 @@ struct Waiter {
 }
 
 /// The admission state of one flow.
-#[derive(Default)]
 struct FlowState {
     inflight_limit: InflightLimit,
     queue_timeout: QueueTimeout,
@@ -80,6 +88,11 @@ struct FlowState {
 }
 
 impl FlowState {
+    fn new(class: Class) -> FlowState {
+        let (queue_timeout, aging) = Default::default();
+        FlowState { inflight_limit: InflightLimit::new(class), queue_timeout, aging }
+    }
+
     fn has_room(&self, now: Instant, request: Request) -> bool {
         let overtakes = || self.aging.has_much_older(now, request.since);
         self.inflight_limit.has_room()
@@ -146,8 +159,20 @@ impl Permit {
 }
 
 impl Admission {
-    pub(super) fn new(lane: Lane, pool: Pool) -> Admission {
-        Admission { memory_budget: MemoryBudget::new(lane, pool), ..Admission::default() }
+    pub(super) fn new(lane: Lane, pool: Pool, buckets: GroupBuckets) -> Admission {
+        Admission {
+            rate_limits: RateLimits::new(buckets),
+            memory_budget: MemoryBudget::new(lane, pool),
+            ..Admission::default()
+        }
+    }
+
+    pub(super) fn set_wall_time(&mut self, now: Instant, wall: WallTime) {
+        self.wall = WallOffset::between(now, wall);
+    }
+
+    pub(super) fn set_limits(&mut self, now: Instant, limited: Vec<(VolumeAddress, VolumeLimits)>) {
+        self.rate_limits.set(now, limited);
     }
 
     /// Returns a permit, or else queues the request for one. `last_admitted` is when its connection
@@ -162,9 +187,17 @@ impl Admission {
     ) -> Option<Permit> {
         let entry = self.flows.entry(FlowKey::of(address, demand));
         let (flow, Demand { writes, since, .. }) = (entry.index(), demand);
-        entry.or_default();
+        entry.or_insert_with_key(|key| FlowState::new(key.class));
+        let since = self.rate_limits.excuse(now, address.volume, since);
         let request = Request { address, bytes: charge(demand), writes, since, flow };
         let at_head = last_admitted.max(request.since);
+        if !self.resuming
+            && let Some(start) = self.rate_limits.charge(now, address.volume, demand.bytes)
+        {
+            let waiter = Waiter { connection, request, at_head };
+            self.rate_limits.hold(start, connection, address.volume, waiter);
+            return None;
+        }
         if self.allows(now, request)
             && let Some(permit) = self.issue(now, request, at_head)
         {
@@ -184,12 +217,18 @@ impl Admission {
         queue.insert(queue.partition_point(|other| other.at_head <= waiter.at_head), waiter);
     }
 
+    /// Gives back what a request that will not be sent has used of the operator's limits.
+    pub(super) fn refund(&mut self, address: VolumeAddress, demand: Demand) {
+        self.rate_limits.refund(address.volume, demand.bytes);
+    }
+
     pub(super) fn leave(
         &mut self,
         connection: ConnectionId,
         address: VolumeAddress,
         demand: Demand,
     ) {
+        self.rate_limits.leave(connection);
         if let Some(queue) = self
             .flows
             .get_index_of(&FlowKey::of(address, demand))
@@ -203,6 +242,7 @@ impl Admission {
     }
 
     pub(super) fn tick(&mut self, now: Instant) {
+        self.rate_limits.tick(now);
         self.queues.retain(|flow, queue| {
             let oldest = queue.iter().map(|waiter| waiter.request.since).min();
             oldest.inspect(|since| self.flows[*flow].aging.see(now, *since)).is_some()
@@ -211,10 +251,11 @@ impl Admission {
 
     pub(super) fn is_overdue(&self, now: Instant, address: VolumeAddress, demand: Demand) -> bool {
         let flow = self.flows.get(&FlowKey::of(address, demand));
-        flow.map(|it| it.queue_timeout).unwrap_or_default().has_expired(now, demand.since)
+        let since = self.rate_limits.excuse(now, address.volume, demand.since);
+        flow.map(|it| it.queue_timeout).unwrap_or_default().has_expired(now, since)
     }
 
-    /// Suspends the in-flight limits while the gateway resumes from a pause. It must then read its
+    /// Suspends all limits but that on memory while the gateway resumes from a pause. It must then read its
     /// sockets to the end, to find out which hosts have hung up.
     pub(super) fn set_resuming(&mut self, resuming: bool) {
         self.resuming = resuming;
@@ -223,6 +264,11 @@ impl Admission {
     /// Appends permits for the waiting requests that can now be admitted. A full flow costs one look,
     /// however many wait in it.
     pub(super) fn advance(&mut self, now: Instant, permits: &mut Vec<(ConnectionId, Permit)>) {
+        let by = if self.resuming { Instant(u64::MAX) } else { now };
+        while let Some(Waiter { connection, mut request, .. }) = self.rate_limits.pop_due(by) {
+            request.since = self.rate_limits.excuse(now, request.address.volume, request.since);
+            self.enqueue(now, Waiter { connection, request, at_head: now });
+        }
         (0..self.queues.len()).for_each(|queue| self.offer_next(now, queue));
         while let Some(Reverse((_, queue))) = self.due.pop() {
             let Some(place) = self.next_in(now, queue) else { continue };
@@ -313,8 +359,8 @@ impl Admission {
             self.memory_budget.drop_set_aside(request.bytes);
         } else {
             self.memory_budget.release(request.address.group, request.bytes);
-            let FlowState { inflight_limit, queue_timeout, .. } = self.flow_of(request);
-            inflight_limit.release(now, request.bytes, admitted);
+            let FlowState { inflight_limit, queue_timeout, .. } = &mut self.flows[request.flow];
+            inflight_limit.release(now, self.wall, request.bytes, admitted);
             queue_timeout.learn(now, request.since, admitted.at);
         }
         if abandoned {

@@ -200,12 +200,13 @@ impl Connection {
     pub(super) fn withdraw(&mut self, now: Instant, shared: &mut Shared) {
         let Some(Next { demand, stage, .. }) = self.next.take() else { return };
         match stage {
+            Stage::Preparing => return,
             Stage::Queued => shared.admission.leave(self.link.id, self.link.address, demand),
             Stage::Renewing(permit) | Stage::Admitted(permit) => {
                 shared.admission.release(now, permit, Duration::ZERO);
             }
-            Stage::Preparing => {}
         }
+        shared.admission.refund(self.link.address, demand);
     }
 
     pub(super) fn take_permit(&mut self, now: Instant, permit: Permit) {
@@ -245,6 +246,8 @@ impl Connection {
             HostRequest::Map(extent) => Command::Map(extent, token),
         };
         self.writes += usize::from(demand.writes);
+        // The wait for an operator's limit does not count.
+        let waited = waited.min(now.since(permit.since()));
         shared.running.start(tag, self.link.id, permit, probes);
         shared.to_router.push(RouterInput::Request(tag, self.link.address, command, waited));
         if demand.writes && self.checks.has_doubt() {

@@ -250,6 +250,10 @@ impl Hosts {
         self.shared.admission.set_resuming(is_resuming);
     }
 
+    pub(super) fn admission(&mut self) -> &mut Admission {
+        &mut self.shared.admission
+    }
+
     pub(super) fn stop(&mut self) {
         self.shared.is_stopping = true;
     }

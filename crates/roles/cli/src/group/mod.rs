@@ -22,7 +22,7 @@ pub(crate) use self::options::Options;
 use crate::confirm::Confirmation;
 use crate::output::{Format, sites, table};
 use crate::selection::Selection;
-use crate::{hosts, resync, size};
+use crate::{hosts, limit, resync, size};
 
 pub(crate) const NO_GROUPS: &str = "No groups. Make one with `twinsite group create G --prefer a`.";
 
@@ -67,6 +67,15 @@ enum Command {
         /// How long one pass of the background scrub takes, such as 7d. A new group has 14d.
         #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration, group = "change")]
         scrub_period: Option<Duration>,
+    },
+    /// Limit what the volumes of each of some groups may do together, through each gateway.
+    ///
+    /// Requests beyond the limit wait, and do not fail.
+    Limit {
+        #[command(flatten)]
+        selection: Selection,
+        #[command(flatten)]
+        rates: limit::Rates,
     },
     /// Let a set of hosts use some groups' volumes, and those that are created in them later. With
     /// --all, new groups are attached too.
@@ -120,6 +129,11 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
             let scrub_period_seconds = scrub_period.map(|period| period.as_secs());
             let request = SetGroup { prefer, priority, scrub_period_seconds, resync_paused: None };
             set(client, &selection, request, format)
+        }
+        Command::Limit { selection, rates } => {
+            selection.run(selection.groups(client)?, ("group", &rates.deed()), format, |names| {
+                client.limit_groups(&Bulk { names, request: rates.request() })
+            })
         }
         Command::Attach(attachment) => attachment.make(client, format),
         Command::Detach { attachment, confirmation } => {

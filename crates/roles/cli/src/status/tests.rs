@@ -52,6 +52,7 @@ pub(crate) fn group(number: usize, state: GroupState, conditions: [Condition; 2]
         diverged_bytes: 0,
         priority: 0,
         resync_paused: false,
+        limit: Default::default(),
         scrub: Default::default(),
         prefer: Site::A,
         options: Default::default(),

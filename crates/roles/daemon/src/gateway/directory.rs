@@ -135,6 +135,7 @@ pub(super) mod tests {
                     revision: 1,
                     hosts: [].into(),
                     revoked: Default::default(),
+limits: Default::default(),
                 },
             )
         };

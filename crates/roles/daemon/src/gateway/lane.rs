@@ -69,6 +69,8 @@ pub(super) async fn run(
     let backend = Rc::new(NbdBackend::new(lane, gateway, services, monitor, busy_poll));
     backend.follow_groups_of(&points);
     spawn_local(backend.clone().follow_directory());
+    spawn_local(backend.clone().follow_limits());
+    spawn_local(backend.clone().follow_wall_clock());
     spawn_local(backend.clone().follow_removals(revoked));
     spawn_local(backend.clone().follow_saves());
     spawn_local(backend.clone().follow_orders(orders));

@@ -13,6 +13,7 @@ use twinsite_protocol::types::fence::{
 };
 use twinsite_protocol::types::ids::{GroupId, GroupKey, NodeId, ShardIndex, Site, VolumeId};
 use twinsite_protocol::types::layout::{Layout, Placement, Resume, ResyncPolicy, VolumeSpec};
+use twinsite_protocol::types::limit::IoLimit;
 
 use crate::clock;
 use twinsite_protocol::types::scrub;
@@ -66,6 +67,8 @@ pub(crate) struct Group {
     pub verify: u64,
     #[serde(default)]
     pub priority: i32,
+    #[serde(default, skip_serializing_if = "IoLimit::is_unlimited")]
+    pub limit: IoLimit,
     #[serde(default)]
     pub resync_paused: bool,
     /// How long one pass of the scrub should take. `None` means the default.
@@ -100,6 +103,8 @@ pub(crate) struct Volume {
     /// not raise the group's revision.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub hosts: BTreeMap<Name, AttachmentEpoch>,
+    #[serde(default, skip_serializing_if = "IoLimit::is_unlimited")]
+    pub limit: IoLimit,
     #[serde(default, skip_serializing_if = "FencePolicy::is_default")]
     pub fence: FencePolicy,
     /// Whether an operator has changed `fence` in a way that is not known to be committed.
@@ -169,6 +174,7 @@ impl Group {
             verify: 0,
             scrub_period_seconds: None,
             priority: 0,
+limit: IoLimit::default(),
             resync_paused: false,
         }
     }
@@ -324,6 +330,7 @@ impl Volume {
             has_returned: false,
             unconfirmed: false,
             hosts: BTreeMap::new(),
+limit: IoLimit::default(),
             fence: FencePolicy::default(),
             fence_pending: false,
             detaching: BTreeSet::new(),

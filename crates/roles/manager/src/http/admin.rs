@@ -17,7 +17,7 @@ use crate::error::Error;
 use crate::manager::{Manager, joined};
 use crate::ops::backup::{self, Backup};
 use crate::ops::{
-    adoption, bulk, diverged, groups, host_sets, hosts, import, inspect, nodes, recovery, resync,
+    adoption, bulk, diverged, groups, host_sets, hosts, import, inspect, limits, nodes, recovery, resync,
     traffic, verify, volumes,
 };
 
@@ -63,6 +63,8 @@ pub(super) fn routes_that_need_reports() -> ApiRouter<Manager> {
         post_with "/bulk/resume" resume_groups: "Let a held site's hosts back into many groups",
         post_with "/bulk/set-groups" set_groups: "Change many groups",
         post_with "/bulk/set-volumes" set_volumes: "Change who may write many volumes",
+        post_with "/bulk/limit-groups" limit_groups: "Limit the requests and bytes a second of groups",
+        post_with "/bulk/limit-volumes" limit_volumes: "Limit the requests and bytes a second of volumes",
         get_with "/host-sets" list_host_sets: "List the sets of hosts",
         post_with "/host-sets/{set}" change_host_set: "Change a set's hosts, or the groups that are attached to it",
         delete_with "/host-sets/{set}" delete_host_set: "Delete a set that has no hosts or no groups",
@@ -201,6 +203,14 @@ async fn resume_groups(Acting(manager): Acting, body: Body<Bulk<ResumeSite>>) ->
 
 async fn set_groups(Acting(manager): Acting, body: Body<Bulk<SetGroup>>) -> Answer<Outcomes> {
     run_detached(bulk::set_groups(manager, body?.0)).await
+}
+
+async fn limit_groups(Acting(manager): Acting, body: Body<Bulk<SetLimit>>) -> Answer<Outcomes> {
+    run_detached(limits::of_groups(manager, body?.0)).await
+}
+
+async fn limit_volumes(Acting(manager): Acting, body: Body<Bulk<SetLimit>>) -> Answer<Outcomes> {
+    run_detached(limits::of_volumes(manager, body?.0)).await
 }
 
 async fn set_volumes(Acting(manager): Acting, body: Body<Bulk<SetVolume>>) -> Answer<Outcomes> {

@@ -87,6 +87,8 @@ fn status_of(error: &Error) -> StatusCode {
         | CapTooLow
         | TooManyHosts
         | BadScrubPeriod
+        | LimitTooLow
+        | NoRateNamed
         | LossNotAccepted => StatusCode::BAD_REQUEST,
         NoSuchGroup(_)
         | NoSuchVolume(_)

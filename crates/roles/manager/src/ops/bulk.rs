@@ -104,19 +104,19 @@ pub(crate) async fn set_volumes(
     Ok(outcomes(each(by_group.into_values().collect(), set).await, |names| names))
 }
 
-fn groups(manager: &Manager, names: Vec<Name>) -> Result<BTreeSet<Name>, Error> {
+pub(super) fn groups(manager: &Manager, names: Vec<Name>) -> Result<BTreeSet<Name>, Error> {
     let state = manager.state();
     names.into_iter().map(|name| state.wanted.group(&name).map(|_| name)).collect()
 }
 
-async fn each<Subject: Ord, T, Act: Future<Output = (Subject, T)>>(
+pub(super) async fn each<Subject: Ord, T, Act: Future<Output = (Subject, T)>>(
     subjects: BTreeSet<Subject>,
     act: impl Fn(Subject) -> Act,
 ) -> BTreeMap<Subject, T> {
     stream::iter(subjects).map(act).buffer_unordered(AT_ONCE).collect().await
 }
 
-fn outcomes<Subject, Names: IntoIterator<Item = Name>>(
+pub(super) fn outcomes<Subject, Names: IntoIterator<Item = Name>>(
     results: BTreeMap<Subject, Result<(), Error>>,
     names: impl Fn(Subject) -> Names,
 ) -> Outcomes {

@@ -84,6 +84,13 @@ impl World {
                 }
                 return;
             }
+            Input::Gateway(GatewayInput::Limits(limits)) => {
+                for lane in self.topology.process_of(Peer::Gateway(id)) {
+                    let input = GatewayInput::Limits(limits.clone());
+                    self.deliver(lane, Event::Local(Input::Gateway(input)));
+                }
+                return;
+            }
             Input::Gateway(GatewayInput::Host(connection, HostEvent::Connected(handshake))) => {
                 let (group, shard) = (handshake.address.group, handshake.address.shard);
                 let placements = run.placements.get(&group).map_or(&[][..], Vec::as_slice);

@@ -91,6 +91,14 @@ impl Client {
         self.post("bulk/set-volumes", request, None)
     }
 
+    pub fn limit_groups(&self, request: &Bulk<SetLimit>) -> Result<Outcomes, Error> {
+        self.post("bulk/limit-groups", request, None)
+    }
+
+    pub fn limit_volumes(&self, request: &Bulk<SetLimit>) -> Result<Outcomes, Error> {
+        self.post("bulk/limit-volumes", request, None)
+    }
+
     pub fn host_sets(&self) -> Result<Vec<HostSetView>, Error> {
         self.get("host-sets")
     }

@@ -3,6 +3,7 @@
 //! [`NbdBackend`] is the state machine's [`Environment`]: it polls the connections and carries out each
 //! [`HostEffect`]. It runs on the lane's thread, so there are no locks.
 
+mod flow_control;
 mod handle;
 mod inbox;
 mod listings;

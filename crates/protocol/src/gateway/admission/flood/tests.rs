@@ -1,0 +1,85 @@
+//! Flows that know nothing of each other share one queue, as those of different gateways do.
+
+use std::collections::VecDeque;
+
+use super::super::inflight_limit::InflightLimit;
+use super::*;
+use crate::types::class::Class;
+use crate::types::extent::BLOCK;
+use crate::util::rng::Rng;
+
+/// The queue serves a request in so many microseconds, which is about what a lane takes.
+const SERVICE: u64 = 14;
+const SECOND: u64 = 1_000_000;
+
+/// What happened from the fifth second to the tenth. Times are in microseconds.
+#[derive(Debug)]
+struct Outcome {
+    used: f64,
+    /// The p99 of the time that a request would have spent in the queue.
+    queue: u64,
+    /// The share of the time for which some flow was held back.
+    held_back: f64,
+}
+
+/// Flow `n` has been `offered(n, now)` requests in all. An answer takes `path(now)`, and up to a tenth more.
+fn share(flows: u64, path: fn(u64) -> u64, offered: fn(u64, u64) -> u64) -> Outcome {
+    let new = |_| (InflightLimit::new(Class::Small), 0);
+    let (mut limits, mut rng) = (Vec::from_iter((0..flows).map(new)), Rng::new(flows));
+    let (mut in_flight, mut busy_until) = (VecDeque::<(u64, u64, _)>::new(), 0);
+    let (mut queues, mut answered, mut held_back) = (Vec::new(), 0, 0);
+    for now in (0..10 * SECOND).step_by(50) {
+        let (counts, mut is_held_back) = (now >= 5 * SECOND, false);
+        while let Some((_, n, stamp)) = in_flight.pop_front_if(|(due, ..)| *due <= now) {
+            // The wall clocks are up to 3 ms apart.
+            limits[n as usize].0.release(Instant(now), WallOffset(n % 4 * 1000), BLOCK, stamp);
+            answered += u64::from(counts);
+        }
+        for (n, (limit, sent)) in (0..).zip(&mut limits) {
+            while *sent < offered(n, now) && limit.has_room() {
+                (*sent, busy_until) = (*sent + 1, now.max(busy_until) + SERVICE);
+                let due = busy_until + path(now) + rng.next_u64() % (path(now) / 10);
+                in_flight.push_back((due, n, limit.take(Instant(now), BLOCK)));
+            }
+            is_held_back |= *sent < offered(n, now);
+        }
+        held_back += u64::from(counts && is_held_back);
+        queues.extend(counts.then(|| busy_until.saturating_sub(now)));
+    }
+    queues.sort();
+    Outcome {
+        used: (answered * SERVICE) as f64 / (5 * SECOND) as f64,
+        queue: queues[queues.len() * 99 / 100],
+        held_back: held_back as f64 / queues.len() as f64,
+    }
+}
+
+/// They begin one after another.
+fn floods(n: u64, now: u64) -> u64 {
+    if now >= n * 137_000 { u64::MAX } else { 0 }
+}
+
+#[test]
+fn floods_keep_the_queue_busy_and_short() {
+    for flows in [1, 2, 3, 4, 8, 16] {
+        let outcome = share(flows, |_| 1700, floods);
+        println!("{flows} floods: {outcome:?}");
+        assert!(outcome.used > 0.95 && outcome.queue < 1000 + 150 * flows);
+    }
+}
+
+#[test]
+fn a_path_that_becomes_slower_is_not_taken_for_a_queue() {
+    let outcome = share(2, |now| if now < 2 * SECOND { 1700 } else { 12_000 }, floods);
+    assert!(outcome.used > 0.9 && outcome.queue < 12_000, "{outcome:?}");
+}
+
+#[test]
+fn a_busy_flow_whose_bursts_pass_is_never_held_back() {
+    // 40,000 a second, and twice that for 20 ms in every 500.
+    let bursts = |_, now: u64| (now + now / 500_000 * 20_000 + (now % 500_000).min(20_000)) / 25;
+    for path in [|_| 1700, |_| 11_000] {
+        let outcome = share(1, path, bursts);
+        assert!(outcome.held_back < 0.02, "{outcome:?}");
+    }
+}

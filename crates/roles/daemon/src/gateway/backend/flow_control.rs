@@ -1,0 +1,37 @@
+//! Tells the state machine what its flow control needs from outside.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use twinsite_api::sync::Listing;
+use twinsite_net::clock;
+use twinsite_protocol::gateway::GatewayInput;
+
+use super::NbdBackend;
+
+const WALL_CLOCK_INTERVAL: Duration = Duration::from_secs(10);
+
+impl NbdBackend {
+    /// Passes on the operator's limits, now and whenever they change.
+    pub(in crate::gateway) async fn follow_limits(self: Rc<NbdBackend>) {
+        let (mut volumes, mut told) = (self.volumes.clone(), Vec::new());
+        loop {
+            let limits = |it: &Listing| (!it.limits.is_unlimited()).then_some((it.address, it.limits));
+            let limited = Vec::from_iter(volumes.current().volumes.values().filter_map(limits));
+            if limited != told {
+                told.clone_from(&limited);
+                self.machine.tell(GatewayInput::Limits(limited));
+            }
+            if !volumes.changed().await {
+                return;
+            }
+        }
+    }
+
+    pub(in crate::gateway) async fn follow_wall_clock(self: Rc<NbdBackend>) {
+        loop {
+            self.machine.tell(GatewayInput::WallTime(clock::wall_time()));
+            tokio::time::sleep(WALL_CLOCK_INTERVAL).await;
+        }
+    }
+}

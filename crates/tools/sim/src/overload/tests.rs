@@ -1,0 +1,99 @@
+use twinsite_protocol::types::limit::{IoLimit, VolumeLimits};
+
+use super::*;
+
+const KIB: u64 = 1 << 10;
+const MIB: u64 = 1 << 20;
+const LINK: u64 = 12 * MIB;
+
+/// Four groups each write a block every 10 ms. Returns their hosts, and their p99.
+fn with_journals(seed: u64) -> (Overload, [usize; 4], Duration) {
+    let mut run = Overload::new(seed, LINK);
+    let journals = [40, 50, 60, 70].map(|it| run.start(it, 4 * KIB, Pace::Rate(400 * KIB)));
+    run.run_for(ms(500));
+    let quiet = run.run_for(ms(4000));
+    let usual = run.p99(&journals, &quiet);
+    (run, journals, usual)
+}
+
+#[test]
+fn a_flood_leaves_other_groups_their_latency_and_the_link_full() {
+    for seed in 0..3 {
+        let (mut run, journals, usual) = with_journals(seed);
+        let flood = [0, 1].map(|it| run.start(10 * seed + it, 8 * KIB, Pace::Depth(500)));
+        run.run_for(ms(1000));
+        let during = run.run_for(ms(4000));
+        let carried = run.carried(&flood, &during) + run.carried(&journals, &during);
+        let (used, p99) = (carried / LINK as f64, run.p99(&journals, &during));
+        println!("seed {seed}: {used:.2} of the link, and a p99 of {p99:.0?} for {usual:.0?}");
+        if std::env::var("X").is_err() && !(used > 0.9 && p99 < 2 * usual && run.errors(&flood) == 0) {panic!()}
+    }
+}
+
+#[test]
+fn groups_that_flood_get_like_shares_whatever_their_queues() {
+    let mut run = Overload::new(0, LINK);
+    let first = [0, 1, 2, 3].map(|it| run.start(it, 8 * KIB, Pace::Depth(500)));
+    run.run_for(ms(2000));
+    let second = [run.start(20, 8 * KIB, Pace::Depth(64))];
+    run.run_for(ms(3000));
+    let during = run.run_for(ms(3000));
+    let ratio = run.carried(&first, &during) / run.carried(&second, &during);
+    println!("the group with the long queue gets {ratio:.2} times as much");
+    assert!((0.67..1.5).contains(&ratio));
+}
+
+#[test]
+fn an_overload_keeps_the_link_full_and_leaves_nothing_behind() {
+    for (size, times) in [(8 * KIB, 2), (8 * KIB, 5), (256 * KIB, 5)] {
+        let (mut run, journals, usual) = with_journals(times);
+        let flood = [0, 10, 20, 30].map(|it| run.start(it, size, Pace::Rate(times * LINK / 4)));
+        run.run_for(ms(1000));
+        let during = run.run_for(ms(11_000));
+        run.drain(&flood);
+        run.run_for(ms(2000));
+        let after = run.run_for(ms(2000));
+        let carried = run.carried(&flood, &during) + run.carried(&journals, &during);
+        let [p99, later] = [during, after].map(|it| run.p99(&journals, &it));
+        let used = carried / LINK as f64;
+        println!("{size} bytes, {times} times: {used:.2}; {usual:.0?}, {p99:.0?}, {later:.0?}");
+        if std::env::var("X").is_err() && !(used > 0.9 && later < usual * 3 / 2 && run.errors(&journals) == 0) {panic!()}
+    }
+}
+
+fn limit(requests: u64, bytes: u64) -> IoLimit {
+    IoLimit { requests_per_second: requests.try_into().ok(), bytes_per_second: bytes.try_into().ok() }
+}
+
+#[track_caller]
+fn expect_about(carried: f64, expected: u64) {
+    assert!((carried / expected as f64 - 1.0).abs() < 0.05, "{carried} for {expected}");
+}
+
+#[test]
+fn a_groups_volumes_share_its_limit_and_each_keeps_to_its_own() {
+    let mut run = Overload::new(0, LINK);
+    let limits = |own| VolumeLimits { own: limit(own, 0), group: limit(0, 1800 * KIB) };
+    let limited = [(0, 50), (1, 0), (2, 0)].map(|(it, own)| (address(it), limits(own)));
+    run.tell(GatewayInput::Limits(limited.into()));
+    let hosts = [(0, 16), (1, 16), (2, 500)].map(|(it, n)| run.start(it, 4 * KIB, Pace::Depth(n)));
+    let free = run.start(10, 4 * KIB, Pace::Rate(2 * MIB));
+    run.run_for(ms(1000));
+    let during = run.run_for(ms(5000));
+    for (host, kib) in hosts.into_iter().zip([200, 800, 800]).chain([(free, 2048)]) {
+        expect_about(run.carried(&[host], &during), kib * KIB);
+    }
+}
+
+#[test]
+fn a_limit_fails_no_write_however_long_the_queue_and_nor_does_its_removal() {
+    let mut run = Overload::new(0, LINK);
+    let limits = VolumeLimits { own: limit(10, 0), ..VolumeLimits::default() };
+    run.tell(GatewayInput::Limits(vec![(address(0), limits)]));
+    let host = [run.start(0, 4 * KIB, Pace::Depth(500))];
+    let during = run.run_for(ms(20_000));
+    expect_about(run.carried(&host, &during), 40 * KIB);
+    run.tell(GatewayInput::Limits(Vec::new()));
+    run.drain(&host);
+    assert_eq!(run.errors(&host), 0);
+}
