@@ -304,8 +304,11 @@ fn a_gateway_that_has_restarted_speaks_for_a_group_that_none_of_its_hosts_use() 
 
 /// Starts site a's gateway again, on a disk with the faults of `gateway_disk.c`.
 fn restart_gateway_on_a_faulty_disk(lab: &Lab) {
-    std::fs::write(lab.path("gateway_disk.c"), include_str!("gateway_disk.c")).unwrap();
-    lab.run("cc", "-shared -fPIC -O1 gateway_disk.c -o gateway_disk.so").succeeds();
+    restart_gateway_with(lab, include_str!("gateway_disk.c"));
+}
+
+fn restart_gateway_with(lab: &Lab, faults: &str) {
+    lab.build_disk_faults("gateway_disk", faults);
     control(lab, "kill", &["a-gateway-0"]);
     lab.control("start a-gateway-0").env("LD_PRELOAD", lab.path("gateway_disk.so")).succeeds();
     lab.fill("a", "v", 0, BLOCK);
@@ -351,10 +354,44 @@ fn both_sites_lose_their_last_writes_and_the_gateway_crashes() {
 }
 
 #[test]
+fn a_gateway_that_saves_in_the_background_forgets_nothing_when_it_stops() {
+    let lab = written(Lab::up("--save-in-background true"));
+    let settings = std::fs::read_to_string(lab.path("lab/config/a-gateway-0.toml")).unwrap();
+    assert!(settings.contains("save_in_background = true"));
+    control(&lab, "pause", &["witness-0"]);
+    back_up(&lab, &["a-node-0", "b-node-0"]);
+    write_many(&lab);
+    crate::rolling_restart::stop_cleanly_now(&lab, "a-gateway-0");
+    control(&lab, "kill", &["witness-0"]);
+    control(&lab, "start", &["a-gateway-0"]);
+    restore(&lab, &["a-node-0", "b-node-0"]);
+    control(&lab, "start", &["witness-0"]);
+    expect_a_wait_for_the_operator(&lab);
+}
+
+#[test]
 fn a_gateway_whose_disk_fails_takes_writes() {
     let lab = lab();
     restart_gateway_on_a_faulty_disk(&lab);
     for fault in ["slow", "write-hangs", "full", "read-only"] {
+        set_gateway_fault(&lab, fault);
+        write_many(&lab);
+        lab.expect_contents("b", "v", &lab.fill("a", "v", 0, BLOCK));
+    }
+}
+
+#[test]
+fn a_gateway_whose_ring_fails_takes_writes() {
+    let lab = lab();
+    for fault in ["slow", "write-hangs", "sync-hangs", "read-only"] {
+        set_gateway_fault(&lab, "");
+        restart_gateway_with(&lab, concat!("#define HAS_RING\n", include_str!("gateway_disk.c")));
+        eventually("the gateway has a ring", || {
+            write_many(&lab);
+            let mut files = std::fs::read_dir(folder(&lab, "a-gateway-0")).unwrap().flatten();
+            files.any(|it| it.file_name().to_string_lossy().starts_with("acknowledged-ring-"))
+        });
+        write_many(&lab);
         set_gateway_fault(&lab, fault);
         write_many(&lab);
         lab.expect_contents("b", "v", &lab.fill("a", "v", 0, BLOCK));
