@@ -13,12 +13,14 @@ pub(crate) mod import;
 pub(crate) mod inspect;
 pub(crate) mod limits;
 mod lost_volumes;
+pub(crate) mod maintenance;
 pub(crate) mod mover;
 pub(crate) mod nodes;
 pub(crate) mod preference;
 pub(crate) mod recovery;
 pub(crate) mod resync;
 pub(crate) mod traffic;
+pub(crate) mod upgrade;
 pub(crate) mod verify;
 pub(crate) mod volumes;
 

@@ -24,6 +24,7 @@ use crate::catalog::{Group, Tombstone, Volume};
 pub(super) enum Subject {
     Group(GroupId),
     ResyncLimit,
+    Probes,
     OrderId(OrderId),
 }
 
@@ -230,7 +231,7 @@ limits: VolumeLimits { own: volume.limit, group: group.limit },
     }
 
     /// The version of the latest order to a lane about one group.
-    pub(super) fn version_about(&self, node: NodeId, group: GroupId) -> u64 {
+    pub(crate) fn version_about(&self, node: NodeId, group: GroupId) -> u64 {
         self.nodes
             .get(&node.disk())
             .map_or(0, |feed| feed.version_of(&(node.lane(), Subject::Group(group))))

@@ -74,6 +74,7 @@ impl Fixture {
                 unvouched: false,
                 repaired_bytes: 0,
                 completeness: Completeness::Whole,
+                version: Default::default(),
                 lost_blocks: 0,
                 unsaved: None,
             });
@@ -379,6 +380,7 @@ fn reported_fences_reach_the_nodes_without_being_saved() {
             copies: Changes { changed: copies, gone: Vec::new() },
             diverged: Changes { changed: Vec::new(), gone: Vec::new() },
             traffic: Default::default(),
+            usage: Default::default(),
         }],
         disk: None,
     };
@@ -398,4 +400,16 @@ fn reported_fences_reach_the_nodes_without_being_saved() {
     let (orders, _) = Nodes::orders(&state, node("b0"), 0);
     let Some((_, NodeOrder::Layout(layout))) = orders.last() else { panic!("{orders:?}") };
     assert_eq!((layout.revision, &layout.fences), (1, &vec![(volume, fence.policy)]));
+}
+
+#[test]
+fn a_witness_whose_report_predates_an_admission_is_ready() {
+    let mut group = pair("a0 b0").says("a0 b0", Serving).witness_awaits("a0");
+    let witness = group.witness_status.as_mut().unwrap();
+    (witness.waiting_for, witness.heard) = (Vec::new(), vec![node("a0")]);
+    assert!(!group.view().witness_ready);
+    let config = &mut group.witness_status.as_mut().unwrap().config;
+    let joiner = config.members.pop().unwrap();
+    config.absent.push(joiner);
+    assert!(group.view().witness_ready);
 }
