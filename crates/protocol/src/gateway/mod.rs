@@ -222,8 +222,12 @@ impl Machine for Gateway {
             Event::Local(GatewayInput::Host(id, event)) => {
                 return self.hosts.handle(now, id, event);
             }
-            Event::Local(GatewayInput::Limits(it)) => return self.hosts.admission().set_limits(now, it),
-Event::Local(GatewayInput::WallTime(it)) => return self.hosts.admission().set_wall_time(now, it),
+            Event::Local(GatewayInput::Limits(it)) => {
+                return self.hosts.admission().set_limits(now, it);
+            }
+            Event::Local(GatewayInput::WallTime(it)) => {
+                return self.hosts.admission().set_wall_time(now, it);
+            }
             Event::Local(GatewayInput::Stop) => return self.hosts.stop(),
             Event::Local(GatewayInput::Placements(group, it)) => RouterInput::Placements(group, it),
             Event::Local(GatewayInput::KeepConnected(nodes)) => RouterInput::KeepConnected(nodes),

@@ -54,7 +54,11 @@ impl Selection {
         self.among("group", client.status()?.groups.into_iter().map(|it| it.name).collect())
     }
 
-    pub(crate) fn volumes(&self, client: &Client, group: Option<&Name>) -> anyhow::Result<Vec<Name>> {
+    pub(crate) fn volumes(
+        &self,
+        client: &Client,
+        group: Option<&Name>,
+    ) -> anyhow::Result<Vec<Name>> {
         self.among("volume", client.volumes(group)?.into_iter().map(|it| it.name).collect())
     }
 

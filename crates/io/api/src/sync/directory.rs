@@ -147,7 +147,7 @@ mod tests {
             revision: 1,
             hosts: [(detached, AttachmentEpoch(8)), (other.clone(), AttachmentEpoch(9))].into(),
             revoked: Revocations::default(),
-limits: VolumeLimits::default(),
+            limits: VolumeLimits::default(),
         };
         let mut directory = Directory::default();
         directory.apply(GatewayOrder::Publish(volume.clone(), listing.clone()));

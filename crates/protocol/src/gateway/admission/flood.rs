@@ -123,7 +123,9 @@ impl FloodLimit {
         }
         match (self.phase, self.round.quickest) {
             (Phase::Probing { .. }, _) if admitted < self.round.began => {}
-            (Phase::Probing { bytes_left }, _) if bytes_left > sample.bytes || now < self.round.began + PROBE_MIN => {
+            (Phase::Probing { bytes_left }, _)
+                if bytes_left > sample.bytes || now < self.round.began + PROBE_MIN =>
+            {
                 self.phase = Phase::Probing { bytes_left: bytes_left.saturating_sub(sample.bytes) };
             }
             (Phase::Probing { .. }, _) => {

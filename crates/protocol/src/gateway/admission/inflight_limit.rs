@@ -85,7 +85,13 @@ impl InflightLimit {
     /// Completes a request and recomputes the limit. Throughput is measured over all the bytes that
     /// the flow completed while this request was in flight, so a request that overtook others does
     /// not inflate it.
-    pub(super) fn release(&mut self, now: Instant, wall: WallOffset, bytes: u64, admitted: AdmissionStamp) {
+    pub(super) fn release(
+        &mut self,
+        now: Instant,
+        wall: WallOffset,
+        bytes: u64,
+        admitted: AdmissionStamp,
+    ) {
         let took = now.since(admitted.at);
         if took < TARGET_DELAY + admitted.peer_wait {
             self.target_delay = TARGET_DELAY;
@@ -114,7 +120,8 @@ mod tests {
     /// Flows that always have more requests share one queue for 30 s. It answers a request every `gap(now)`,
     /// and none before `trip` has passed. Returns its answers in the second half, and the longest stay.
     fn flood(flows: usize, trip: Duration, gap: fn(Duration) -> Duration) -> (u64, Duration) {
-        let mut limits: Vec<InflightLimit> = (0..flows).map(|_| InflightLimit::new(Class::Small)).collect();
+        let mut limits: Vec<InflightLimit> =
+            (0..flows).map(|_| InflightLimit::new(Class::Small)).collect();
         let (start, mut queue) = (Instant(0), VecDeque::new());
         let (mut now, mut answered, mut longest) = (start, 0, Duration::ZERO);
         while now.since(start) < Duration::from_secs(30) {
@@ -158,7 +165,12 @@ mod tests {
             }
             now = now + peer_wait + Duration::from_millis(5);
             for stamp in stamps {
-                inflight_limit.release(now, WallOffset::default(), MIB, AdmissionStamp { peer_wait, ..stamp });
+                inflight_limit.release(
+                    now,
+                    WallOffset::default(),
+                    MIB,
+                    AdmissionStamp { peer_wait, ..stamp },
+                );
             }
         }
         assert!(inflight_limit.completed > 96 * MIB, "{}", inflight_limit.completed);

@@ -157,7 +157,7 @@ pub(super) mod tests {
                     revision: 1,
                     hosts: [].into(),
                     revoked: Default::default(),
-limits: Default::default(),
+                    limits: Default::default(),
                 },
             )
         };

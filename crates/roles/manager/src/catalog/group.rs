@@ -178,7 +178,7 @@ impl Group {
             verify: 0,
             scrub_period_seconds: None,
             priority: 0,
-limit: IoLimit::default(),
+            limit: IoLimit::default(),
             resync_paused: false,
         }
     }
@@ -343,7 +343,7 @@ impl Volume {
             has_returned: false,
             unconfirmed: false,
             hosts: BTreeMap::new(),
-limit: IoLimit::default(),
+            limit: IoLimit::default(),
             fence: FencePolicy::default(),
             fence_pending: false,
             detaching: BTreeSet::new(),

@@ -17,8 +17,8 @@ use crate::error::Error;
 use crate::manager::{Manager, joined};
 use crate::ops::backup::{self, Backup};
 use crate::ops::{
-    adoption, bulk, diverged, groups, host_sets, hosts, import, inspect, limits, maintenance, nodes,
-    recovery, resync, traffic, upgrade, verify, volumes,
+    adoption, bulk, diverged, groups, host_sets, hosts, import, inspect, limits, maintenance,
+    nodes, recovery, resync, traffic, upgrade, verify, volumes,
 };
 
 // Handlers receive the extractors' rejections, so that those get the same JSON body as other

@@ -9,10 +9,10 @@ use std::collections::{BTreeSet, HashMap};
 use twinsite_api::Name;
 use twinsite_api::sync::wire::{GatewayOrder, NodeOrder, WitnessOrder};
 use twinsite_api::sync::{ExportChunk, Listing, OrderId, Upload};
-use twinsite_protocol::types::limit::VolumeLimits;
 use twinsite_protocol::gateway::VolumeAddress;
 use twinsite_protocol::types::config::ConfigId;
 use twinsite_protocol::types::ids::{GroupId, Lane, NodeId, ShardIndex, VolumeId, WitnessId};
+use twinsite_protocol::types::limit::VolumeLimits;
 use twinsite_protocol::witness::{Promotion, PromotionRefused};
 
 use super::Moment;
@@ -96,7 +96,7 @@ impl Orders {
                 revision: group.revision,
                 hosts: volume.hosts.clone(),
                 revoked: volume.fence.revoked.clone(),
-limits: VolumeLimits { own: volume.limit, group: group.limit },
+                limits: VolumeLimits { own: volume.limit, group: group.limit },
             };
             let order = match self.is_listed(group.id, shard) {
                 true => GatewayOrder::Publish(volume.name.clone(), listing),

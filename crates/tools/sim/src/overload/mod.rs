@@ -126,7 +126,8 @@ impl Overload {
         let during = self.world.now..self.world.now + span;
         while self.world.now < during.end {
             let is_paced = |it: &&Host| matches!(it.pace, Pace::Rate(_));
-            let due = self.hosts.iter().filter(is_paced).map(|it| it.next_at).fold(NEVER, Time::min);
+            let due =
+                self.hosts.iter().filter(is_paced).map(|it| it.next_at).fold(NEVER, Time::min);
             let next = self.world.next_at();
             self.world.advance(next.min(due));
             if next <= due {
@@ -149,10 +150,12 @@ impl Overload {
                 Pace::Depth(_) => {}
                 Pace::Rate(rate) => host.next_at += ms(1000) * size as u32 / rate as u32,
             }
-            (host.open, host.next.offset) = (host.open + 1, (host.next.offset + size) % VOLUME_SIZE);
+            (host.open, host.next.offset) =
+                (host.open + 1, (host.next.offset + size) % VOLUME_SIZE);
             let (id, tag) = (ConnectionId(index as u64), Tag(self.writes.len() as u64));
             self.writes.push(Write { host: index, issued: now, answer: None });
-            self.world.tell(GATEWAY, Input::Request(id, tag, HostRequest::Write(host.next.clone())));
+            self.world
+                .tell(GATEWAY, Input::Request(id, tag, HostRequest::Write(host.next.clone())));
         }
     }
 
@@ -182,7 +185,8 @@ impl Overload {
     /// The bytes a second of the hosts' writes that succeeded in this time.
     fn carried(&self, hosts: &[usize], during: &Range<Time>) -> f64 {
         let is_good = |it: &&Write| it.answer.is_some_and(|(at, ok)| ok && during.contains(&at));
-        let sizes = self.writes_of(hosts).filter(is_good).map(|it| self.hosts[it.host].next.payload());
+        let sizes =
+            self.writes_of(hosts).filter(is_good).map(|it| self.hosts[it.host].next.payload());
         sizes.sum::<u64>() as f64 / (during.end - during.start).as_secs_f64()
     }
 

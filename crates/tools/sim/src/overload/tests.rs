@@ -63,7 +63,10 @@ fn an_overload_keeps_the_link_full_and_leaves_nothing_behind() {
 }
 
 fn limit(requests: u64, bytes: u64) -> IoLimit {
-    IoLimit { requests_per_second: requests.try_into().ok(), bytes_per_second: bytes.try_into().ok() }
+    IoLimit {
+        requests_per_second: requests.try_into().ok(),
+        bytes_per_second: bytes.try_into().ok(),
+    }
 }
 
 #[track_caller]

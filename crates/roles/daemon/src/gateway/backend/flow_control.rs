@@ -16,7 +16,8 @@ impl NbdBackend {
     pub(in crate::gateway) async fn follow_limits(self: Rc<NbdBackend>) {
         let (mut volumes, mut told) = (self.volumes.clone(), Vec::new());
         loop {
-            let limits = |it: &Listing| (!it.limits.is_unlimited()).then_some((it.address, it.limits));
+            let limits =
+                |it: &Listing| (!it.limits.is_unlimited()).then_some((it.address, it.limits));
             let limited = Vec::from_iter(volumes.current().volumes.values().filter_map(limits));
             if limited != told {
                 told.clone_from(&limited);

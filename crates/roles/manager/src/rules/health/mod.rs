@@ -178,7 +178,7 @@ impl<'a> GroupHealth<'a> {
             diverged_bytes: self.diverged_bytes(),
             priority: group.priority,
             resync_paused: group.resync_paused,
-limit: group.limit,
+            limit: group.limit,
             scrub: self.scrub_progress(),
             prefer: group.prefer,
             prefer_auto: group.prefer_auto,
