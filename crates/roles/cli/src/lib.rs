@@ -9,6 +9,7 @@ mod events;
 mod group;
 mod hosts;
 mod import;
+mod limit;
 mod load_balancing;
 mod maintenance;
 pub mod node;
