@@ -11,6 +11,10 @@ use crate::wire::message::Message;
 /// The most groups that one poll advances.
 pub(crate) const GROUPS_PER_POLL: usize = 256;
 
+/// The bytes from which [`Event::Receiving`] is sent. A shorter message arrives well within a second,
+/// on any path that counts as working.
+pub const LONG_MESSAGE: u64 = 64 << 10;
+
 /// A state machine with no I/O of its own.
 ///
 /// A driver calls [`handle`](Machine::handle) for a batch of events, then

@@ -16,6 +16,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Interval, MissedTickBehavior};
 use twinsite_identity::Credential;
 use twinsite_names::Names;
+use twinsite_protocol::LONG_MESSAGE;
 use twinsite_protocol::types::ids::{Peer, Site};
 use twinsite_protocol::wire::message::Channel;
 
@@ -33,9 +34,6 @@ const READ_BUDGET: usize = 256 << 10;
 
 /// The least that each ready peer may read, in bytes.
 const READ_SHARE_MIN: usize = 32 << 10;
-
-/// A shorter message arrives well within a second, on any path that counts as working.
-const LONG_MESSAGE: u64 = 64 << 10;
 
 /// How often some of the peers' certificates are checked against the authorities that are trusted
 /// now, and how many of them. A check is slow after a change, so they are spread over many turns.

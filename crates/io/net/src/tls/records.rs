@@ -5,7 +5,7 @@ use rustls::client::ClientConnectionData;
 use rustls::crypto::cipher::{Iv, Nonce};
 use rustls::kernel::KernelConnection;
 use rustls::server::ServerConnectionData;
-use rustls::{ConnectionTrafficSecrets, Error, ExtractedSecrets, InvalidMessage};
+use rustls::{ConnectionTrafficSecrets, Error, ExtractedSecrets, InvalidMessage, PeerMisbehaved};
 
 pub(super) const HEADER_LEN: usize = 5;
 const TAG_LEN: usize = 16;
@@ -24,6 +24,9 @@ const KEY_UPDATE_OF_BOTH: [u8; 5] = [24, 0, 0, 1, 1];
 /// A key seals so many records. That is half of what AES-GCM allows.
 const RECORDS_PER_KEY: u64 = if cfg!(test) { 5 } else { 1 << 23 };
 
+/// A peer may send so many records in a row that carry no data, changes of key included.
+pub(super) const EMPTY_RECORDS_MAX: u32 = 32;
+
 /// What is left of a connection of rustls after its handshake. It derives each next key.
 pub(super) enum Schedule {
     Client(KernelConnection<ClientConnectionData>),
@@ -36,6 +39,8 @@ pub(super) struct Keys {
     sealing: Key,
     opening: Key,
     owes_update: bool,
+    /// How many records have been opened since the last with data.
+    empty_records: u32,
 }
 
 struct Key {
@@ -60,7 +65,7 @@ pub(super) fn first_record(bytes: &[u8]) -> Result<Option<usize>, Error> {
 impl Keys {
     pub(super) fn new(secrets: ExtractedSecrets, schedule: Schedule) -> Result<Keys, Error> {
         let (sealing, opening) = (Key::new(secrets.tx)?, Key::new(secrets.rx)?);
-        Ok(Keys { schedule, sealing, opening, owes_update: false })
+        Ok(Keys { schedule, sealing, opening, owes_update: false, empty_records: 0 })
     }
 
     /// Appends `plain` to `sealed`, in records of its own.
@@ -81,6 +86,15 @@ impl Keys {
     /// Opens the record that is all of `bytes` from `at` on. Its data goes to the start of `bytes`,
     /// and the data's length is returned.
     pub(super) fn open(&mut self, bytes: &mut [u8], at: usize) -> Result<usize, Error> {
+        let len = self.open_any(bytes, at)?;
+        self.empty_records = if len == 0 { self.empty_records + 1 } else { 0 };
+        if self.empty_records > EMPTY_RECORDS_MAX {
+            return Err(PeerMisbehaved::TooManyEmptyFragments.into());
+        }
+        Ok(len)
+    }
+
+    fn open_any(&mut self, bytes: &mut [u8], at: usize) -> Result<usize, Error> {
         let header: [u8; HEADER_LEN] = *bytes[at..].first_chunk().expect("it is a whole record");
         let nonce = self.opening.next_nonce();
         let opened =

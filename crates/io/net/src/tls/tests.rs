@@ -9,7 +9,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use twinsite_identity::{Anonymous, Authority, Credential, Identity, Role, Terms, server_name};
 use twinsite_protocol::types::ids::WitnessId;
 
-use super::records::HEADER_LEN;
+use super::records::{EMPTY_RECORDS_MAX, HEADER_LEN};
 use super::*;
 
 fn credential(authority: &Authority) -> Credential {
@@ -145,8 +145,9 @@ async fn a_handshake_of_misplaced_records_ends_in_an_error() {
     }
 }
 
-#[tokio::test]
-async fn padding_counts_towards_the_length_of_a_record() {
+/// The first four bytes of data that our end takes from records with these contents, each of which
+/// includes its kind and padding.
+async fn open_all(records: &[&[u8]]) -> Result<[u8; 4], Error> {
     use ring::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
     use rustls::ConnectionTrafficSecrets::Aes128Gcm;
 
@@ -154,23 +155,58 @@ async fn padding_counts_towards_the_length_of_a_record() {
     let mut client = Arc::unwrap_or_clone(credential.client());
     client.enable_secret_extraction = true;
     let connector = TlsConnector::from(Arc::new(client));
-    for (len, is_allowed) in [(16_385, true), (16_386, false)] {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let theirs = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        let ours = Configs::new(&credential).accept(listener.accept().await.unwrap().0);
-        let (ours, theirs) = tokio::join!(ours, connector.connect(server_name(), theirs));
-        let (mut tcp, theirs) = theirs.unwrap().into_inner();
-        let (sequence, Aes128Gcm { key, iv }) = theirs.dangerous_extract_secrets().unwrap().tx
-        else {
-            panic!("both ends prefer AES-128");
-        };
-        let key = LessSafeKey::new(UnboundKey::new(&AES_128_GCM, key.as_ref()).unwrap());
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let theirs = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let ours = Configs::new(&credential).accept(listener.accept().await.unwrap().0);
+    let (ours, theirs) = tokio::join!(ours, connector.connect(server_name(), theirs));
+    let (mut tcp, theirs) = theirs.unwrap().into_inner();
+    let (first, Aes128Gcm { key, iv }) = theirs.dangerous_extract_secrets().unwrap().tx else {
+        panic!("both ends prefer AES-128");
+    };
+    let key = LessSafeKey::new(UnboundKey::new(&AES_128_GCM, key.as_ref()).unwrap());
+    for (sequence, record) in (first..).zip(records) {
         let nonce = Nonce::assume_unique_for_key(cipher::Nonce::new(&iv, sequence).0);
-        let [high, low] = (len as u16 + 16).to_be_bytes();
-        let (header, mut body) = ([23, 3, 3, high, low], b"data\x17".to_vec());
-        body.resize(len, 0);
+        let [high, low] = (record.len() as u16 + 16).to_be_bytes();
+        let (header, mut body) = ([23, 3, 3, high, low], record.to_vec());
         key.seal_in_place_append_tag(nonce, Aad::from(header), &mut body).unwrap();
         tcp.write_all(&[&header[..], &body].concat()).await.unwrap();
-        assert_eq!(ours.unwrap().0.receive().await.ok(), is_allowed.then_some(*b"data"));
+    }
+    ours.unwrap().0.receive().await
+}
+
+#[tokio::test]
+async fn padding_counts_towards_the_length_of_a_record() {
+    for (len, is_allowed) in [(16_385, true), (16_386, false)] {
+        let mut record = b"data\x17".to_vec();
+        record.resize(len, 0);
+        assert_eq!(open_all(&[&record]).await.ok(), is_allowed.then_some(*b"data"));
+    }
+}
+
+fn is_flood(outcome: &Result<[u8; 4], Error>) -> bool {
+    match outcome {
+        Ok(data) if data == b"data" => false,
+        Err(Error::Tls(rustls::Error::PeerMisbehaved(_))) => true,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[tokio::test]
+async fn only_a_few_empty_records_may_come_in_a_row() {
+    for count in [EMPTY_RECORDS_MAX, EMPTY_RECORDS_MAX + 1] {
+        let empty = &vec![&b"\x17"[..]; count as usize][..];
+        let records = [empty, &[b"da\x17"], empty, &[b"ta\x17"]].concat();
+        assert_eq!(is_flood(&open_all(&records).await), count > EMPTY_RECORDS_MAX);
+    }
+}
+
+#[tokio::test]
+async fn only_a_few_changes_of_key_may_come_in_a_row() {
+    for count in [EMPTY_RECORDS_MAX, EMPTY_RECORDS_MAX + 1] {
+        let (mut ours, mut theirs) = pair(false).await;
+        (0..count).for_each(|_| ask_for_new_keys(&mut theirs));
+        theirs.write_all(b"data").await.unwrap();
+        theirs.flush().await.unwrap();
+        assert_eq!(is_flood(&ours.receive().await), count > EMPTY_RECORDS_MAX);
     }
 }

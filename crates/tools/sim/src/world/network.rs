@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use twinsite_protocol::Event;
+use twinsite_protocol::{Event, LONG_MESSAGE};
 use twinsite_protocol::types::ids::Peer;
 use twinsite_protocol::wire::message::{Channel, Message};
 
@@ -77,6 +77,7 @@ struct Pipe {
     moving: bool,
     /// When a trickle will have carried all that has been sent.
     busy_until: Time,
+    last_arrival: Time,
 }
 
 struct Packet {
@@ -334,6 +335,9 @@ impl World {
         let pipe = &mut path.channels[channel as usize];
         let ready = !blocked && pipe.packets.front().is_some_and(|packet| packet.due <= self.now);
         let packet = if ready { pipe.packets.pop_front() } else { None };
+        if ready {
+            pipe.last_arrival = self.now;
+        }
         let blocked = path.blocks(channel);
         let pipe = &mut path.channels[channel as usize];
         let next = pipe.packets.front().filter(|_| !blocked);
@@ -350,6 +354,21 @@ impl World {
         if let Some(packet) = packet {
             self.receive(route, channel, packet);
         }
+    }
+
+    /// How much of a long message has come this way, if the rest has not. Its bytes arrive evenly,
+    /// once the message before it has.
+    pub(super) fn partly_arrived(&self, route: Route) -> Option<u64> {
+        let [path, back] = [route, route.back()].map(|it| &self.network.paths[self.network.index(it)]);
+        let pipe = &path.channels[Channel::Data as usize];
+        let packet = pipe.packets.front().filter(|it| back.connection == Some(it.connection))?;
+        let began = packet.sent.max(pipe.last_arrival);
+        if path.blocks(Channel::Data) || !(began..packet.due).contains(&self.now) {
+            return None;
+        }
+        let len = u128::from(payload(packet.message.as_ref()));
+        let bytes = (len * (self.now - began).as_nanos() / (packet.due - began).as_nanos()) as u64;
+        (bytes >= LONG_MESSAGE).then_some(bytes)
     }
 
     fn receive(&mut self, route: Route, channel: Channel, packet: Packet) {

@@ -245,7 +245,21 @@ impl World {
             }
             Peer::Gateway(_) => {}
         }
+        self.report_long_messages(peer);
         self.deliver(peer, Event::Tick);
+    }
+
+    /// These events belong to the batch of the tick that follows them.
+    fn report_long_messages(&mut self, to: Peer) {
+        for from in self.topology.peers() {
+            if let Some(bytes) = self.partly_arrived(Route { from, to })
+                && let process = &mut self.processes[self.topology.index(to)]
+                && let Some(program) = &mut process.program
+            {
+                program.handle(process.clock.read(self.now), Event::Receiving(from, bytes));
+                self.coverage.count(Mark::new("net", "Receiving"));
+            }
+        }
     }
 
     pub(super) fn deliver(&mut self, peer: Peer, event: Event<Input>) {
