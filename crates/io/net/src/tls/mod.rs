@@ -1,137 +1,164 @@
-//! A TLS stream on rustls's own record layer.
+//! A TLS stream whose records are opened in the buffer that the kernel fills, and sealed in the one
+//! that it is given.
+//!
+//! rustls runs the handshake and derives every key. Its own buffers would copy what is received three
+//! more times, and allocate for each record. See `journal/records-in-place.md`.
+
+mod handshake;
+mod records;
+#[cfg(test)]
+mod tests;
 
 use std::future::poll_fn;
-use std::io::{self, BufRead, Write};
+use std::io;
 use std::ops::Range;
 use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
-use bytes::{Buf, BytesMut};
-use rustls::{ClientConnection, Connection, ServerConnection};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
-use twinsite_identity::{Anonymous, Credential, Identity, PeerCertificate, server_name};
+use twinsite_identity::PeerCertificate;
 
+pub(crate) use self::handshake::Configs;
+use self::records::{Keys, first_record};
 use crate::Error;
 
-#[derive(Clone)]
-pub(crate) struct Configs(Credential);
+/// The size of a stream's first read, in bytes. Most streams carry only small control messages.
+const INITIAL_READ_SIZE: usize = 1 << 10;
 
-impl Configs {
-    pub(crate) fn new(credential: &Credential) -> Configs {
-        Configs(credential.clone())
-    }
+/// A buffer that has grown beyond this is freed once it is empty.
+const BUFFER_KEPT_MAX: usize = 4 << 20;
 
-    pub(crate) async fn connect(self, tcp: TcpStream) -> Result<(Socket, Identity), Error> {
-        self.run(ClientConnection::new(self.0.client(), server_name())?.into(), tcp).await
-    }
+const PAGE: usize = 4 << 10;
 
-    pub(crate) async fn accept(self, tcp: TcpStream) -> Result<(Socket, Identity), Error> {
-        self.run(ServerConnection::new(self.0.server(Anonymous::Refused))?.into(), tcp).await
-    }
-
-    async fn run(&self, mut tls: Connection, tcp: TcpStream) -> Result<(Socket, Identity), Error> {
-        tls.set_buffer_limit(None);
-        let (certificate, incoming) = (self.0.peer_certificate(&tls), vec![0; 256 << 10]);
-        let (unopened, opened, sealed) = Default::default();
-        let mut socket = Socket { tcp, tls, certificate, incoming, unopened, opened, sealed };
-        loop {
-            poll_fn(|cx| socket.poll_flush(cx)).await?;
-            if !socket.tls.is_handshaking() {
-                break;
-            }
-            socket.advance().await?;
-        }
-        socket.certificate = self.0.peer_certificate(&socket.tls);
-        let identity = Identity::of_peer(&socket.tls)?;
-        Ok((socket, identity))
-    }
-}
-
+/// One channel's stream, after its handshake. After an error it is useless.
 pub(crate) struct Socket {
     tcp: TcpStream,
-    tls: Connection,
+    keys: Box<Keys>,
     pub(crate) certificate: PeerCertificate,
-    /// rustls would read 4 KiB at a time.
+    /// It holds the `opened` data that has not been consumed, and after that the `unopened` records.
     incoming: Vec<u8>,
+    opened: Range<usize>,
     unopened: Range<usize>,
-    opened: BytesMut,
-    sealed: usize,
-}
-
-struct Writer<'a, 'b>(&'a mut TcpStream, &'a mut Context<'b>);
-
-impl Write for Writer<'_, '_> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.write_vectored(&[io::IoSlice::new(bytes)])
-    }
-
-    fn write_vectored(&mut self, all: &[io::IoSlice<'_>]) -> io::Result<usize> {
-        match Pin::new(&mut *self.0).poll_write_vectored(self.1, all) {
-            Poll::Ready(written) => written,
-            Poll::Pending => Err(io::ErrorKind::WouldBlock.into()),
-        }
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
+    /// The most bytes that one read asks for. It doubles whenever a read returns that many.
+    read_size: usize,
+    /// Sealed records after a `gap`. The kernel has taken those before `written`.
+    outgoing: Vec<u8>,
+    gap: usize,
+    written: usize,
 }
 
 impl Socket {
+    fn new(tcp: TcpStream, keys: Keys, certificate: PeerCertificate, unopened: Vec<u8>) -> Socket {
+        Socket {
+            tcp,
+            keys: Box::new(keys),
+            certificate,
+            opened: 0..0,
+            unopened: 0..unopened.len(),
+            incoming: unopened,
+            read_size: INITIAL_READ_SIZE,
+            outgoing: Vec::new(),
+            gap: 0,
+            written: 0,
+        }
+    }
+
+    /// Has the current runtime watch the socket, in place of the one that opened it.
     pub(crate) fn move_here(&mut self) -> io::Result<()> {
         self.tcp = TcpStream::from_std(self.tcp.as_fd().try_clone_to_owned()?.into())?;
         Ok(())
     }
 
+    /// The data that has been opened, and not consumed.
     pub(crate) fn data(&self) -> &[u8] {
-        &self.opened
+        &self.incoming[self.opened.clone()]
     }
 
     pub(crate) fn consume(&mut self, len: usize) {
-        self.opened.advance(len);
+        assert!(len <= self.opened.len(), "only opened data is consumed");
+        self.opened.start += len;
     }
 
+    /// Adds the next record to the [`data`](Socket::data). Returns whether all of one had been read.
     pub(crate) fn open_record(&mut self) -> Result<bool, Error> {
-        if self.unopened.is_empty() {
+        let at = self.unopened.start;
+        let Some(len) = first_record(&self.incoming[self.unopened.clone()])? else {
             return Ok(false);
+        };
+        if self.opened.is_empty() {
+            self.opened = at..at;
         }
-        self.unopened.start += self.tls.read_tls(&mut &self.incoming[self.unopened.clone()])?;
-        self.tls.process_new_packets()?;
-        let mut reader = self.tls.reader();
-        while let Ok(data @ [_, ..]) = reader.fill_buf() {
-            self.opened.extend_from_slice(data);
-            let len = data.len();
-            reader.consume(len);
-        }
+        let to = self.opened.end;
+        self.opened.end += self.keys.open(&mut self.incoming[to..at + len], at - to)?;
+        self.unopened.start += len;
         Ok(true)
     }
 
-    pub(crate) fn poll_read(&mut self, cx: &mut Context<'_>, limit: usize) -> Poll<Result<usize, Error>> {
-        let mut room = ReadBuf::new(&mut self.incoming[..limit]);
+    /// Reads at least one byte of records and at most `limit`, and returns how many.
+    pub(crate) fn poll_read(
+        &mut self,
+        cx: &mut Context<'_>,
+        limit: usize,
+    ) -> Poll<Result<usize, Error>> {
+        self.drop_consumed();
+        let (start, wanted) = (self.unopened.end, limit.min(self.read_size));
+        if self.incoming.len() < start + wanted {
+            self.incoming.resize(start + wanted, 0);
+        }
+        let mut room = ReadBuf::new(&mut self.incoming[start..start + wanted]);
         ready!(Pin::new(&mut self.tcp).poll_read(cx, &mut room))?;
-        self.unopened = 0..room.filled().len();
-        Poll::Ready(if self.unopened.is_empty() { Err(Error::Closed) } else { Ok(self.unopened.end) })
+        let len = room.filled().len();
+        self.unopened.end += len;
+        self.read_size *= if len == self.read_size { 2 } else { 1 };
+        Poll::Ready(if len == 0 { Err(Error::Closed) } else { Ok(len) })
     }
 
+    /// Going back to the start of the buffer keeps to memory that is in the processor's cache.
+    fn drop_consumed(&mut self) {
+        if self.opened.start > 0 {
+            self.incoming.copy_within(self.opened.clone(), 0);
+            self.opened = 0..self.opened.len();
+        }
+        if self.unopened.start > self.opened.end {
+            self.incoming.copy_within(self.unopened.clone(), self.opened.end);
+            self.unopened = self.opened.end..self.opened.end + self.unopened.len();
+        }
+        if self.unopened.end == 0 && self.incoming.len() > BUFFER_KEPT_MAX {
+            self.incoming = Vec::new();
+        }
+    }
+
+    /// Queues `data` in records of its own.
     pub(crate) fn seal(&mut self, data: &[u8]) -> Result<(), Error> {
-        self.sealed += data.len();
-        Ok(self.tls.writer().write_all(data)?)
+        if self.outgoing.is_empty() && data.len() >= PAGE {
+            // Some processors copy several times slower to just after the same place in another
+            // page. Both buffers begin with a page, so only a record's header would lie between.
+            self.outgoing.reserve(data.len() + 2 * PAGE);
+            let distance = data.as_ptr().addr().wrapping_sub(self.outgoing.as_ptr().addr());
+            self.gap = distance.wrapping_add(PAGE / 2) % PAGE;
+            self.outgoing.resize(self.gap, 0);
+            self.written = self.gap;
+        }
+        Ok(self.keys.seal(data, &mut self.outgoing)?)
     }
 
+    /// The bytes of records that have been sealed since all were last written.
     pub(crate) fn sealed(&self) -> usize {
-        self.sealed
+        self.outgoing.len() - self.gap
     }
 
     pub(crate) fn poll_flush(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Error>> {
-        while self.tls.wants_write() {
-            match self.tls.write_tls(&mut Writer(&mut self.tcp, cx)) {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Poll::Pending,
-                written => _ = written?,
+        while self.written < self.outgoing.len() {
+            let rest = &self.outgoing[self.written..];
+            match ready!(Pin::new(&mut self.tcp).poll_write(cx, rest))? {
+                0 => return Poll::Ready(Err(Error::Closed)),
+                len => self.written += len,
             }
         }
-        self.sealed = 0;
+        self.outgoing.clear();
+        (self.gap, self.written) = (0, 0);
         Poll::Ready(Ok(()))
     }
 
@@ -140,20 +167,15 @@ impl Socket {
         poll_fn(|cx| self.poll_flush(cx)).await
     }
 
-    async fn advance(&mut self) -> Result<(), Error> {
-        if !self.open_record()? {
-            poll_fn(|cx| self.poll_read(cx, 1 << 10)).await?;
-        }
-        Ok(())
-    }
-
     pub(crate) async fn receive<const LEN: usize>(&mut self) -> Result<[u8; LEN], Error> {
         loop {
             if let Some(&bytes) = self.data().first_chunk() {
                 self.consume(LEN);
                 return Ok(bytes);
             }
-            self.advance().await?;
+            if !self.open_record()? {
+                poll_fn(|cx| self.poll_read(cx, INITIAL_READ_SIZE)).await?;
+            }
         }
     }
 }
