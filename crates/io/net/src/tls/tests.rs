@@ -148,7 +148,7 @@ async fn a_handshake_of_misplaced_records_ends_in_an_error() {
 /// The first four bytes of data that our end takes from records with these contents, each of which
 /// includes its kind and padding.
 async fn open_all(records: &[&[u8]]) -> Result<[u8; 4], Error> {
-    use ring::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+    use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
     use rustls::ConnectionTrafficSecrets::Aes128Gcm;
 
     let credential = credential(&Authority::generate().unwrap());
@@ -208,5 +208,15 @@ async fn only_a_few_changes_of_key_may_come_in_a_row() {
         theirs.write_all(b"data").await.unwrap();
         theirs.flush().await.unwrap();
         assert_eq!(is_flood(&ours.receive().await), count > EMPTY_RECORDS_MAX);
+    }
+}
+
+#[tokio::test]
+async fn a_record_that_is_shorter_than_its_tag_is_refused() {
+    for len in [0, 15, 16] {
+        let (mut ours, mut theirs) = pair(true).await;
+        let record = [vec![23, 3, 3, 0, len], vec![0; len.into()]].concat();
+        theirs.get_mut().0.write_all(&record).await.unwrap();
+        assert!(matches!(ours.receive::<1>().await, Err(Error::Tls(rustls::Error::DecryptError))));
     }
 }
