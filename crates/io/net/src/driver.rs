@@ -15,6 +15,7 @@ use twinsite_protocol::types::time::{Instant, TICK};
 use twinsite_protocol::wire::message::Message;
 use twinsite_protocol::{Effect, Event, Machine};
 
+use crate::alarm::Alarm;
 use crate::{Arrival, Network, clock};
 
 /// How often invalid messages are logged, so that a peer cannot fill the log with them.
@@ -60,6 +61,11 @@ pub trait Environment<M: Machine> {
     fn should_busy_poll(&mut self) -> bool {
         false
     }
+
+    /// How soon an event loop that is about to sleep should ask that again.
+    fn alarm(&self) -> Option<Duration> {
+        None
+    }
 }
 
 /// Runs `machine` until its environment fails. It is meant for a task of a single-threaded runtime.
@@ -76,6 +82,7 @@ pub async fn drive<M: Machine, H: Environment<M>>(
         network,
         environment,
         ticks,
+        alarm: Alarm::default(),
         next_rejection_log: Instant(0),
         inputs,
         events,
@@ -100,6 +107,7 @@ struct Driver<M: Machine, H> {
     network: Network<Message>,
     environment: H,
     ticks: Interval,
+    alarm: Alarm,
     next_rejection_log: Instant,
     inputs: Vec<M::Input>,
     events: Vec<Event<M::Input>>,
@@ -122,11 +130,14 @@ impl<M: Machine, H: Environment<M>> Driver<M, H> {
         self.events.extend(ticked.then_some(Event::Tick));
         if self.events.is_empty() && !self.machine.has_backlog() {
             self.network.flush();
-            return if self.environment.should_busy_poll() {
-                Poll::Ready(Ok(false))
-            } else {
-                Poll::Pending
-            };
+            if self.environment.should_busy_poll() {
+                return Poll::Ready(Ok(false));
+            }
+            if let Some(delay) = self.environment.alarm() {
+                // Without it, the work itself wakes the loop.
+                _ = self.alarm.set(cx, delay);
+            }
+            return Poll::Pending;
         }
         Poll::Ready(Ok(true))
     }

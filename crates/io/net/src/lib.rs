@@ -14,6 +14,7 @@
 //! - [`drive`] runs a [`Machine`](twinsite_protocol::Machine) on a network.
 
 mod addresses;
+mod alarm;
 pub mod clock;
 mod cuts;
 mod driver;

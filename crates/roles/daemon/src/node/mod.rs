@@ -28,6 +28,7 @@ use std::convert::Infallible;
 use std::mem::ManuallyDrop;
 use std::path::PathBuf;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use tokio::sync::mpsc;
 use twinsite_api::sync::Contact;
@@ -232,6 +233,10 @@ impl Environment<Node> for NodeEnvironment {
         if !self.ops.is_empty() {
             self.engine.perform(self.ops.drain(..));
         }
+    }
+
+    fn alarm(&self) -> Option<Duration> {
+        self.busy_poll.alarm()
     }
 
     fn should_busy_poll(&mut self) -> bool {

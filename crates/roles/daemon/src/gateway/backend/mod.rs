@@ -215,6 +215,10 @@ impl<'a> Environment<&'a SharedMachine> for &NbdBackend {
         }
     }
 
+    fn alarm(&self) -> Option<std::time::Duration> {
+        self.busy_poll.borrow().alarm()
+    }
+
     fn end_turn(&mut self) {
         self.flush_hosts();
     }
