@@ -1,6 +1,7 @@
 //! Collections and other general tools, which know nothing of the protocol.
 
 pub mod budget;
+pub(crate) mod queue_map;
 pub(crate) mod ready_queue;
 pub(crate) mod rng;
 pub mod series;

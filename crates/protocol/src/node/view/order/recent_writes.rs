@@ -6,11 +6,7 @@
 //!
 //! See `journal/bugs/L13-failed-write-lands-late.md`.
 
-use std::collections::VecDeque;
-use std::collections::hash_map::Entry;
 use std::ops::Range;
-
-use rustc_hash::FxHashMap;
 
 use crate::log::Write;
 use crate::mutants::{self, Mutant};
@@ -18,6 +14,7 @@ use crate::types::extent::Extent;
 use crate::types::ids::{GatewayId, Incarnation, VolumeId};
 use crate::types::position::{Index, Origin, RequestId};
 use crate::types::time::{Instant, REQUEST_LIFE};
+use crate::util::queue_map::QueueMap;
 
 /// The most blocks that one view remembers. The gateway of a write with an older mark is asked.
 const BLOCKS_MAX: usize = 1 << 17;
@@ -72,10 +69,9 @@ type Block = (VolumeId, u64);
 
 /// The blocks that a view has lately seen writes of.
 pub(super) struct RecentWrites {
-    /// Nothing iterates over it, and a map that keeps an order would miss the cache twice as often.
-    blocks: FxHashMap<Block, Writers>,
-    /// The oldest first.
-    order: VecDeque<(Logged, Block)>,
+    blocks: QueueMap<Block, Writers>,
+    /// How many of them are a [`WHOLE_VOLUME`].
+    whole_volumes: usize,
     /// Nothing is known of the writes up to this one.
     forgotten: Logged,
 }
@@ -89,8 +85,7 @@ fn blocks_of(extent: Extent) -> (Range<u64>, bool) {
 impl RecentWrites {
     /// For a view that begins `at` this time, with a log that ends at `index`.
     pub(super) fn new(at: Instant, index: Index) -> RecentWrites {
-        let (blocks, order) = Default::default();
-        RecentWrites { blocks, order, forgotten: Logged { at, index } }
+        RecentWrites { blocks: QueueMap::default(), whole_volumes: 0, forgotten: Logged { at, index } }
     }
 
     pub(super) fn note(&mut self, write: &Write, at: Instant, index: Index) {
@@ -99,13 +94,14 @@ impl RecentWrites {
         let (blocks, is_long) = blocks_of(write.piece.extent());
         for block in blocks.take_while(|_| !is_long).chain(is_long.then_some(WHOLE_VOLUME)) {
             let new = |before| Writers { gateway, highest_id: origin.id, last, before };
-            let writers = self.blocks.entry((write.volume, block)).or_insert_with(|| new(None));
-            if writers.gateway != gateway {
-                *writers = new(Some(writers.last));
-            }
-            (writers.highest_id, writers.last) = (writers.highest_id.max(origin.id), last);
-            self.order.push_back((last, (write.volume, block)));
+            self.blocks.push((write.volume, block), |old| match old {
+                Some(old) if old.gateway == gateway => {
+                    Writers { highest_id: old.highest_id.max(origin.id), ..new(old.before) }
+                }
+                other => new(other.map(|it| it.last)),
+            });
         }
+        self.whole_volumes += usize::from(is_long);
         self.forget_old(at);
     }
 
@@ -120,11 +116,11 @@ impl RecentWrites {
             rival.is_some_and(|it| it.may_follow(mark))
         };
         let (mut blocks, is_long) = blocks_of(write.piece.extent());
-        let mut since = self.order.iter().rev().take_while(|(it, _)| it.may_follow(mark));
+        let mut since = self.blocks.iter().rev().take_while(|(_, it)| it.last.may_follow(mark));
         self.forgotten.may_follow(mark)
-            || is_overtaken(WHOLE_VOLUME)
+            || self.whole_volumes > 0 && is_overtaken(WHOLE_VOLUME)
             || match is_long {
-                true => since.any(|&(_, (volume, block))| {
+                true => since.any(|(&(volume, block), _)| {
                     volume == write.volume && blocks.contains(&block) && is_overtaken(block)
                 }),
                 false => blocks.any(is_overtaken),
@@ -133,23 +129,14 @@ impl RecentWrites {
 
     /// Forgets what only expired writes could ask about. Returns when it would have forgotten the rest.
     pub(super) fn forget_old(&mut self, now: Instant) -> Option<Instant> {
-        while let Some(&(logged, block)) = self.order.front()
-            && (now.since(logged.at) >= REQUEST_LIFE || self.order.len() > BLOCKS_MAX)
+        while let Some((&(_, block), &Writers { last, .. })) = self.blocks.front()
+            && (now.since(last.at) >= REQUEST_LIFE || self.blocks.len() > BLOCKS_MAX)
         {
-            self.order.pop_front();
-            self.forgotten = logged;
-            if let Entry::Occupied(writers) = self.blocks.entry(block)
-                && writers.get().last == logged
-            {
-                writers.remove();
-            }
+            self.blocks.pop_front();
+            self.whole_volumes -= usize::from(block == WHOLE_VOLUME);
+            self.forgotten = last;
         }
-        // A burst must not keep its memory for as long as a trickle follows it.
-        if self.order.capacity() > 8 * self.order.len() {
-            self.order.shrink_to(2 * self.order.len());
-            self.blocks.shrink_to(2 * self.order.len());
-        }
-        self.order.back().map(|(logged, _)| logged.at + REQUEST_LIFE)
+        self.blocks.iter().next_back().map(|(_, it)| it.last.at + REQUEST_LIFE)
     }
 }
 
@@ -219,6 +206,6 @@ mod tests {
         recent.note(&write(0, 1, 0..64), Instant(1), Index(1));
         let due = recent.forget_old(Instant(2)).unwrap();
         assert_eq!(recent.forget_old(due), None);
-        assert_eq!(recent.order.capacity() + recent.blocks.capacity(), 0);
+        assert_eq!(recent.blocks.capacity(), 0);
     }
 }
