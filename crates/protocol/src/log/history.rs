@@ -1,6 +1,6 @@
 //! The gateways' requests that have been applied and might yet be sent again.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
@@ -8,6 +8,7 @@ use crate::mutants::{self, Mutant};
 use crate::types::ids::{GatewayId, Incarnation};
 use crate::types::outcome::{Description, Failure};
 use crate::types::position::{Fingerprint, Origin, RequestId};
+use crate::util::tables::{SmallMap, SmallVec};
 
 /// How many runs of one gateway are remembered. A dead run's requests may arrive among those of the
 /// live one, which is forgotten only if this many others come between two of its own.
@@ -17,11 +18,11 @@ const RUNS_MAX: usize = 8;
 pub(crate) type Verdict = Result<Option<Description>, Failure>;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct RequestHistories(BTreeMap<GatewayId, Runs>);
+pub(super) struct RequestHistories(SmallMap<GatewayId, Runs>);
 
 /// Those of one gateway. The run that was heard last comes first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Runs(pub(super) Vec<RequestHistory>);
+pub struct Runs(pub(super) SmallVec<RequestHistory, 1>);
 
 impl RequestHistories {
     pub(super) fn of(&mut self, origin: Origin) -> &mut RequestHistory {
@@ -35,7 +36,7 @@ impl RequestHistories {
 
     fn keeping(&mut self, origin: Origin, runs_max: usize) -> &mut RequestHistory {
         let Origin { gateway, incarnation, .. } = origin;
-        let Runs(runs) = self.0.entry(gateway).or_default();
+        let Runs(runs) = self.0.get_or_insert_with(gateway, Runs::default);
         match runs.iter().position(|run| run.incarnation == incarnation) {
             Some(0) => {}
             Some(at) => runs[..=at].rotate_right(1),
@@ -54,7 +55,8 @@ impl RequestHistories {
 pub(super) struct RequestHistory {
     pub(super) incarnation: Incarnation,
     pub(super) low_water: RequestId,
-    pub(super) ids: BTreeMap<RequestId, Fingerprint>,
+    /// In ascending order, which is nearly that of their arrival.
+    pub(super) ids: VecDeque<(RequestId, Fingerprint)>,
     /// For those of `ids` that are changes of fences, or writes in doubt. A repeat gets the same verdict.
     pub(super) verdicts: Vec<(RequestId, Verdict)>,
 }
@@ -65,20 +67,28 @@ impl RequestHistory {
     pub(super) fn is_new(&mut self, origin: Origin) -> Result<bool, Failure> {
         if origin.low_water > self.low_water {
             self.low_water = origin.low_water;
-            while self.ids.first_key_value().is_some_and(|(id, _)| *id < self.low_water) {
-                self.ids.pop_first();
-            }
+            while self.ids.pop_front_if(|(id, _)| *id < origin.low_water).is_some() {}
             self.verdicts.retain(|(id, _)| *id >= origin.low_water);
         }
-        match self.ids.get(&origin.id) {
-            None if origin.id >= self.low_water => Ok(true),
-            Some(known) if *known == origin.fingerprint => Ok(false),
+        match self.find(origin.id) {
+            Err(_) if origin.id >= self.low_water => Ok(true),
+            Ok(at) if self.ids[at].1 == origin.fingerprint => Ok(false),
             _ => Err(Failure::IdReused),
         }
     }
 
     pub(super) fn note(&mut self, origin: Origin) {
-        self.ids.insert(origin.id, origin.fingerprint);
+        match self.find(origin.id) {
+            Ok(at) => self.ids[at].1 = origin.fingerprint,
+            Err(at) => self.ids.insert(at, (origin.id, origin.fingerprint)),
+        }
+    }
+
+    fn find(&self, id: RequestId) -> Result<usize, usize> {
+        match self.ids.back() {
+            Some((last, _)) if id <= *last => self.ids.binary_search_by_key(&id, |it| it.0),
+            _ => Err(self.ids.len()),
+        }
     }
 
     /// Makes a `change` unless it is a repeat, and returns the verdict that it had when it was made.

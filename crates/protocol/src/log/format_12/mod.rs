@@ -72,7 +72,8 @@ pub struct RequestHistory {
 
 impl From<RequestHistory> for Runs {
     fn from(RequestHistory { incarnation, low_water, ids }: RequestHistory) -> Runs {
-        Runs(vec![history::RequestHistory { incarnation, low_water, ids, verdicts: Vec::new() }])
+        let ids = ids.into_iter().collect();
+        Runs([history::RequestHistory { incarnation, low_water, ids, verdicts: Vec::new() }].into())
     }
 }
 
