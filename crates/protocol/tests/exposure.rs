@@ -43,14 +43,17 @@ fn part_of_write(request: u64, first: bool) -> Step {
         fingerprint: Default::default(),
     };
     let piece = Piece { offset: 0, content: Content::Data(vec![1; 512].into()) };
-    Step::Append(Entry::Write(Write {
-        origin,
-        volume: VOLUME,
-        token: Default::default(),
-        piece: piece.into(),
-        first,
-        place: None,
-    }))
+    Step::Append(Entry::Write(
+        Write {
+            origin,
+            volume: VOLUME,
+            token: Default::default(),
+            piece: piece.into(),
+            first,
+            place: None,
+        }
+        .into(),
+    ))
 }
 
 fn survivor(steps: Vec<Step>) -> DurableState {

@@ -16,12 +16,14 @@ pub(crate) struct Alarm(Option<AsyncFd<OwnedFd>>);
 
 impl Alarm {
     /// Wakes `cx` after `delay`, and no longer at any time that was set before.
+    #[allow(unsafe_code)]
     pub(crate) fn set(&mut self, cx: &mut Context<'_>, delay: Duration) -> io::Result<()> {
         let timer = match &mut self.0 {
             Some(timer) => timer,
             none => {
                 let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
-                none.insert(AsyncFd::with_interest(timer, Interest::READABLE)?)
+                // SAFETY: it owns the descriptor, which is never taken out or replaced.
+                none.insert(unsafe { AsyncFd::register_with_interest(timer, Interest::READABLE) }?)
             }
         };
         while let Poll::Ready(rung) = timer.poll_read_ready(cx) {

@@ -6,6 +6,7 @@ pub mod format_12;
 pub mod history;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -27,7 +28,8 @@ const TAIL_ENTRIES_MAX: usize = 1 << 17;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Entry {
-    Write(Write),
+    /// The log, the journal and the messages to the other members share it.
+    Write(Arc<Write>),
     /// Creates a volume or grows it.
     Resize {
         volume: VolumeId,
@@ -447,7 +449,7 @@ impl Log {
         let refused = |failure| Some(Applied::Refused(failure));
         match entry {
             Entry::Write(write) if matches!(write.token.authority, Authority::Format12(_)) => {
-                self.apply_write_of_format_12(view, write)
+                self.apply_write_of_format_12(view, Arc::unwrap_or_clone(write))
             }
             Entry::Format12(volume, update) => {
                 self.apply_update_of_format_12(view, volume, update);
@@ -455,7 +457,8 @@ impl Log {
             }
             Entry::Write(write) => {
                 let is_whole = write.place.is_none();
-                let applied = self.apply_write(view, write).unwrap_or_else(refused);
+                let applied =
+                    self.apply_write(view, Arc::unwrap_or_clone(write)).unwrap_or_else(refused);
                 let is_void = is_whole && !matches!(applied, Some(Applied::Write(..)));
                 if is_void && !mutants::active(Mutant::IgnoreVoidCover) {
                     self.last_void = self.tail.base.index;

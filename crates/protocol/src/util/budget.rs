@@ -21,28 +21,36 @@ pub const UNMETERED_LEN_MAX: usize = 512 << 10;
 /// Decodes the value at the start of `bytes`, and returns the bytes that follow it. It fails if the
 /// value's lists take more than `budget` bytes.
 pub fn take<T: DeserializeOwned>(bytes: &[u8], budget: usize) -> postcard::Result<(T, &[u8])> {
-    let (mut decoder, left) = (postcard::Deserializer::from_bytes(bytes), Cell::new(budget));
-    let value = T::deserialize(Metered { inner: &mut decoder, left: &left, is_list: false })?;
+    let mut decoder = postcard::Deserializer::from_bytes(bytes);
+    let meter = &Meter { left: budget.into(), largest: 0.into() };
+    let value = T::deserialize(Metered { inner: &mut decoder, meter, is_list: false })?;
     Ok((value, decoder.finalize()?))
+}
+
+struct Meter {
+    left: Cell<usize>,
+    /// The size of the largest value since the last charge. An item may hold that behind a pointer.
+    largest: Cell<usize>,
 }
 
 /// Wraps each of serde's traits, so that it stays in the path of nested values.
 struct Metered<'a, T> {
     inner: T,
-    left: &'a Cell<usize>,
+    meter: &'a Meter,
     /// Whether the items are those of a list or a map, rather than the fields of one value.
     is_list: bool,
 }
 
 impl<'a, T> Metered<'a, T> {
     fn wrap<U>(&self, inner: U, is_list: bool) -> Metered<'a, U> {
-        Metered { inner, left: self.left, is_list }
+        Metered { inner, meter: self.meter, is_list }
     }
 
     fn charge<Item, E: de::Error>(&self, item: Option<Item>) -> Result<Option<Item>, E> {
         if self.is_list && item.is_some() {
-            let left = self.left.get().checked_sub(size_of::<Item>().max(1));
-            self.left.set(left.ok_or_else(|| E::custom("the lists take too much memory"))?);
+            let size = size_of::<Item>().max(self.meter.largest.take()).max(1);
+            let left = self.meter.left.get().checked_sub(size);
+            self.meter.left.set(left.ok_or_else(|| E::custom("the lists take too much memory"))?);
         }
         Ok(item)
     }
@@ -121,8 +129,10 @@ impl<'de, V: Visitor<'de>> Visitor<'de> for Metered<'_, V> {
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, items: A) -> Result<V::Value, A::Error> {
-        let items = self.wrap(items, self.is_list);
-        self.inner.visit_seq(items)
+        let (items, largest) = (self.wrap(items, self.is_list), &self.meter.largest);
+        let value = self.inner.visit_seq(items);
+        largest.update(|it| it.max(size_of::<V::Value>()));
+        value
     }
 
     fn visit_map<A: MapAccess<'de>>(self, items: A) -> Result<V::Value, A::Error> {
@@ -184,7 +194,7 @@ impl<'de, 'a, A: EnumAccess<'de>> EnumAccess<'de> for Metered<'a, A> {
         seed: S,
     ) -> Result<(S::Value, Self::Variant), A::Error> {
         let (tag, inner) = self.inner.variant_seed(seed)?;
-        Ok((tag, Metered { inner, left: self.left, is_list: false }))
+        Ok((tag, Metered { inner, meter: self.meter, is_list: false }))
     }
 }
 
@@ -226,7 +236,7 @@ mod tests {
         let map = [(1, Box::new(("name".to_owned(), vec![1; 100])))].into();
         let value = Nested::Inside { map: Some(map) };
         let bytes = [postcard::to_stdvec(&value).unwrap(), vec![9]].concat();
-        assert_eq!(take(&bytes, 816), Ok((value, &[9][..])));
-        assert!(take::<Nested>(&bytes, 815).is_err());
+        assert_eq!(take(&bytes, 856), Ok((value, &[9][..])));
+        assert!(take::<Nested>(&bytes, 855).is_err());
     }
 }

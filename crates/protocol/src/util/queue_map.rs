@@ -118,7 +118,10 @@ fn it_agrees_with_a_search_of_the_whole_queue_while_it_grows_and_shrinks() {
         let newest = plain.iter().rfind(|(it, _)| *it == key).map(|(_, value)| *value);
         assert_eq!(map.get(&key).copied(), newest);
         if rng.next_u32() % 10 < [7, 2][step / 1000 % 2] {
-            map.push(key, |old| { assert_eq!(old.copied(), newest); step });
+            map.push(key, |old| {
+                assert_eq!(old.copied(), newest);
+                step
+            });
             plain.push_back((key, step));
         } else {
             map.pop_front();

@@ -4,6 +4,7 @@
 //! sent whenever that state changes and on every new connection, so nothing needs a retry timer.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -213,7 +214,7 @@ pub enum Request {
     Describe(VolumeId),
     /// It must be numbered before `expires` on the receiver's clock, or not at all.
     Write {
-        write: Write,
+        write: Arc<Write>,
         expires: Instant,
         /// A reading of that clock. The write lands on one that has arrived since only if its gateway agrees.
         mark: Instant,

@@ -189,8 +189,8 @@ impl Validate for ViewMessage {
             ViewMessage::Forward(forward) => {
                 let Forward { serial: _, entry, expires: _, entered_at: _, mark: _, setbacks: _ } =
                     forward;
-                let is_a_gateways =
-                    matches!(entry, Entry::Write(Write { place: None, .. }) | Entry::Change(_));
+                let is_a_gateways = matches!(entry, Entry::Write(it) if it.place.is_none())
+                    || matches!(entry, Entry::Change(_));
                 require(is_a_gateways, "no gateway can send this").and(entry.validate())
             }
             ViewMessage::Numbered(_, index, place) => index.validate().and(validate_place(place)),
@@ -258,7 +258,8 @@ fn validate_place(place: &Option<Box<Place>>) -> Validity {
 impl Validate for Entry {
     fn validate(&self) -> Validity {
         match self {
-            Entry::Write(Write { origin: _, volume: _, token: _, piece, first: _, place }) => {
+            Entry::Write(write) => {
+                let Write { origin: _, volume: _, token: _, piece, first: _, place } = &**write;
                 validate_place(place)?;
                 let is_writable = match &piece.content {
                     Content::Data(data) => data.len() as u64 <= PART_MAX,

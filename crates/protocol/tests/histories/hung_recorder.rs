@@ -51,7 +51,7 @@ fn flood(cluster: &mut Cluster, group: u64) {
         let (volume, token, piece) = (VolumeId(group), Default::default(), piece.clone());
         let write = Write { origin, volume, token, piece: piece.into(), first: true, place: None };
         Request::Write {
-            write,
+            write: write.into(),
             expires: Instant(1 << 50),
             mark: Instant(1 << 50),
             setbacks: Default::default(),

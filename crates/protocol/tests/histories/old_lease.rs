@@ -31,7 +31,7 @@ fn write_to(volume: VolumeId) -> Request {
         place: None,
     };
     Request::Write {
-        write,
+        write: write.into(),
         expires: Instant(1 << 50),
         mark: Instant(1 << 50),
         setbacks: Default::default(),

@@ -210,7 +210,7 @@ fn log_a_write_at(cluster: &mut Cluster, clock: Instant) {
     };
     let (request, before) = (
         Request::Write {
-            write,
+            write: write.into(),
             expires: clock + REQUEST_LIFE,
             mark: Instant(u64::MAX),
             setbacks: Default::default(),

@@ -97,7 +97,8 @@ impl Keys {
         let (header, body) = record.split_at(HEADER_LEN);
         let (sealed, tag) = body.split_last_chunk::<TAG_LEN>().ok_or(Error::DecryptError)?;
         let (nonce, padded) = (self.opening.next_nonce(), &mut room[..sealed.len()]);
-        let opened = self.opening.key.open_separate_gather(nonce, Aad::from(header), sealed, tag, padded);
+        let opened =
+            self.opening.key.open_separate_gather(nonce, Aad::from(header), sealed, tag, padded);
         opened.map_err(|_| Error::DecryptError)?;
         // The content is followed by its kind, and then by any number of zeros.
         let len = padded.iter().rposition(|byte| *byte != 0).unwrap_or(0);
@@ -145,7 +146,8 @@ impl Key {
         let [high, low] = ((content.len() + 1 + TAG_LEN) as u16).to_be_bytes();
         let (header, start, nonce) = ([DATA, 3, 3, high, low], sealed.len(), self.next_nonce());
         sealed.extend_from_slice(&header);
-        let outcome = self.key.seal_out_of_place_append(nonce, Aad::from(header), content, &[kind], sealed);
+        let outcome =
+            self.key.seal_out_of_place_append(nonce, Aad::from(header), content, &[kind], sealed);
         outcome.inspect_err(|_| sealed.truncate(start)).map_err(|_| Error::EncryptError)
     }
 }

@@ -184,8 +184,8 @@ async fn padding_counts_towards_the_length_of_a_record() {
 }
 
 fn is_flood(outcome: &Result<[u8; 4], Error>) -> bool {
-    match outcome {
-        Ok(data) if data == b"data" => false,
+    match outcome.as_ref() {
+        Ok(b"data") => false,
         Err(Error::Tls(rustls::Error::PeerMisbehaved(_))) => true,
         other => panic!("{other:?}"),
     }

@@ -110,14 +110,9 @@ impl Survivor {
             fingerprint: Fingerprint(0),
         };
         let (piece, token) = (Piece { offset, content }, Default::default());
-        self.commit(Entry::Write(Write {
-            origin,
-            volume,
-            token,
-            piece: piece.into(),
-            first: true,
-            place: None,
-        }));
+        self.commit(Entry::Write(
+            Write { origin, volume, token, piece: piece.into(), first: true, place: None }.into(),
+        ));
     }
 
     fn write_at_random(&mut self, count: u64) {

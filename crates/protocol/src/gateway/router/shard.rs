@@ -635,7 +635,8 @@ impl Shard {
                     piece: Summed::new(piece, pending.sums.clone()),
                     first: pending.part.first,
                     place: None,
-                },
+                }
+                .into(),
                 expires: expiry(),
                 mark: given.max(clock),
                 setbacks,

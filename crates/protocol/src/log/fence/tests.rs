@@ -143,7 +143,8 @@ impl Shard {
         value: u8,
     ) -> Result<(), Failure> {
         let write = self.request(token, sector, value);
-        self.commit(Entry::Write(write)).map(|it| assert!(matches!(it, Some(Applied::Write(..)))))
+        self.commit(Entry::Write(write.into()))
+            .map(|it| assert!(matches!(it, Some(Applied::Write(..)))))
     }
 
     pub(super) fn status(&self) -> FenceStatus {
@@ -186,12 +187,12 @@ fn a_claim_that_is_logged_twice_issues_one_grant() {
 fn a_write_is_applied_once_although_dead_runs_of_its_gateway_come_in_between() {
     let mut shard = Shard::new(Access::Shared);
     let token = shard.anonymous(&local());
-    let write = Entry::Write(shard.request(token, 0, 1));
+    let write = Entry::Write(shard.request(token, 0, 1).into());
     assert!(matches!(shard.commit(write.clone()), Ok(Some(Applied::Write(..)))));
     for run in 1..100 {
         let mut late = shard.request(token, 9, 2);
         late.origin.incarnation = Incarnation(run);
-        shard.commit(Entry::Write(late)).unwrap();
+        shard.commit(Entry::Write(late.into())).unwrap();
         if run % 7 == 0 {
             assert!(matches!(shard.commit(write.clone()), Ok(Some(Applied::Repeat(..)))));
         }
@@ -221,9 +222,9 @@ fn the_first_write_of_a_new_holder_never_has_a_place_before_the_last_of_the_form
     let mut write = shard.request(new, 0, 2);
     shard.write(old, 0, 1).unwrap();
     write.place = Some(Box::new(Place::Beneath { cover: shard.now(), kept: Vec::new() }));
-    assert_eq!(shard.commit(Entry::Write(write.clone())).err(), Some(Failure::NotSeated));
+    assert_eq!(shard.commit(Entry::Write(write.clone().into())).err(), Some(Failure::NotSeated));
     shard.take(new).unwrap();
-    assert_eq!(shard.commit(Entry::Write(write)).err(), Some(Failure::Uncovered));
+    assert_eq!(shard.commit(Entry::Write(write.into())).err(), Some(Failure::Uncovered));
 }
 
 #[test]
@@ -348,7 +349,7 @@ fn an_attachment_counts_only_once_the_log_has_the_detachment_before_it() {
 fn reads_wait_for_a_detachment_and_descriptions_for_all_that_another_member_may_have_answered() {
     let mut shard = Shard::new(Access::Auto);
     let (origin, change) = (shard.origin(), FenceChange::Issue { applicant: local(), born: None });
-    let write = Entry::Write(shard.request(FencingToken::default(), 99, 1));
+    let write = Entry::Write(shard.request(FencingToken::default(), 99, 1).into());
     shard.log.append(Entry::Fence { volume: VOLUME, policy: Box::default() });
     let policy = shard.log.end().index;
     for entry in [write, Entry::Change(FenceUpdate { origin, volume: VOLUME, change }.into())] {

@@ -94,7 +94,7 @@ pub enum Entry {
 impl From<Entry> for log::Entry {
     fn from(old: Entry) -> log::Entry {
         match old {
-            Entry::Write(write) => log::Entry::Write(write),
+            Entry::Write(write) => log::Entry::Write(write.into()),
             Entry::Resize { volume, size } => log::Entry::Resize { volume, size },
             Entry::Delete { volume } => log::Entry::Delete { volume },
             Entry::Compare { volume, from } => log::Entry::Compare { volume, from },
@@ -103,7 +103,7 @@ impl From<Entry> for log::Entry {
             Entry::Session(update) => log::Entry::Format12(update.volume, Update::Session(update)),
             Entry::Rescrub(node) => log::Entry::Rescrub(node),
             Entry::Quorum(quorum) => log::Entry::Quorum(quorum),
-            Entry::Reserve(it) => log::Entry::Format12(it.volume, Update::Reserve(it)),
+            Entry::Reserve(it) => log::Entry::Format12(it.volume, Update::Reserve(it.into())),
         }
     }
 }
@@ -114,7 +114,7 @@ impl From<Entry> for log::Entry {
 pub enum Update {
     Policy(Box<FencePolicy>),
     Session(Box<SessionUpdate>),
-    Reserve(Reservation),
+    Reserve(Box<Reservation>),
 }
 
 impl Validate for Update {
@@ -149,7 +149,7 @@ impl Log {
                     }
                 })
             }
-            Update::Reserve(it) => self.reservations.add(self.tail.base.index, it),
+            Update::Reserve(it) => self.reservations.add(self.tail.base.index, *it),
             _ => {}
         }
     }

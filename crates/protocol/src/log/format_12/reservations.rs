@@ -165,7 +165,7 @@ mod tests {
         }
 
         fn apply(&mut self, write: &Write) -> Option<[u64; 4]> {
-            let applied = self.log(Entry::Write(write.clone()))?;
+            let applied = self.log(Entry::Write(write.clone().into()))?;
             for (_, piece) in applied.pieces() {
                 let sectors = piece.offset / SECTOR..(piece.extent().end() / SECTOR).min(4);
                 sectors.for_each(|it| self.1[it as usize] = write.origin.id.0);

@@ -339,7 +339,7 @@ mod tests {
             first: true,
             place: None,
         };
-        repairer.exclude_written(&Entry::Write(write));
+        repairer.exclude_written(&Entry::Write(write.into()));
 
         let before = Extent { offset: 0, len: SECTOR };
         let after = Extent { offset: 2 * SECTOR, len: BLOCK - 2 * SECTOR };

@@ -3,6 +3,8 @@
 //!
 //! A question goes back along the write's path, and its answer comes up again.
 
+use std::sync::Arc;
+
 use super::order::{Arrival, Entered, Mark, PATIENCE, Questions, has_expired};
 use super::service::Admitted;
 use super::{OpenView, OutOfStep};
@@ -27,7 +29,7 @@ impl OpenView {
         let end = cx.durable.log.end().index;
         match entry {
             Entry::Write(write) if !self.order.lets_pass(cx.now, end, &write, arrival.mark) => {
-                self.hold(cx, author, write, arrival)
+                self.hold(cx, author, Arc::unwrap_or_clone(write), arrival)
             }
             entry => self.pass_on(cx, author, entry, arrival, end),
         }
@@ -57,7 +59,7 @@ impl OpenView {
             if let Author::Gateway(admitted) = &mut it.author {
                 admitted.at = cx.now;
             }
-            let entry = Entry::Write(it.write);
+            let entry = Entry::Write(it.write.into());
             match verdict {
                 Ok(()) => self.pass_on(cx, it.author, entry, it.arrival, it.admitted_after),
                 Err(refusal) => self.refuse(cx, it.author, refusal),
@@ -157,8 +159,8 @@ impl OpenView {
         let (_, author, mut entry) = forwarded.expect("it has been found");
         match verdict {
             Ok(place) => {
-                if let Entry::Write(write) = &mut entry {
-                    write.place = place;
+                if let (Entry::Write(write), Some(_)) = (&mut entry, &place) {
+                    Arc::make_mut(write).place = place;
                 }
                 let entered = match author.way_back() {
                     WayBack::Gateway(sender) => Entered::Here(sender),

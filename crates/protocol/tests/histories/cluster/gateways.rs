@@ -108,7 +108,7 @@ impl Cluster {
                 message
             {
                 let content = Content::Data(vec![value; write.piece.payload() as usize].into());
-                write.piece =
+                std::sync::Arc::make_mut(write).piece =
                     Summed::new(Piece { content, ..*write.piece }, Sums::of(&write.piece));
             }
         }

@@ -6,9 +6,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use twinsite_protocol::{Event, LONG_MESSAGE};
 use twinsite_protocol::types::ids::Peer;
 use twinsite_protocol::wire::message::{Channel, Message};
+use twinsite_protocol::{Event, LONG_MESSAGE};
 
 use super::wire::{Medium, Wire};
 use super::{Happening, World};
@@ -359,7 +359,8 @@ impl World {
     /// How much of a long message has come this way, if the rest has not. Its bytes arrive evenly,
     /// once the message before it has.
     pub(super) fn partly_arrived(&self, route: Route) -> Option<u64> {
-        let [path, back] = [route, route.back()].map(|it| &self.network.paths[self.network.index(it)]);
+        let [path, back] =
+            [route, route.back()].map(|it| &self.network.paths[self.network.index(it)]);
         let pipe = &path.channels[Channel::Data as usize];
         let packet = pipe.packets.front().filter(|it| back.connection == Some(it.connection))?;
         let began = packet.sent.max(pipe.last_arrival);

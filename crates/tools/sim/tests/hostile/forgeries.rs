@@ -169,7 +169,7 @@ fn a_gateway_cannot_make_the_writes_of_another_vanish() {
     });
     let (mut forged, expires) = sent.unwrap();
     assert_eq!(forged.origin.gateway, GatewayId(1));
-    forged.origin.low_water = RequestId(u64::MAX);
+    std::sync::Arc::make_mut(&mut forged).origin.low_water = RequestId(u64::MAX);
     let request = GroupMessage::Request(
         RequestId(9),
         Request::Write { write: forged, expires, mark: expires, setbacks: Default::default() },

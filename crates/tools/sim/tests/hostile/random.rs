@@ -156,7 +156,7 @@ fn make_rare(message: &mut GroupMessage, now: Instant, rng: &mut StdRng) {
     match message {
         GroupMessage::Watch { cut_off_in, .. } => *cut_off_in = Some(CutOffIn::Unknown),
         GroupMessage::Request(_, Request::Write { write, .. }) if rng.random() => {
-            write.place = Some(Box::new(Place::Reserved(index)))
+            std::sync::Arc::make_mut(write).place = Some(Box::new(Place::Reserved(index)))
         }
         GroupMessage::Request(id, _) if rng.random() => {
             *message = GroupMessage::Answer(Question { view, write: *id, concern }, rng.random())

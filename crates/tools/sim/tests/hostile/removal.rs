@@ -92,6 +92,7 @@ fn known_issue_a_forged_index_that_a_member_has_heard_outlasts_the_removal() {
 fn known_issue_a_forged_request_id_in_the_log_outlasts_the_removal() {
     let mut cluster = with_forgery(|message| {
         if let GroupMessage::InView(_, ViewMessage::Append(_, Entry::Write(write))) = message {
+            let write = std::sync::Arc::make_mut(write);
             (write.origin.id, write.origin.low_water) = (RequestId(u64::MAX), RequestId(u64::MAX));
         }
     });

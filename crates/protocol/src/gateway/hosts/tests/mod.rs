@@ -111,7 +111,9 @@ impl Fixture {
             }
             Command::Write(piece, token) => {
                 let (piece, first, place) = (piece.into(), true, None);
-                self.apply(Entry::Write(Write { origin, volume, token, piece, first, place }))
+                self.apply(Entry::Write(
+                    Write { origin, volume, token, piece, first, place }.into(),
+                ))
             }
             Command::Change(change) => {
                 self.changes.push((*change).clone());

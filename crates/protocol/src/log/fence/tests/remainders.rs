@@ -117,7 +117,7 @@ fn repeat_after(requests: u64, parts: u64, others: u64) -> Result<(), Failure> {
     let (grant, token) = writer(&mut shard);
     for part in 0..requests * parts {
         let write = Write { first: part % parts == 0, ..shard.request(token, 1 + part, 1) };
-        shard.commit(Entry::Write(write)).unwrap();
+        shard.commit(Entry::Write(write.into())).unwrap();
     }
     for _ in 0..others {
         let (_, other) = writer(&mut shard);

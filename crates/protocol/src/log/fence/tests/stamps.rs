@@ -44,7 +44,7 @@ fn a_fenced_client_cannot_hold_the_stamp() {
 #[test]
 fn the_repeat_of_a_refused_write_is_refused() {
     let (mut shard, [old, _]) = after_a_takeover();
-    let entry = Entry::Write(shard.request(old, 0, 1));
+    let entry = Entry::Write(shard.request(old, 0, 1).into());
     assert_eq!([entry.clone(), entry].map(|it| shard.commit(it).err()), [Some(REPLACED); 2]);
 }
 
@@ -92,7 +92,7 @@ fn a_write_in_doubt_is_refused_once_on_each_path_however_often_its_gateway_sends
     shard.write(shard.anonymous(&local()), 0, 2).unwrap();
     for _ in 0..2 {
         token = shard.open(&local(), grant, true).unwrap();
-        let entry = Entry::Write(shard.request(token, 0, 1));
+        let entry = Entry::Write(shard.request(token, 0, 1).into());
         assert_eq!(
             [entry.clone(), entry].map(|it| shard.commit(it).err()),
             [Some(Failure::InDoubt); 2]

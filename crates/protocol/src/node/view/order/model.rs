@@ -331,7 +331,7 @@ impl World {
         mark: Index,
     ) {
         match self.upstream(me) {
-            upstream if upstream == me => self.append(me, Entry::Write(write), Some(author)),
+            upstream if upstream == me => self.append(me, Entry::Write(write.into()), Some(author)),
             upstream => self.send(me, upstream, Message::Forward(write, author, mark, setbacks)),
         }
     }

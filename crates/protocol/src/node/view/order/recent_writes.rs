@@ -85,7 +85,11 @@ fn blocks_of(extent: Extent) -> (Range<u64>, bool) {
 impl RecentWrites {
     /// For a view that begins `at` this time, with a log that ends at `index`.
     pub(super) fn new(at: Instant, index: Index) -> RecentWrites {
-        RecentWrites { blocks: QueueMap::default(), whole_volumes: 0, forgotten: Logged { at, index } }
+        RecentWrites {
+            blocks: QueueMap::default(),
+            whole_volumes: 0,
+            forgotten: Logged { at, index },
+        }
     }
 
     pub(super) fn note(&mut self, write: &Write, at: Instant, index: Index) {
