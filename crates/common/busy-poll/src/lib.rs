@@ -1,16 +1,15 @@
 //! Decides when a thread on the write path busy-polls for work instead of sleeping.
 //!
 //! A wake-up adds about 60 µs to a write, and costs the waker too. Polling avoids that but occupies a
-//! core. A thread therefore polls only just after work or just before it is expected, and only
+//! core. A thread therefore polls only just after work or just before a reply is due, and only
 //! while no other thread wants the core.
 
-mod rhythm;
+mod replies;
 mod scheduling;
 
-use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use self::rhythm::Rhythm;
+use self::replies::Replies;
 pub use self::scheduling::{wake_patiently, wake_promptly};
 
 /// How long a thread polls after its last work. Under load, that covers the gap until the next.
@@ -29,11 +28,18 @@ const PREEMPTED_AFTER: Duration = Duration::from_micros(500);
 const BACKOFF_FACTOR: u32 = 200;
 const BACKOFF_MAX: Duration = Duration::from_secs(2);
 
+/// What has passed through a thread in one piece of work.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Relayed {
+    pub request: bool,
+    pub reply: bool,
+}
+
 /// One thread's busy-polling state.
 ///
 /// The thread calls [`worked`](BusyPoll::worked) during each piece of work that is likely to be
 /// followed by more, and [`should_poll`](BusyPoll::should_poll) whenever it is idle.
-#[derive(Clone, Debug)]
+#[derive(Clone, Copy, Debug)]
 pub struct BusyPoll {
     allowed: bool,
     /// When the thread was first idle after its last work.
@@ -41,25 +47,32 @@ pub struct BusyPoll {
     misses: u32,
     /// The earliest time at which polling may start.
     not_before: Instant,
-    rhythm: Option<Rhythm>,
-    /// When to poll, if the next work is foreseen.
-    expected: Option<Range<Instant>>,
+    replies: Replies,
 }
 
 impl BusyPoll {
     pub fn new(allowed: bool) -> BusyPoll {
-        let (misses, not_before) = (MISSES_MAX, Instant::now());
-        BusyPoll { allowed, idle_since: None, misses, not_before, rhythm: None, expected: None }
+        let (not_before, replies) = (Instant::now(), Replies::default());
+        BusyPoll { allowed, idle_since: None, misses: MISSES_MAX, not_before, replies }
     }
 
-    /// For a thread that asks for the [`alarm`](BusyPoll::alarm) before it sleeps.
-    pub fn with_alarm(self) -> BusyPoll {
-        BusyPoll { rhythm: Some(Rhythm::default()), ..self }
+    /// Counts as work. A thread that calls it must set the [`alarm`](BusyPoll::alarm) before it sleeps.
+    pub fn relayed(&mut self, Relayed { request, reply }: Relayed) {
+        let now = Instant::now();
+        if reply {
+            self.replies.note_reply(now);
+        }
+        if request {
+            self.replies.note_request(now);
+        }
+        self.worked();
     }
 
     /// How soon a thread that is about to sleep should wake by itself, and poll.
     pub fn alarm(&self) -> Option<Duration> {
-        self.expected.as_ref()?.start.checked_duration_since(Instant::now())
+        let due = self.replies.foresee().filter(|due| self.allowed && self.not_before < due.end)?;
+        let now = Instant::now();
+        (now < due.start).then(|| due.start - now)
     }
 
     pub fn worked(&mut self) {
@@ -80,21 +93,15 @@ impl BusyPoll {
     }
 
     fn worked_at(&mut self, now: Instant) {
-        let gap = self.idle_since.take().map_or(Duration::ZERO, |since| now - since);
-        self.misses = if gap < POLL_FOR { 0 } else { MISSES_MAX.min(self.misses + 1) };
-        self.rhythm.iter_mut().for_each(|rhythm| rhythm.note(gap));
-        self.expected = None;
+        let is_soon = self.idle_since.take().is_none_or(|since| now - since < POLL_FOR);
+        self.misses = if is_soon { 0 } else { MISSES_MAX.min(self.misses + 1) };
     }
 
     fn should_poll_at(&mut self, now: Instant) -> bool {
-        if self.idle_since.is_none() && self.not_before <= now {
-            let foreseen = self.rhythm.as_ref().and_then(Rhythm::foresee);
-            self.expected = foreseen.map(|it| now + it.start..now + it.end);
-        }
         let since = *self.idle_since.get_or_insert(now);
         self.not_before <= now
-            && match &self.expected {
-                Some(expected) => expected.contains(&now),
+            && match self.replies.foresee().filter(|due| now < due.end) {
+                Some(due) => due.start <= now,
                 None => self.misses < MISSES_MAX && now - since < POLL_FOR,
             }
     }
@@ -139,17 +146,18 @@ mod tests {
         assert_eq!(polls(&mut busy_poll, &mut now, MS), MISSES_MAX);
     }
 
-    /// Works after each of the `gaps`, in µs, ten times over. Returns for the last time how often it
-    /// was polling when work came, and for how many µs it polled.
-    fn follow(gaps: &[u64]) -> (usize, usize) {
-        let (mut busy_poll, mut now) = (BusyPoll::new(true).with_alarm(), Instant::now());
-        let mut tally = (0, 0);
+    /// Waits for a reply for each of these µs, ten times over. Returns for the last time how often it
+    /// was polling when the reply came, and for how many µs it polled.
+    fn await_replies(waits: &[u64]) -> (usize, usize) {
+        let (mut busy_poll, mut now, mut tally) = (BusyPoll::new(true), Instant::now(), (0, 0));
         for _ in 0..10 {
-            tally = gaps.iter().fold((0, 0), |(found, polled), gap| {
-                let times = (0..*gap).map(|micros| now + Duration::from_micros(micros));
+            tally = waits.iter().fold((0, 0), |(found, polled), wait| {
+                busy_poll.replies.note_request(now);
+                let times = (0..*wait).map(|micros| now + Duration::from_micros(micros));
                 let polls = times.filter(|at| busy_poll.should_poll_at(*at)).count();
-                now += Duration::from_micros(*gap);
+                now += Duration::from_micros(*wait);
                 let is_found = busy_poll.should_poll_at(now);
+                busy_poll.replies.note_reply(now);
                 busy_poll.worked_at(now);
                 (found + usize::from(is_found), polled + polls)
             });
@@ -158,17 +166,15 @@ mod tests {
     }
 
     #[test]
-    fn work_that_has_a_rhythm_is_found_by_a_short_poll() {
-        for gaps in [&[1700, 1750, 1720][..], &[1600, 40], &[1500, 400, 1550, 380]] {
-            let (found, polled) = follow(gaps);
-            assert!(found == gaps.len() && polled < 200 * gaps.len(), "{gaps:?}");
-        }
+    fn replies_that_take_about_as_long_are_found_by_a_short_poll() {
+        assert_eq!(await_replies(&[1700, 1750, 1720]), (3, 460));
+        assert_eq!(await_replies(&[1700, 1700, 1700, 4000]), (3, 720));
     }
 
     #[test]
-    fn work_without_a_rhythm_or_with_a_slow_one_is_not_polled_for() {
-        assert_eq!(follow(&[500, 3000, 1200, 800, 2100]), (0, 0));
-        assert_eq!(follow(&[25_000]), (0, 0));
+    fn uneven_or_slow_replies_are_not_polled_for() {
+        assert_eq!(await_replies(&[500, 3000, 1200, 800, 2100]), (0, 0));
+        assert_eq!(await_replies(&[10_000]), (0, 0));
     }
 
     #[test]

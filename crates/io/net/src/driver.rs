@@ -11,8 +11,9 @@ use std::time::Duration;
 
 use tokio::task::coop::unconstrained;
 use tokio::time::{Interval, MissedTickBehavior};
+use twinsite_busy_poll::Relayed;
 use twinsite_protocol::types::time::{Instant, TICK};
-use twinsite_protocol::wire::message::Message;
+use twinsite_protocol::wire::message::{GroupMessage, Message};
 use twinsite_protocol::{Effect, Event, Machine};
 
 use crate::alarm::Alarm;
@@ -57,6 +58,9 @@ pub trait Environment<M: Machine> {
     /// Called at the end of a turn, after its messages have been flushed.
     fn end_turn(&mut self) {}
 
+    /// Called before a turn's messages are sent, if it has received or made any request or reply.
+    fn relayed(&mut self, _relayed: Relayed) {}
+
     /// Whether an idle event loop should poll for events again instead of sleeping.
     fn should_busy_poll(&mut self) -> bool {
         false
@@ -83,6 +87,7 @@ pub async fn drive<M: Machine, H: Environment<M>>(
         environment,
         ticks,
         alarm: Alarm::default(),
+        relayed: Relayed::default(),
         next_rejection_log: Instant(0),
         inputs,
         events,
@@ -108,6 +113,7 @@ struct Driver<M: Machine, H> {
     environment: H,
     ticks: Interval,
     alarm: Alarm,
+    relayed: Relayed,
     next_rejection_log: Instant,
     inputs: Vec<M::Input>,
     events: Vec<Event<M::Input>>,
@@ -152,6 +158,9 @@ impl<M: Machine, H: Environment<M>> Driver<M, H> {
             self.events.extend(self.inputs.drain(..).map(Event::Local));
             self.run_machine(clock::now());
         }
+        if self.relayed != Relayed::default() {
+            self.environment.relayed(std::mem::take(&mut self.relayed));
+        }
         self.network.flush();
         self.environment.end_turn();
         self.log_rejections(now);
@@ -160,6 +169,9 @@ impl<M: Machine, H: Environment<M>> Driver<M, H> {
 
     fn run_machine(&mut self, now: Instant) {
         for event in self.events.drain(..) {
+            if let Event::Message(_, message) = &event {
+                note_relayed(&mut self.relayed, message);
+            }
             self.machine.handle(now, event);
         }
         self.machine.poll(now, &mut self.effects);
@@ -174,7 +186,10 @@ impl<M: Machine, H: Environment<M>> Driver<M, H> {
                 Effect::Dial(peer) => self.network.dial(peer),
                 Effect::StopDialling(peer) => self.network.stop_dialling(peer),
                 Effect::Close(peer) => self.network.close(peer),
-                Effect::Send(peer, message) => self.network.send(peer, &message),
+                Effect::Send(peer, message) => {
+                    note_relayed(&mut self.relayed, &message);
+                    self.network.send(peer, &message);
+                }
                 Effect::Local(_) => unreachable!("the outputs have been given"),
             }
         }
@@ -188,6 +203,11 @@ impl<M: Machine, H: Environment<M>> Driver<M, H> {
             }
         }
     }
+}
+
+fn note_relayed(relayed: &mut Relayed, message: &Message) {
+    relayed.request |= matches!(message, Message::Group(_, GroupMessage::Request(..)));
+    relayed.reply |= matches!(message, Message::Group(_, GroupMessage::Reply(..)));
 }
 
 fn event_of<Input>(arrival: Arrival<Message>) -> Event<Input> {

@@ -32,7 +32,7 @@ use std::time::Duration;
 
 use tokio::sync::mpsc;
 use twinsite_api::sync::Contact;
-use twinsite_busy_poll::BusyPoll;
+use twinsite_busy_poll::{BusyPoll, Relayed};
 use twinsite_identity::{Credential, Role};
 use twinsite_net::{Compression, Environment, Network, Options, Port, Revocations, clock};
 use twinsite_protocol::node::{Node, NodeInput, NodeOutput, Record};
@@ -233,6 +233,10 @@ impl Environment<Node> for NodeEnvironment {
         if !self.ops.is_empty() {
             self.engine.perform(self.ops.drain(..));
         }
+    }
+
+    fn relayed(&mut self, relayed: Relayed) {
+        self.busy_poll.relayed(relayed);
     }
 
     fn alarm(&self) -> Option<Duration> {

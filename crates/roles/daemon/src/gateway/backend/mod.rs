@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::time::sleep;
-use twinsite_busy_poll::BusyPoll;
+use twinsite_busy_poll::{BusyPoll, Relayed};
 use twinsite_nbd::Budgets;
 use twinsite_net::{Environment, Network, clock};
 use twinsite_protocol::gateway::{
@@ -213,6 +213,10 @@ impl<'a> Environment<&'a SharedMachine> for &NbdBackend {
             HostEffect::AskManager => if_open(&|it| it.ask_manager(&self.volumes)),
             effect => self.affect_request(id, effect),
         }
+    }
+
+    fn relayed(&mut self, relayed: Relayed) {
+        self.busy_poll.borrow_mut().relayed(relayed);
     }
 
     fn alarm(&self) -> Option<std::time::Duration> {
