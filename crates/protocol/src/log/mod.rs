@@ -4,6 +4,7 @@
 pub mod fence;
 pub mod format_12;
 pub mod history;
+mod version;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -22,6 +23,9 @@ use crate::types::position::{Index, Origin, Position, View};
 use crate::types::scrub::ScrubState;
 use crate::types::summed::Summed;
 use crate::types::validate::{self, RECORD_LEN_MAX, VOLUMES_MAX, Validate, Validity, at_most};
+use crate::types::version::Version;
+
+pub use self::version::LogVersion;
 
 /// Far more entries than the members' windows let a tail have.
 const TAIL_ENTRIES_MAX: usize = 1 << 17;
@@ -57,6 +61,8 @@ pub enum Entry {
     Quorum(Quorum),
     /// A change of fences or a reservation that release 0.3 had logged.
     Format12(VolumeId, format_12::Update),
+    /// The entries after this one are applied by the rules of this version.
+    Version(Version),
 }
 
 /// How many of a shard's members a view needs. See `node/replica/omission.rs`.
@@ -124,6 +130,7 @@ impl Entry {
             | Entry::Change(_)
             | Entry::Rescrub(_)
             | Entry::Quorum(_)
+            | Entry::Version(_)
             | Entry::Scrubbed(_) => false,
         }
     }
@@ -224,6 +231,7 @@ pub struct Log {
     /// The last entry that changed any fences, or was a whole write and yet changed nothing. No write
     /// goes beneath an entry up to there, which may not have taken effect, or be a former holder's.
     last_void: Index,
+    version: LogVersion,
 }
 
 impl Log {
@@ -500,6 +508,10 @@ impl Log {
                 self.quorum = quorum;
                 None
             }
+            Entry::Version(version) => {
+                self.version = LogVersion::Raised(self.version().max(version));
+                None
+            }
             Entry::Scrubbed(state) => {
                 self.scrub = state;
                 None
@@ -590,7 +602,9 @@ impl Validate for Log {
             tail_limits,
             reservations,
             last_void: _,
+            version: _,
         } = self;
+        self.version().validate()?;
         reservations.validate()?;
         validate::tail_limits(tail_limits)?;
         view.validate().and(tail.validate()).and(scrub.validate())?;

@@ -6,11 +6,11 @@
 //! base, such as after a restart. A lost reply is harmless, because the next call repeats the
 //! cursor and the unacknowledged changes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
-use twinsite_protocol::types::ids::{GroupId, VolumeId};
+use twinsite_protocol::types::ids::{GroupId, NodeId, VolumeId};
 use twinsite_protocol::types::layout::{Layout, ResyncLimit};
 pub use twinsite_protocol::types::status::Changes;
 use twinsite_protocol::types::status::{Arbitration, GroupStatus, ReplicaStatus};
@@ -23,12 +23,12 @@ use super::{
 };
 use crate::Name;
 
-// Bodies are postcard, which cannot skip unknown fields, so any change needs a new version here.
-pub const NODE_PATH: &str = "/sync/12/node";
-pub const EXPORT_CHUNK_PATH: &str = "/sync/3/excerpt";
-pub const GATEWAY_PATH: &str = "/sync/13/gateway";
-pub const VOUCHER_PATH: &str = "/sync/1/voucher";
-pub const WITNESS_PATH: &str = "/sync/9/witness";
+// Bodies are postcard, so they change only as `docs/formats.md` says.
+pub const NODE_PATH: &str = "/sync/node";
+pub const EXPORT_CHUNK_PATH: &str = "/sync/excerpt";
+pub const GATEWAY_PATH: &str = "/sync/gateway";
+pub const VOUCHER_PATH: &str = "/sync/voucher";
+pub const WITNESS_PATH: &str = "/sync/witness";
 
 /// The longest time for which the manager holds a reply.
 pub const LONG_POLL_MAX: Duration = Duration::from_millis(400);
@@ -108,15 +108,16 @@ pub struct NodeReport {
 pub struct LaneReport {
     pub copies: Changes<ReplicaStatus>,
     pub diverged: Changes<DivergedStatus>,
-    pub traffic: LaneTraffic,
+    /// The requests that the lane has taken since its previous report. If a report is lost, so are they.
+    pub traffic: TrafficSample,
+    pub usage: Changes<CopyUsage>,
 }
 
-/// The requests that a lane has taken since its previous report. If a report is lost, so are they.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct LaneTraffic {
-    pub sample: TrafficSample,
-    /// An estimate of the data in the lane's copy of each group in the sample.
-    pub used_bytes: Vec<(GroupId, u64)>,
+/// An estimate of the bytes of data in each volume that a lane has of one group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyUsage {
+    pub group: GroupId,
+    pub volumes: BTreeMap<VolumeId, u64>,
 }
 
 /// The space in the file system that holds a node's folder.
@@ -187,6 +188,8 @@ pub enum NodeOrder {
     GiveUpUnsaved(GroupId, KeptId),
     /// Marks a group's diverged data as exported, if [`DivergedStatus::revision`] is still this one.
     NoteExported(GroupId, u64),
+    /// Keeps a connection to just these nodes, besides those that the groups need.
+    Probe(Vec<NodeId>),
 }
 
 /// A change to a gateway's directory.
@@ -214,12 +217,12 @@ pub enum WitnessOrder {
 fn the_format_is_pinned() {
     use twinsite_formats::pin_message;
     use twinsite_protocol::gateway::{VolumeAddress, Voucher};
-    use twinsite_protocol::types::ids::{GatewayId, Lane, NodeId, WitnessId};
+    use twinsite_protocol::types::ids::{GatewayId, Lane, WitnessId};
 
     type Exchange<Id, Body, Order> = (Call<Id, Body>, Reply<Order>);
-    pin_message::<Exchange<NodeId, NodeReport, (Lane, NodeOrder)>>("sync-node", NODE_PATH);
-    pin_message::<Exchange<GatewayId, GatewayReport, GatewayOrder>>("sync-gateway", GATEWAY_PATH);
-    pin_message::<Exchange<WitnessId, WitnessReport, WitnessOrder>>("sync-witness", WITNESS_PATH);
-    pin_message::<super::Upload>("sync-excerpt", EXPORT_CHUNK_PATH);
-    pin_message::<(VolumeAddress, Option<Voucher>)>("sync-voucher", VOUCHER_PATH);
+    pin_message::<Exchange<NodeId, NodeReport, (Lane, NodeOrder)>>("sync-node");
+    pin_message::<Exchange<GatewayId, GatewayReport, GatewayOrder>>("sync-gateway");
+    pin_message::<Exchange<WitnessId, WitnessReport, WitnessOrder>>("sync-witness");
+    pin_message::<super::Upload>("sync-excerpt");
+    pin_message::<(VolumeAddress, Option<Voucher>)>("sync-voucher");
 }

@@ -20,6 +20,8 @@ use super::engines::{Engines, Storage};
 use super::orders::LaneHandle;
 use super::shutdown::Handover;
 use super::space::SpaceWatcher;
+use super::usage::UsageMeter;
+use super::version::LaneVersion;
 use super::{NodeEnvironment, addresses, compression};
 use crate::mailbox::mailbox;
 use crate::monitor::Monitor;
@@ -58,7 +60,7 @@ impl Lanes {
         self.running.push(LaneHandle {
             sender,
             diverged_data: diverged_data.clone(),
-            usage: engine.usage_reader(),
+            usage: UsageMeter::new(engine.usage_reader()),
         });
         let environment = NodeEnvironment {
             engine: ManuallyDrop::new(engine),
@@ -71,6 +73,7 @@ impl Lanes {
             diverged_data,
             mailbox,
             shutdown: self.handover.add_lane(),
+            version: LaneVersion::new(self.manager.in_force.clone()),
             bidder: Bidder::new(self.bids.clone(), lane),
             busy_poll: process::busy_poll(settings.poll),
         };

@@ -21,7 +21,8 @@ mod lanes;
 mod orders;
 mod shutdown;
 mod space;
-mod traffic;
+mod usage;
+mod version;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -33,6 +34,7 @@ use std::time::Duration;
 use tokio::sync::mpsc;
 use twinsite_api::sync::Contact;
 use twinsite_busy_poll::{BusyPoll, Relayed};
+use twinsite_formats::InForce;
 use twinsite_identity::{Credential, Role};
 use twinsite_net::{Compression, Environment, Network, Options, Port, Revocations, clock};
 use twinsite_protocol::node::{Node, NodeInput, NodeOutput, Record};
@@ -63,9 +65,11 @@ const EARLY_COMPLETIONS: usize = 4;
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let handover = Handover::default();
-    let settings = twinsite_settings::load(&args.config)?;
+    let settings: NodeSettings = twinsite_settings::load(&args.config)?;
+    let in_force = InForce::read(&settings.dir)?;
     process::run_with_handover(
-        serve(settings, args.config.clone(), handover.clone()),
+        &in_force,
+        serve(settings, args.config.clone(), in_force.clone(), handover.clone()),
         handover.run(),
     )
 }
@@ -73,6 +77,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 async fn serve(
     settings: NodeSettings,
     settings_file: PathBuf,
+    in_force: InForce,
     handover: Handover,
 ) -> anyhow::Result<Infallible> {
     let site = settings.site().expect("settings are checked as they are loaded");
@@ -90,8 +95,10 @@ async fn serve(
     let (address, metrics_cell) = (settings.manager.clone(), monitor.metrics_cell());
     let (space, (fail, mut failures)) = (Space::new(&settings), mpsc::channel(1));
     let mut lanes = Lanes {
-        ports: open_ports(&settings, credential.clone(), revocations).await?.into_iter(),
-        manager: Contact { address, credential, metrics_cell, removals },
+        ports: open_ports(&settings, credential.clone(), revocations, in_force.clone())
+            .await?
+            .into_iter(),
+        manager: Contact { address, credential, metrics_cell, removals, in_force },
         space: space.clone().watch()?,
         seed: rand::random(),
         main_runtime: tokio::runtime::Handle::current(),
@@ -114,6 +121,7 @@ async fn open_ports(
     settings: &NodeSettings,
     credential: Credential,
     revocations: Revocations,
+    in_force: InForce,
 ) -> anyhow::Result<Vec<Port>> {
     let options = Options {
         credential,
@@ -122,6 +130,7 @@ async fn open_ports(
         cuts_file: settings.cuts_file.clone(),
         compression: compression(settings),
         revocations,
+        in_force,
     };
     Ok(Port::open(options, LANES_MAX)?)
 }
@@ -153,6 +162,7 @@ struct NodeEnvironment {
     written: SpaceUse,
     diverged_data: DivergedHandle,
     shutdown: Shutdown,
+    version: version::LaneVersion,
     bidder: bids::Bidder,
     busy_poll: BusyPoll,
     mailbox: Mailbox<NodeInput, orders::News>,
@@ -187,6 +197,7 @@ impl Environment<Node> for NodeEnvironment {
         self.mailbox.poll(cx, inputs, || {
             Some((node.take_changes(clock::now())?, node.take_traffic(clock::now())))
         });
+        self.version.poll(inputs);
         Ok(())
     }
 
@@ -200,6 +211,7 @@ impl Environment<Node> for NodeEnvironment {
         match output {
             NodeOutput::Journal(lsn, record) => {
                 self.monitor.journaled(lsn, &record);
+                self.version.note(&record);
                 // Even the smallest write takes a whole block in the store.
                 self.written.add(record.write().map_or(0, |write| write.payload().max(BLOCK)));
                 self.records.push((lsn, record));
@@ -214,6 +226,9 @@ impl Environment<Node> for NodeEnvironment {
     }
 
     fn before_sending(&mut self) {
+        if self.version.awaits_mark() {
+            return;
+        }
         if !self.records.is_empty() {
             self.busy_poll.worked();
         }

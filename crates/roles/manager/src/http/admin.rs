@@ -17,8 +17,8 @@ use crate::error::Error;
 use crate::manager::{Manager, joined};
 use crate::ops::backup::{self, Backup};
 use crate::ops::{
-    adoption, bulk, diverged, groups, host_sets, hosts, import, inspect, nodes, recovery, resync,
-    traffic, verify, volumes,
+    adoption, bulk, diverged, groups, host_sets, hosts, import, inspect, maintenance, nodes,
+    recovery, resync, traffic, upgrade, verify, volumes,
 };
 
 // Handlers receive the extractors' rejections, so that those get the same JSON body as other
@@ -43,6 +43,7 @@ pub(super) fn routes_that_need_reports() -> ApiRouter<Manager> {
         get_with "/certificates" certificates: "When the certificates that are in use end",
         get_with "/events" events: "The history, oldest first",
         post_with "/wait/in-sync" wait_in_sync: "Wait until every copy of every group is current",
+        get_with "/groups" list_groups: "List the groups",
         post_with "/groups" create_group: "Create a group",
         get_with "/groups/{group}" group: "How a group is doing",
         delete_with "/groups/{group}" delete_group: "Delete a group that has no volumes",
@@ -61,17 +62,21 @@ pub(super) fn routes_that_need_reports() -> ApiRouter<Manager> {
         get_with "/losses" losses: "What a promotion would give up, for each group that does not serve",
         post_with "/bulk/promote" promote_groups: "Promote many groups, and leave alone those that serve",
         post_with "/bulk/resume" resume_groups: "Let a held site's hosts back into many groups",
+        post_with "/bulk/switchover" switch_over: "Make a site the preferred one of many groups, if they are in sync",
         post_with "/bulk/set-groups" set_groups: "Change many groups",
         post_with "/bulk/set-volumes" set_volumes: "Change who may write many volumes",
         get_with "/host-sets" list_host_sets: "List the sets of hosts",
         post_with "/host-sets/{set}" change_host_set: "Change a set's hosts, or the groups that are attached to it",
         delete_with "/host-sets/{set}" delete_host_set: "Delete a set that has no hosts or no groups",
+        get_with "/capacity" capacity: "The space of each site, node and group",
         get_with "/nodes" list_nodes: "List the nodes",
         post_with "/nodes" add_node: "Let a new node take copies",
         delete_with "/nodes/{node}" remove_node: "Remove a node that is empty or lost, and refuse its credential",
         post_with "/nodes/{node}/check" check_node: "Wait until no data depends on a stopped node's disk",
         post_with "/nodes/{node}/drain" drain_node: "Begin to move all copies off a node",
         post_with "/nodes/{node}/undrain" undrain_node: "Let a drained node take copies again",
+        post_with "/maintenance/begin" begin_maintenance: "Announce that processes will be stopped, unless a group could stop",
+        post_with "/maintenance/end" end_maintenance: "End maintenance once the processes are back",
         post_with "/rebalance" rebalance: "Begin to even out the data that the nodes hold",
         get_with "/load-balancing" load_balancing: "Whether copies move off hot nodes",
         post_with "/load-balancing" set_load_balancing: "Turn load balancing on or off, or set its threshold",
@@ -88,6 +93,8 @@ pub(super) fn routes_that_need_reports() -> ApiRouter<Manager> {
         post_with "/volumes/{volume}/hosts/{host}" attach: "Let a host use a volume",
         delete_with "/volumes/{volume}/hosts/{host}" detach: "Stop a host from using a volume",
         delete_with "/gateways/{gateway}" forget_gateway: "Stop missing a gateway that has been retired",
+        get_with "/upgrade" upgrade_status: "The version in force, and what each process runs",
+        post_with "/upgrade/finalize" finalize: "Put the newest version in force, for good",
         get_with "/catalog" back_up: "Take a backup of the catalog",
         post_with "/catalog" restore: "Bring back what a backup has and the catalog lacks",
         post_with "/catalog/adopt" adopt: "Take in what the nodes hold and the catalog lacks",
@@ -123,6 +130,14 @@ async fn roles(State(manager): State<Manager>) -> Json<Roles> {
     Json(inspect::roles(&manager.state()))
 }
 
+async fn upgrade_status(State(manager): State<Manager>) -> Json<UpgradeStatus> {
+    Json(upgrade::status(&manager.state()))
+}
+
+async fn finalize(Acting(manager): Acting, body: Body<Finalize>) -> Answer<UpgradeStatus> {
+    run_detached(upgrade::finalize(manager, body?.0)).await
+}
+
 async fn certificates(State(manager): State<Manager>) -> Json<Vec<CertificateView>> {
     Json(inspect::certificates(&manager.state(), manager.credential()))
 }
@@ -132,11 +147,27 @@ async fn vitals(State(manager): State<Manager>) -> Json<Vec<MetricsView>> {
 }
 
 async fn events(State(manager): State<Manager>, filter: Filter) -> Answer<Vec<Event>> {
-    inspect::events(&manager.state(), filter?.group.as_ref()).map(Json)
+    let GroupFilter { group, limit } = filter?.0;
+    let mut events = inspect::events(&manager.state(), group.as_ref())?;
+    Ok(Json(events.split_off(events.len().saturating_sub(limit.unwrap_or(usize::MAX)))))
 }
 
 async fn wait_in_sync(State(manager): State<Manager>, body: Body<WaitInSync>) -> Answer<()> {
     inspect::wait_in_sync(manager, Duration::from_millis(body?.timeout_ms)).await.map(Json)
+}
+
+fn first<T>(limit: Option<usize>, mut all: Vec<T>) -> Json<Vec<T>> {
+    all.truncate(limit.unwrap_or(usize::MAX));
+    Json(all)
+}
+
+async fn list_groups(State(manager): State<Manager>, filter: Filter) -> Answer<Vec<GroupView>> {
+    let GroupFilter { group, limit } = filter?.0;
+    let groups = match group {
+        Some(name) => vec![inspect::group(&manager.state(), &name)?],
+        None => inspect::status(&manager.state()).groups,
+    };
+    Ok(first(limit, groups))
 }
 
 async fn group(State(manager): State<Manager>, name: NamePath) -> Answer<GroupView> {
@@ -223,6 +254,10 @@ async fn delete_host_set(Acting(manager): Acting, name: NamePath) -> Answer<()> 
     run_detached(host_sets::delete(manager, name?.0)).await
 }
 
+async fn capacity(State(manager): State<Manager>) -> Json<Capacity> {
+    Json(crate::rules::capacity::of(&manager.state()))
+}
+
 async fn list_nodes(State(manager): State<Manager>) -> Json<Nodes> {
     Json(nodes::list(&manager.state()))
 }
@@ -264,6 +299,24 @@ async fn set_load_balancing(
 
 async fn top_volumes(State(manager): State<Manager>) -> Json<TopVolumes> {
     Json(traffic::top_volumes(&manager.state()))
+}
+
+async fn switch_over(Acting(manager): Acting, body: Body<Bulk<Switchover>>) -> Answer<Outcomes> {
+    run_detached(bulk::switch_over(manager, body?.0)).await
+}
+
+async fn begin_maintenance(
+    Acting(manager): Acting,
+    body: Body<BeginMaintenance>,
+) -> Answer<MaintenanceRisk> {
+    run_detached(maintenance::begin(manager, body?.0)).await
+}
+
+async fn end_maintenance(
+    Acting(manager): Acting,
+    body: Body<EndMaintenance>,
+) -> Answer<Vec<String>> {
+    maintenance::end(manager, body?.0).await.map(Json)
 }
 
 async fn rebalance(Acting(manager): Acting) -> Json<Nodes> {
@@ -314,7 +367,8 @@ async fn note_exported(
 }
 
 async fn volumes(State(manager): State<Manager>, filter: Filter) -> Answer<Vec<VolumeView>> {
-    inspect::volumes(&manager.state(), filter?.group.as_ref()).map(Json)
+    let GroupFilter { group, limit } = filter?.0;
+    Ok(first(limit, inspect::volumes(&manager.state(), group.as_ref())?))
 }
 
 async fn volume(State(manager): State<Manager>, name: NamePath) -> Answer<VolumeView> {
@@ -349,9 +403,13 @@ async fn release(
     run_detached(hosts::release(manager, name?.0, body?.0)).await
 }
 
-async fn attach(Acting(manager): Acting, names: TwoNamePath) -> Answer<VolumeView> {
+async fn attach(
+    Acting(manager): Acting,
+    names: TwoNamePath,
+    options: Result<Query<Attach>, QueryRejection>,
+) -> Answer<VolumeView> {
     let (volume, host) = names?.0;
-    run_detached(hosts::attach(manager, volume, host)).await
+    run_detached(hosts::attach(manager, volume, host, options?.0)).await
 }
 
 async fn detach(Acting(manager): Acting, names: TwoNamePath) -> Answer<VolumeView> {

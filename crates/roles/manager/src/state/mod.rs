@@ -12,12 +12,15 @@ mod meter;
 mod metrics;
 mod orders;
 mod placements;
+mod probes;
 mod reconfig_debounce;
 mod report_cache;
 mod reports;
 mod resync;
 mod traffic;
 mod traffic_history;
+mod usage;
+mod versions;
 mod wanted;
 mod writers;
 
@@ -43,8 +46,9 @@ use twinsite_protocol::types::ids::{GroupId, NodeId, Peer, Site};
 use twinsite_protocol::types::status::{Exposure, ReplicaState};
 use twinsite_protocol::util::tables::Map;
 use twinsite_settings::NodeEntry;
+pub(crate) use versions::{KnownVersions, VersionCall};
 
-use crate::catalog::{Disregard, Edit, Group, HostSet, Key, LastKnown, Record};
+use crate::catalog::{Disregard, Edit, Group, HostSet, Key, LastKnown, Maintenance, Record};
 use crate::clock;
 use crate::rules::health::GroupHealth;
 use crate::rules::placement::load::HotSpots;
@@ -59,6 +63,7 @@ pub(crate) struct State {
     /// What is wrong with this manager's own certificate.
     pub own_fault: Option<ProcessFault>,
     pub fleet: Fleet,
+    pub versions: KnownVersions,
     /// The removed nodes, merged from the catalog and from what other processes agree on. Reconciliation saves any that
     /// the catalog lacks.
     pub removals: Removals,
@@ -68,6 +73,7 @@ pub(crate) struct State {
     /// The gateways in the catalog's [`Record::Gateways`].
     pub saved_gateways: BTreeMap<Name, Site>,
     pub host_sets: BTreeMap<Name, HostSet>,
+    pub maintenance: Maintenance,
     pub reports: Reports,
     pub orders: orders::Orders,
     pub history: history::History,
@@ -85,6 +91,7 @@ pub(crate) struct State {
     /// True from `twinsite rebalance` until no move would improve the balance.
     pub rebalancing: bool,
     pub traffic: traffic::Traffic,
+    pub usage: usage::Usage,
     pub writers: writers::Writers,
     pub hot_nodes: HotSpots,
     pub hot_lanes: HotSpots,
@@ -100,11 +107,13 @@ impl State {
             catalog_health: Default::default(),
             own_fault: None,
             fleet: Fleet::new(nodes),
+            versions: KnownVersions::default(),
             removals: Removals::default(),
             wanted: Default::default(),
             disregarded: BTreeMap::new(),
             saved_gateways: BTreeMap::new(),
             host_sets: BTreeMap::new(),
+            maintenance: Maintenance::default(),
             reports: Default::default(),
             orders: Default::default(),
             history: Default::default(),
@@ -118,6 +127,7 @@ impl State {
             metrics: Default::default(),
             rebalancing: false,
             traffic: Default::default(),
+            usage: Default::default(),
             writers: Default::default(),
             hot_nodes: HotSpots::default(),
             hot_lanes: HotSpots::default(),
@@ -185,14 +195,20 @@ impl State {
             Edit::Remove(Key::LoadBalancing) => self.load_balancing = LoadBalancing::default(),
             Edit::Put(Record::HostSet(set)) => drop(self.host_sets.insert(set.name.clone(), set)),
             Edit::Remove(Key::HostSet(name)) => drop(self.host_sets.remove(&name)),
+            Edit::Put(Record::Maintenance(maintenance)) => self.maintenance = maintenance,
+            Edit::Remove(Key::Maintenance) => self.maintenance = Maintenance::default(),
             Edit::Put(Record::Node(node)) => {
                 node.removal().into_iter().for_each(|it| self.removals.insert(node.id, it));
                 if node.duty == AdminState::Removed {
                     self.reports.forget_node(node.id);
+                    self.usage.forget_node(node.id);
                 }
                 self.fleet.put(node);
                 self.share_resync_cap();
             }
+            Edit::Put(Record::Version(version)) => self.versions.record(version),
+            Edit::Put(Record::Roster(roster)) => self.versions.roster = roster,
+            Edit::Remove(Key::Version | Key::Roster) => unreachable!("these are only replaced"),
             Edit::Put(Record::Gateways(gateways)) => self.set_gateways(gateways),
             Edit::Remove(Key::Gateways) => self.saved_gateways.clear(),
             // Node records are never deleted: a removed node keeps its record, which overrides the
