@@ -2,9 +2,8 @@
 //!
 //! The journal keeps filling its ring while a checkpoint is saved, and gets space back only when
 //! the checkpoint ends. To avoid a full stop, the journal is allowed a share of the free space that
-//! grows with the checkpoint's progress. [`Pressure`] is the fraction of that share in use. Low
-//! pressure slows the checkpoint, high pressure speeds it up, and full pressure makes the journal
-//! wait.
+//! grows with the checkpoint's progress. [`Pressure`] is the fraction of that share in use. High
+//! pressure makes the checkpoint hurry, and full pressure makes the journal wait.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -13,6 +12,10 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 const HEAD_START: f64 = 0.35;
 /// The fraction that is kept for the time between the checkpoint's last write and its end.
 const RESERVE: f64 = 0.15;
+/// The fraction by which a checkpoint aims to have written its blocks.
+const AIM: f64 = 0.7;
+/// With less free space than this, the journal may be waiting because its next batch does not fit.
+const ROOM_MIN: u64 = 4 << 20;
 
 /// The space that the journal has used during this checkpoint, as a fraction of what it is allowed
 /// so far.
@@ -20,17 +23,10 @@ const RESERVE: f64 = 0.15;
 pub(super) struct Pressure(f64);
 
 impl Pressure {
-    /// Below this, the checkpoint pauses between bursts.
-    const LOW: Pressure = Pressure(0.45);
-    /// Above this, the checkpoint writes larger bursts, which raises the journal's latency.
-    const HIGH: Pressure = Pressure(0.75);
+    /// Above this, the checkpoint writes as fast as it can.
+    const HIGH: Pressure = Pressure(0.9);
     /// At this level the journal waits for the checkpoint to make progress.
     pub(super) const FULL: Pressure = Pressure(1.0);
-
-    /// From 0 at [`HIGH`](Pressure::HIGH) to 1 at [`FULL`](Pressure::FULL).
-    pub(super) fn urgency(self) -> f64 {
-        ((self.0 - Self::HIGH.0) / (Self::FULL.0 - Self::HIGH.0)).clamp(0.0, 1.0)
-    }
 }
 
 /// The journal's free space and the checkpoint's progress, in bytes. A reader may see a partial
@@ -52,7 +48,7 @@ impl CheckpointBackpressure {
     }
 
     /// The pressure on the checkpoint, which lasts until it has ended.
-    pub(super) fn lag(&self) -> Pressure {
+    fn lag(&self) -> Pressure {
         let [room, at_start, total, written] =
             [&self.room, &self.room_at_start, &self.total, &self.written]
                 .map(|bytes| bytes.load(Relaxed) as f64);
@@ -65,8 +61,20 @@ impl CheckpointBackpressure {
         self.written.load(Relaxed)
     }
 
-    pub(super) fn is_ahead(&self) -> bool {
-        self.written.load(Relaxed) < self.total.load(Relaxed) && self.pressure() < Pressure::LOW
+    pub(super) fn is_urgent(&self) -> bool {
+        self.lag() >= Pressure::HIGH || self.room() < ROOM_MIN
+    }
+
+    /// The bytes to write for each that the journal takes, so as to spread the rest evenly. There is no such
+    /// rate once the estimate has been written, or the aim has been missed.
+    pub(super) fn even_rate(&self) -> Option<f64> {
+        let work = self.total.load(Relaxed).saturating_sub(self.written()) as f64;
+        let room = self.room() as f64 - (1.0 - AIM) * self.room_at_start.load(Relaxed) as f64;
+        (work > 0.0 && room > 0.0).then(|| work / room)
+    }
+
+    pub(super) fn room(&self) -> u64 {
+        self.room.load(Relaxed)
     }
 
     pub(super) fn set_room(&self, room: u64) {
@@ -99,7 +107,7 @@ mod tests {
         backpressure.start(100);
         backpressure.set_room(680);
         assert!(
-            backpressure.pressure().urgency() > 0.5 && backpressure.pressure() < Pressure::FULL
+            backpressure.is_urgent() && backpressure.pressure() < Pressure::FULL
         );
         backpressure.set_room(600);
         assert!(backpressure.pressure() >= Pressure::FULL);

@@ -1,33 +1,78 @@
 //! Paces a checkpoint's writes, so that they add little latency to the journal.
 //!
 //! A journal write queues behind whatever the disk has been given already. The checkpoint therefore
-//! gives the disk one short **burst** at a time.
+//! gives the disk one short **burst** at a time, and spreads them over most of the time that the journal's
+//! free space lasts. See `journal/steady-checkpoints.md`.
 
-use std::time::Duration;
-
-use twinsite_protocol::types::extent::BLOCK;
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
 use super::backpressure::CheckpointBackpressure;
 use crate::disk::{Disk, DiskError, FileDisk, FileId, ReadDisk};
 
-/// The extra cost of a non-sequential write. Costs are in units of the time to transfer one block.
-const SEEK: u64 = 4;
+/// The least and the most bytes in a burst.
+const BURST_MIN: f64 = (64 << 10) as f64;
+const BURST_MAX: f64 = (4 << 20) as f64;
 
-/// The cost of a burst, in blocks, while pressure is low. It rises to [`BURST_MAX`] at full
-/// pressure.
-const BURST_MIN: u64 = 32;
-const BURST_MAX: u64 = 1024;
+/// A burst is as short as keeps up, but differs from the last by at most this factor. So the checkpoint
+/// does not catch up after a delay just when the journal does.
+const CHANGE_MAX: f64 = 1.05;
 
-/// The pause after each burst while the checkpoint is ahead of the journal.
-const REST: Duration = Duration::from_micros(500);
+/// The journal's speed is averaged over about this long.
+const MEMORY: Duration = Duration::from_millis(100);
+
+/// The bytes a second that a checkpoint writes however slowly the journal fills.
+const SPEED_MIN: f64 = 100e6;
+
+/// Chooses the lengths of the bursts, and the pauses between them.
+struct Pace<'a> {
+    backpressure: &'a CheckpointBackpressure,
+    /// When the last burst ended, and the journal's free space then.
+    ended: Instant,
+    room: u64,
+    /// When the current burst was due to begin.
+    began: Instant,
+    /// The bytes that the journal has taken lately, and in how many seconds.
+    recent: (f64, f64),
+    burst: f64,
+}
+
+impl<'a> Pace<'a> {
+    fn new(backpressure: &'a CheckpointBackpressure, now: Instant) -> Pace<'a> {
+        let (room, recent) = (backpressure.room(), (0.0, MEMORY.as_secs_f64() / 8.0));
+        Pace { backpressure, ended: now, room, began: now, recent, burst: BURST_MIN }
+    }
+
+    /// Ends a burst, and returns the pause before the next.
+    fn end_burst(&mut self, now: Instant) -> Duration {
+        let (room, passed) = (self.backpressure.room(), (now - self.ended).as_secs_f64());
+        let (taken, kept) = (self.room.saturating_sub(room), (-passed / MEMORY.as_secs_f64()).exp());
+        self.recent = (kept * self.recent.0 + taken as f64, kept * self.recent.1 + passed);
+        let took = now.saturating_duration_since(self.began);
+        let allowed = match self.backpressure.even_rate() {
+            _ if self.backpressure.is_urgent() => Duration::ZERO,
+            None => took,
+            Some(rate) => {
+                let speed = (rate * self.recent.0 / self.recent.1).max(SPEED_MIN);
+                Duration::from_secs_f64(self.burst / speed)
+            }
+        };
+        let change = took.as_secs_f64() / allowed.as_secs_f64().max(f64::MIN_POSITIVE);
+        self.burst *= change.clamp(1.0 / CHANGE_MAX, CHANGE_MAX);
+        self.burst = self.burst.clamp(BURST_MIN, BURST_MAX);
+        let pause = allowed.saturating_sub(took);
+        (self.ended, self.room, self.began) = (now, room, now + pause);
+        pause
+    }
+}
 
 /// A [`Disk`] that sends its writes in bursts, and reports the checkpoint's progress.
 pub(super) struct PacedWriter<'a> {
     disk: &'a mut FileDisk,
-    backpressure: &'a CheckpointBackpressure,
-    /// The cost of the current burst so far. `ends` holds the offset at which it ends in each file.
-    work: u64,
-    ends: Vec<(FileId, u64)>,
+    pace: Pace<'a>,
+    /// The bytes in the current burst, and the files that they go to.
+    queued: u64,
+    files: BTreeSet<FileId>,
 }
 
 impl<'a> PacedWriter<'a> {
@@ -35,14 +80,7 @@ impl<'a> PacedWriter<'a> {
         disk: &'a mut FileDisk,
         backpressure: &'a CheckpointBackpressure,
     ) -> PacedWriter<'a> {
-        PacedWriter { disk, backpressure, work: 0, ends: Vec::new() }
-    }
-
-    /// The cost at which a burst ends. It grows geometrically with pressure, so mild pressure adds
-    /// little latency.
-    fn burst(&self) -> u64 {
-        let growth = ((BURST_MAX / BURST_MIN) as f64).powf(self.backpressure.lag().urgency());
-        (BURST_MIN as f64 * growth) as u64
+        PacedWriter { disk, pace: Pace::new(backpressure), queued: 0, files: BTreeSet::new() }
     }
 }
 
@@ -63,17 +101,15 @@ impl ReadDisk for PacedWriter<'_> {
 impl Disk for PacedWriter<'_> {
     fn write_at(&mut self, file: FileId, offset: u64, data: &[u8]) -> Result<(), DiskError> {
         self.disk.write_at(file, offset, data)?;
-        let len = data.len() as u64;
-        self.backpressure.advance(len);
-        let continued = self.ends.extract_if(.., |(it, _)| *it == file).next();
-        self.work += len / BLOCK + if continued == Some((file, offset)) { 0 } else { SEEK };
-        self.ends.push((file, offset + len));
-        if self.work >= self.burst() {
-            self.work = 0;
-            self.ends.drain(..).try_for_each(|(file, _)| self.disk.write_behind(file))?;
-            if self.backpressure.is_ahead() {
-                std::thread::sleep(REST);
+        self.pace.backpressure.advance(data.len() as u64);
+        self.queued += data.len() as u64;
+        self.files.insert(file);
+        if self.queued as f64 >= self.pace.burst {
+            self.queued = 0;
+            while let Some(file) = self.files.pop_first() {
+                self.disk.write_behind(file)?;
             }
+            std::thread::sleep(self.pace.end_burst(Instant::now()));
         }
         Ok(())
     }
@@ -87,7 +123,7 @@ impl Disk for PacedWriter<'_> {
     }
 
     fn sync(&mut self, file: FileId) -> Result<(), DiskError> {
-        self.ends.retain(|(it, _)| *it != file);
+        self.files.remove(&file);
         self.disk.sync(file)
     }
 
@@ -109,5 +145,40 @@ impl Disk for PacedWriter<'_> {
 
     fn any_name(&mut self) -> Result<Option<String>, DiskError> {
         self.disk.any_name()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::backpressure::Pressure;
+    use super::*;
+
+    const ROOM: f64 = 128e6;
+
+    /// Saves 100 MB beside a journal that takes 150 MB a second, on a disk where the burst with each
+    /// number takes `latency`. Returns the share of the room that was used, and the longest burst.
+    fn save(latency: impl Fn(u32) -> Duration) -> (f64, f64) {
+        let (backpressure, start) = (CheckpointBackpressure::default(), Instant::now());
+        backpressure.set_room(ROOM as u64);
+        backpressure.start(100_000_000);
+        let (mut pace, mut now, mut longest) = (Pace::new(&backpressure, start), start, 0f64);
+        for number in (0..).take_while(|_| backpressure.written() < 100_000_000) {
+            backpressure.advance(pace.burst as u64);
+            longest = longest.max(pace.burst);
+            now += latency(number);
+            backpressure.set_room((ROOM - 150e6 * (now - start).as_secs_f64()) as u64);
+            assert!(backpressure.pressure() < Pressure::FULL);
+            now += pace.end_burst(now);
+        }
+        (1.0 - backpressure.room() as f64 / ROOM, longest)
+    }
+
+    #[test]
+    fn a_checkpoint_is_spread_evenly_and_a_delay_brings_no_long_burst() {
+        for micros in [20, 1000] {
+            let latency = |number| Duration::from_micros(if number == 200 { 50_000 } else { micros });
+            let (used, longest) = save(latency);
+            assert!((0.6..0.75).contains(&used) && longest < 300e3, "{used}, {longest}");
+        }
     }
 }
