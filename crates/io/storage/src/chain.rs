@@ -13,9 +13,9 @@ use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::extent::BLOCK;
 
 use crate::checksum;
-use crate::disk::{Disk, DiskError, FileId, STEP, read_in_steps, try_read, write_in_steps};
+use crate::disk::{Disk, DiskError, FileId, Patience, STEP, salvage, try_read, write_in_steps};
 use crate::error::OpenError;
-use crate::store::{Root, StoreMap, Sweep};
+use crate::store::{Refill, Root, SavedRoot, Space, StoreMap, Sweep};
 
 /// A chain may grow by half of its initial length plus this many bytes.
 const SLACK: u64 = 4 * BLOCK;
@@ -25,6 +25,9 @@ const SWEEP_FACTOR: usize = 8;
 
 /// The successor of a damaged chain takes about this many checkpoints at most, however little they change.
 const MENDING_CHECKPOINTS: usize = 64;
+
+/// A start leaves the second copy of a longer chain to the scrub.
+const CHECKED_TWICE_MAX: u64 = 64 << 20;
 
 /// A checkpoint's reference to a chain: which pair of files, their length in bytes and their
 /// checksum.
@@ -101,32 +104,57 @@ impl Chain {
         Ok(Chain { len, sum, successor, ..last })
     }
 
-    /// Returns the chain's encoded steps. If one copy is bad, the next save starts a new chain.
-    pub(crate) fn load(&mut self, disk: &mut impl Disk) -> Result<Vec<u8>, OpenError> {
-        use OpenError::{CorruptCheckpoints, UnreadableCheckpoint};
-        let [first, second] = files(self.slot);
-        // Only one copy is in memory at a time.
-        let second_verdict = self.read(disk, second)?.map(drop);
-        match (self.read(disk, first)?, second_verdict) {
-            (Ok(steps), _) => Ok(steps),
-            (Err(_), Ok(())) => self.read(disk, second)?.map_err(|_| UnreadableCheckpoint),
-            (Err(Flaw::Corrupt), Err(Flaw::Corrupt)) => Err(CorruptCheckpoints),
-            (Err(_), Err(_)) => Err(UnreadableCheckpoint),
-        }
+    /// Applies the chain to `root`. If a copy turns out bad, the next save starts a new chain.
+    pub(crate) fn load(
+        &mut self,
+        disk: &mut impl Disk,
+        root: &SavedRoot,
+    ) -> Result<(Root, Space), OpenError> {
+        use OpenError::{CorruptCheckpoints, NoCheckpoint, UnreadableCheckpoint};
+        let ([first, second], len) = (files(self.slot), self.len as usize);
+        let open = |more: Refill| root.clone().open_with(len, more);
+        let good = match self.read(disk, first, |_| ())? {
+            Ok(()) if self.len > CHECKED_TWICE_MAX => first,
+            Ok(()) => self.read(disk, second, |_| ()).map(|_| first)?,
+            Err(flaw) => match (flaw, self.read(disk, second, |_| ())?) {
+                (_, Ok(())) => second,
+                (Flaw::Corrupt, Err(Flaw::Corrupt)) => return Err(CorruptCheckpoints),
+                (_, Err(_)) => return Err(UnreadableCheckpoint),
+            },
+        };
+        // Only now is it decoded, since a rotten step could ask for any amount of memory.
+        self.read(disk, good, open)?.map_err(|_| UnreadableCheckpoint)?.ok_or(NoCheckpoint)
     }
 
-    fn read(
+    /// Passes a copy to `decode` a part at a time, so that it is never in memory as a whole. The result
+    /// counts only if the copy then passes its checksum.
+    fn read<T>(
         &mut self,
         disk: &mut impl Disk,
         file: FileId,
-    ) -> Result<Result<Vec<u8>, Flaw>, DiskError> {
+        decode: impl FnOnce(Refill) -> T,
+    ) -> Result<Result<T, Flaw>, DiskError> {
         let len = self.len.min(disk.size(file)?.unwrap_or(0));
-        let flaw = match read_in_steps(disk, file, len)? {
-            Some(steps) if len == self.len && checksum::extended(0, &steps) == self.sum => {
-                return Ok(Ok(steps));
+        let (mut offset, mut sum, mut is_readable) = (0, 0, Ok(true));
+        let mut refill = |buffer: &mut Vec<u8>| {
+            let had = buffer.len();
+            let more = (len - offset).min(had.max(1).next_multiple_of(STEP) as u64);
+            if more == 0 || !matches!(is_readable, Ok(true)) {
+                return false;
             }
-            Some(_) => Flaw::Corrupt,
-            None => Flaw::Unreadable,
+            buffer.resize(had + more as usize, 0);
+            let lost = salvage(disk, file, offset, &mut buffer[had..], STEP, Patience::Normal);
+            is_readable = lost.map(|lost| lost.is_empty());
+            (offset, sum) = (offset + more, checksum::extended(sum, &buffer[had..]));
+            disk.prefetch(file, offset);
+            true
+        };
+        let decoded = decode(&mut refill);
+        while refill(&mut Vec::new()) {}
+        let flaw = match is_readable? {
+            true if (len, sum) == (self.len, self.sum) => return Ok(Ok(decoded)),
+            true => Flaw::Corrupt,
+            false => Flaw::Unreadable,
         };
         self.limit = 0;
         Ok(Err(flaw))

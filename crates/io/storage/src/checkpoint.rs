@@ -169,8 +169,10 @@ impl Saved {
     ) -> Result<Saved<(Root, Space)>, OpenError> {
         let Saved { point, root, state, mut chain, losses, parts, format } =
             Saved::choose(disk, superblock, node)?;
-        let steps = chain.as_mut().map(|chain| chain.load(disk)).transpose()?;
-        let root = root.open(&steps.unwrap_or_default()).ok_or(OpenError::NoCheckpoint)?;
+        let root = match &mut chain {
+            Some(chain) => chain.load(disk, &root)?,
+            None => root.open().ok_or(OpenError::NoCheckpoint)?,
+        };
         Ok(Saved { point, root, state, chain, losses, parts, format })
     }
 
@@ -230,7 +232,7 @@ impl Saved {
         let (format, body) = intact(encoded).filter(|(format, _)| format.is_known())?;
         let body = format.upgraded(body, &format_12::CHECKPOINT).ok()?;
         let checkpoint: Saved = Saved { format, ..decode_exactly(&body).ok()? };
-        (checkpoint.point.is_valid() && checkpoint.root.clone().open(&[]).is_some())
+        (checkpoint.point.is_valid() && checkpoint.root.clone().open().is_some())
             .then_some(checkpoint)
     }
 }

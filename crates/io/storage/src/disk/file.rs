@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
+use std::num::NonZero;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -17,7 +18,7 @@ use twinsite_protocol::types::extent::BLOCK;
 use super::aio::Transfer;
 use super::health::Access;
 use super::queue::{Queue, READS_AT_ONCE};
-use super::{Disk, DiskError, FileId, FileKind, Health, ReadDisk, Wanted, batch};
+use super::{Disk, DiskError, FileId, FileKind, Health, ReadDisk, STEP, Wanted, batch};
 use crate::folder::LANE_PREFIX;
 
 /// The alignment in bytes that direct I/O requires of buffers, offsets and lengths.
@@ -285,8 +286,14 @@ impl ReadDisk for FileDisk {
 
     fn prefetch(&mut self, id: FileId, offset: u64) {
         if self.is_queued(id) {
-            self.queue.announce((id, offset));
+            return self.queue.announce((id, offset));
         }
+        // The kernel cuts a longer hint short.
+        const HINT: usize = 128 << 10;
+        _ = self.if_present(id, Access::Other, |file| {
+            let hint = |at| rustix::fs::fadvise(file, at, NonZero::new(HINT as u64), Advice::WillNeed);
+            Ok((offset..offset + STEP as u64).step_by(HINT).try_for_each(hint)?)
+        });
     }
 
     fn forget_cached(&mut self, id: FileId) {

@@ -36,7 +36,7 @@ pub trait ReadDisk {
         wanted.iter().map(read).collect()
     }
 
-    /// A hint that the block at `offset` will soon be read.
+    /// A hint that the block at `offset` will soon be read, or in a map the next [`STEP`] bytes.
     fn prefetch(&mut self, _file: FileId, _offset: u64) {}
 
     /// Has the next reads of a file show what a start would find. It must have no unsynced writes.

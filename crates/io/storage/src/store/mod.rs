@@ -73,7 +73,7 @@ use self::kept::{Request, Requests};
 use self::patches::Patches;
 pub use self::query::PendingRead;
 pub(crate) use self::root::Root;
-pub(crate) use self::saved::SavedRoot;
+pub(crate) use self::saved::{Refill, SavedRoot};
 pub(crate) use self::stacks::Pins;
 use self::stacks::{LayerId, Stacks};
 pub(crate) use self::steps::{Map as StoreMap, Sweep};
@@ -130,7 +130,7 @@ pub(crate) struct FrozenStore {
 
 impl Store {
     pub(crate) fn empty(shape: Shape) -> Store {
-        let (root, space) = SavedRoot::empty(shape).open(&[]).expect("the shape is valid");
+        let (root, space) = SavedRoot::empty(shape).open().expect("the shape is valid");
         Store::restore(root, space, None)
     }
 

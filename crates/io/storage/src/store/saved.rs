@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::allocator::{Allocator, Space};
 use super::bitmap::Bitmap;
 use super::buffer::Buffer;
-use super::heap::{Heap, HeapKind};
+use super::heap::{Address, Heap, HeapKind};
 use super::kept::Kept;
 use super::layer::{Layer, Marks};
 use super::leaf::{Entry, Leaf};
@@ -22,6 +22,9 @@ use super::steps::{Map, Step};
 use super::zone::Zone;
 use crate::geometry::Shape;
 use crate::ranges::Ranges;
+
+/// Appends more of a chain to a buffer, and returns whether there was any.
+pub(crate) type Refill<'a> = &'a mut dyn FnMut(&mut Vec<u8>) -> bool;
 
 /// Its layers, dropped leaves and bitmaps are empty unless the root [is small](Root::is_small).
 #[derive(Clone, Serialize, Deserialize)]
@@ -94,8 +97,13 @@ impl SavedRoot {
         }
     }
 
-    /// Applies the steps of its chain, if it has one. Returns `None` if anything is invalid.
-    pub(crate) fn open(mut self, steps: &[u8]) -> Option<(Root, Space)> {
+    /// Returns `None` if anything is invalid.
+    pub(crate) fn open(self) -> Option<(Root, Space)> {
+        self.open_with(0, &mut |_| false)
+    }
+
+    /// The same after the steps of its chain, which has `len` bytes.
+    pub(crate) fn open_with(mut self, len: usize, refill: Refill) -> Option<(Root, Space)> {
         let shape = self.index.shape;
         (shape.is_valid() && self.data.shape == shape).then_some(())?;
         let mut layers = BTreeMap::<LayerId, LoadingLayer>::new();
@@ -104,7 +112,7 @@ impl SavedRoot {
             layer.marks = Marks { zeros, lost, overlays };
             leaves.into_iter().for_each(|leaf| layer.zone(leaf.first(), shape).base.push(leaf));
         }
-        self.replay(steps, &mut layers)?;
+        self.replay(len, refill, &mut layers)?;
         let SavedRoot { stacks, to_free, data, index, leaks, kept, .. } = self;
         (data.is_valid(HeapKind::Data) && index.is_valid(HeapKind::Index)).then_some(())?;
         let space = Space { data: Allocator::new(data), index: Allocator::new(index) };
@@ -127,21 +135,35 @@ impl SavedRoot {
 
     fn replay(
         &mut self,
-        mut steps: &[u8],
+        len: usize,
+        refill: Refill,
         layers: &mut BTreeMap<LayerId, LoadingLayer>,
     ) -> Option<()> {
         // Every segment has a step of its own somewhere.
-        let (shape, segments_max) = (self.index.shape, steps.len());
+        let (shape, segments_max) = (self.index.shape, len);
         let (mut layer, mut heap, mut next_segment) = (None, &mut self.data, 0usize);
+        let mut next_block = 0u64;
         let change = |heap: &mut Bitmap, segment: usize, change: &dyn Fn(Mask) -> Mask| {
             (segment < segments_max).then(|| {
                 heap.used.resize(heap.used.len().max(segment + 1), Mask::default());
                 heap.used[segment] = change(heap.used[segment]);
             })
         };
-        while !steps.is_empty() {
+        let mut buffer = Vec::new();
+        let mut steps = &buffer[..];
+        loop {
             let step;
-            (step, steps) = postcard::take_from_bytes(steps).ok()?;
+            (step, steps) = match postcard::take_from_bytes(steps) {
+                Err(postcard::Error::DeserializeUnexpectedEnd) => {
+                    let used = buffer.len() - steps.len();
+                    buffer.drain(..used);
+                    if !refill(&mut buffer) {
+                        return buffer.is_empty().then_some(());
+                    }
+                    (Step::Nothing, &buffer[..])
+                }
+                other => other.ok()?,
+            };
             match step {
                 Step::Nothing => {}
                 Step::Layer(id, zeros, lost, overlays) => {
@@ -170,18 +192,21 @@ impl SavedRoot {
                 Step::EmptyBuffer(start) => layer.as_mut()?.zone(start, shape).buffer = Vec::new(),
                 Step::KeepToFree(count) => self.to_free.truncate(count),
                 Step::AddToFree(leaf) => self.to_free.push(leaf),
-                Step::Heap(HeapKind::Data) => (heap, next_segment) = (&mut self.data, 0),
-                Step::Heap(HeapKind::Index) => (heap, next_segment) = (&mut self.index, 0),
+                Step::Heap(HeapKind::Data) => (heap, next_segment, next_block) = (&mut self.data, 0, 0),
+                Step::Heap(HeapKind::Index) => (heap, next_segment, next_block) = (&mut self.index, 0, 0),
                 Step::Flip(skip, blocks) => {
                     let segment = next_segment.checked_add(skip)?;
                     change(heap, segment, &|used| used ^ blocks)?;
                     next_segment = segment + 1;
                 }
                 Step::Take(segment, blocks) => change(heap, segment, &|used| used | blocks)?,
-                Step::Free(address) => _ = heap.release(address),
+                Step::Free(skip, count) => {
+                    let first = next_block.checked_add(skip)?;
+                    next_block = first.checked_add(count.into())?;
+                    (first..next_block).for_each(|block| _ = heap.release(Address(block)));
+                }
             }
         }
-        Some(())
     }
 }
 

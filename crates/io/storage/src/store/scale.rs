@@ -7,7 +7,12 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use twinsite_protocol::types::extent::{BLOCK, Content, Piece};
-use twinsite_protocol::types::ids::{GroupId, VolumeId};
+use twinsite_protocol::log::{Entry, Write};
+use twinsite_protocol::node::{DurableState, Record, Step};
+use twinsite_protocol::types::ids::{GatewayId, GroupId, Incarnation, Lane, NodeId, ShardIndex, Site, VolumeId};
+use twinsite_protocol::types::layout::{Layout, Placement, Resume, WhenStale};
+use twinsite_protocol::types::position::{Fingerprint, Origin, RequestId};
+use twinsite_protocol::types::scrub::DEFAULT_PERIOD;
 use twinsite_protocol::types::store::{Change, ImageId};
 
 use super::allocator::Allocator;
@@ -21,8 +26,8 @@ use super::tests::{WithoutData, encoded};
 use super::zone::Zone;
 use super::{Root, SavedRoot, Space, Store};
 use crate::chain::Chain;
-use crate::checksum;
-use crate::disk::FileDisk;
+use crate::{Checkpoint, Recovered, checksum, lane_folder, recover};
+use crate::disk::{Disk, FileDisk};
 use crate::geometry::Geometry;
 
 /// Pages that are split as they fill are about two thirds full.
@@ -50,12 +55,12 @@ fn scattered(blocks: u64) -> Vec<Mask> {
     (0..blocks / 224).map(mask).collect()
 }
 
-fn made_up(leaves: u64) -> (Root, Space) {
+fn made_up(leaves: u64, group: GroupId) -> (Root, Space) {
     let shape = Geometry::PRODUCTION.store;
-    let (mut root, _) = SavedRoot::empty(shape).open(&[]).unwrap();
+    let (mut root, _) = SavedRoot::empty(shape).open().unwrap();
     for (first, volume) in (0..leaves).step_by(VOLUME_LEAVES as usize).zip(0..) {
         let id = Arc::make_mut(&mut root.stacks)
-            .begin_image(ImageId { group: GroupId(0), volume: VolumeId(volume) });
+            .begin_image(ImageId { group, volume: VolumeId(volume) });
         let leaves = Vec::from_iter((first..leaves.min(first + VOLUME_LEAVES)).map(leaf));
         let zone =
             |base: &[Leaf]| Zone { base: base.to_vec().into(), ..Zone::new(base[0].first()) };
@@ -81,15 +86,19 @@ fn a_checkpoint_writes_a_fraction_of_the_map_and_memory_stays_in_its_budget() {
     assert!(peak <= 100 * gigabytes / 1000 + 56);
 
     let began = Instant::now();
-    let steps = chain.load(disk).unwrap();
-    let (root, space) = SavedRoot::without_map(&store.root).open(&steps).unwrap();
+    let mut loaded = None;
+    let memory = allocation_counter::measure(|| {
+        loaded = chain.load(disk, &SavedRoot::without_map(&store.root)).ok();
+    });
+    let (root, space) = loaded.unwrap();
+    assert!(memory.bytes_max >> 20 <= 110 * gigabytes / 1000 + 56, "{memory:?}");
     println!("the chain is loaded in {:.2?}", began.elapsed());
     let saved = Map { root: &store.root, space: store.space.as_ref().unwrap() };
     assert!(encoded(Map { root: &root, space: &space }) == encoded(saved));
 }
 
 fn write_to(disk: &mut FileDisk, leaves: u64) -> (Store, Chain) {
-    let ((root, space), began) = (made_up(leaves), Instant::now());
+    let ((root, space), began) = (made_up(leaves, GroupId(0)), Instant::now());
     let mut chain = Chain::save(disk, None, &root, Map { root: &root, space: &space }).unwrap();
     println!("the whole map: twice {} MB in {:.2?}", chain.len / 1_000_000, began.elapsed());
     let mut store = Store::restore(root, space, None);
@@ -112,4 +121,70 @@ fn write_to(disk: &mut FileDisk, leaves: u64) -> (Store, Chain) {
         chain = next;
     }
     (store, chain)
+}
+
+/// A survivor's state, in which one block in 73 of 1 TiB volumes is dirty. That is 11 TB of 800.
+fn with_dirty_map(node: NodeId, group: GroupId, volumes: u64) -> DurableState {
+    const BLOCKS: u64 = (1 << 40) / BLOCK;
+    let absent = NodeId(9999);
+    let placement = |(node, site)| Placement { shard: ShardIndex(0), site, node };
+    let layout = Layout {
+        group,
+        key: Default::default(),
+        revision: 1,
+        prefer: Site::A,
+        when_stale: WhenStale::Forward,
+        resume: Resume::Auto,
+        placements: [(node, Site::A), (absent, Site::B)].map(placement).into(),
+        vacating: Vec::new(),
+        founded: false,
+        volumes: Vec::new(),
+        deleted_volumes: Vec::new(),
+        given_up_volumes: Vec::new(),
+        fences: Vec::new(),
+        verify: 0,
+        scrub_period: DEFAULT_PERIOD,
+        resync: Default::default(),
+    };
+    let mut state = DurableState::default();
+    state.apply(&Record::Layout(node, Box::new(layout)), &mut Vec::new());
+    state.apply(&Record::Step(group, Step::Omit([absent].into())), &mut Vec::new());
+    let mut commit = |entry| {
+        state.apply(&Record::Step(group, Step::Append(entry)), &mut Vec::new());
+        let end = state.log_end(group).unwrap();
+        state.apply(&Record::Step(group, Step::Commit(end)), &mut Vec::new());
+    };
+    for volume in (0..volumes).map(VolumeId) {
+        commit(Entry::Resize { volume, size: BLOCKS * BLOCK });
+        for block in (0..BLOCKS).step_by(1 << 16) {
+            let (gateway, incarnation, fingerprint) = (GatewayId(0), Incarnation(1), Fingerprint(0));
+            let id = RequestId(1 + volume.0 * BLOCKS + block);
+            let origin = Origin { gateway, incarnation, id, low_water: id, fingerprint };
+            let piece = Piece { offset: block * BLOCK, content: Content::Zero(900 * BLOCK) }.into();
+            let token = Default::default();
+            commit(Entry::Write(Write { origin, volume, token, piece, first: true, place: None }));
+        }
+    }
+    state
+}
+
+#[test]
+#[ignore = "not a test: scripts/bench-large-store runs it on each lane of an empty node that is stopped"]
+fn make_up_a_lane() {
+    let setting = |name| std::env::var(name).unwrap();
+    let [gigabytes, node, lane] =
+        ["STORE_GB", "STORE_NODE", "STORE_LANE"].map(|it| setting(it).parse::<u64>().unwrap());
+    let (group, lane) = (GroupId((1 + (node << 8) + lane).into()), Lane(lane as u8));
+    let node = NodeId(node).with_lane(lane);
+    let disk = &mut FileDisk::new(&lane_folder(setting("STORE_DIR").as_ref(), lane));
+    let geometry = Geometry::PRODUCTION.with_journal_bytes(1 << 20);
+    let Recovered { mut journal, last, .. } = recover(disk, geometry, node, 0).unwrap();
+    let (root, space) = made_up(gigabytes * 1_000_000_000 / BLOCK / ENTRIES, group);
+    for (file, last_block) in space.short_files(&root, disk).unwrap() {
+        disk.write_at(file, last_block, &[0; BLOCK as usize]).unwrap();
+        disk.sync(file).unwrap();
+    }
+    let state = with_dirty_map(node, group, gigabytes.div_ceil(1100)).encode();
+    let store = &mut Store::restore(root, space, None);
+    Checkpoint::begin(&mut journal, store, last, state).save(disk).unwrap();
 }

@@ -47,7 +47,8 @@ pub(super) enum Step {
     EmptyBuffer(u64),
     /// Marks blocks of a segment in the selected heap as used.
     Take(usize, Mask),
-    Free(Address),
+    /// Skips so many blocks of the selected heap since the last that were freed, and frees the next few.
+    Free(u64, u8),
     /// Gives the first layer's contents to the second, in place of its own. The first has the lower id,
     /// so a sweep has either finished it or not begun the second.
     MoveLayer(LayerId, LayerId),
@@ -94,7 +95,7 @@ impl Map<'_> {
             let changes = self.space.of(kind).changes();
             steps.push(Step::Heap(kind));
             changes.taken.iter().for_each(|(at, blocks)| steps.push(Step::Take(*at, *blocks)));
-            changes.freed.iter().for_each(|(address, _)| steps.push(Step::Free(*address)));
+            steps.free(changes.freed.iter().map(|(Address(block), _)| *block).collect());
         }
         encoded
     }
@@ -200,6 +201,16 @@ impl Encoder<'_> {
         }
     }
 
+    fn free(&mut self, mut blocks: Vec<u64>) {
+        blocks.sort_unstable();
+        blocks.dedup();
+        let (runs, mut next) = (blocks.chunk_by(|one, next| one + 1 == *next), 0);
+        for run in runs.flat_map(|run| run.chunks(u8::MAX.into())) {
+            self.push(Step::Free(run[0] - next, run.len() as u8));
+            next = run[0] + run.len() as u64;
+        }
+    }
+
     fn dropped_leaves(&mut self, old: &[Leaf], new: &[Leaf]) {
         let kept = old.iter().zip(new).take_while(|(old, new)| old == new).count();
         self.push(Step::KeepToFree(kept));
@@ -210,4 +221,11 @@ impl Encoder<'_> {
 #[test]
 fn the_format_is_pinned() {
     twinsite_formats::pin_stored::<Step>("node-map-step");
+}
+
+#[test]
+fn a_deleted_volume_takes_a_few_bytes_for_each_megabyte() {
+    let mut encoded = Vec::new();
+    Encoder(&mut encoded).free((1 << 31..).take(256_000).collect());
+    assert!(encoded.len() < 4000, "{} bytes", encoded.len());
 }

@@ -297,7 +297,7 @@ fn no_tier_gives_stale_data_or_leaks_a_block_whichever_pages_fail() {
             }
             let root = &node.store.root;
             if let Some(mut chain) = node.store.chain {
-                let loaded = SavedRoot::without_map(root).open(&chain.load(disk).unwrap());
+                let loaded = chain.load(disk, &SavedRoot::without_map(root));
                 let (loaded, space) = loaded.unwrap();
                 let saved = Map { root, space: node.store.space.as_ref().unwrap() };
                 assert!(encoded(Map { root: &loaded, space: &space }) == encoded(saved), "{seed}");
