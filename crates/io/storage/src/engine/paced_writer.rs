@@ -80,7 +80,7 @@ impl<'a> PacedWriter<'a> {
         disk: &'a mut FileDisk,
         backpressure: &'a CheckpointBackpressure,
     ) -> PacedWriter<'a> {
-        PacedWriter { disk, pace: Pace::new(backpressure), queued: 0, files: BTreeSet::new() }
+        PacedWriter { disk, pace: Pace::new(backpressure, Instant::now()), queued: 0, files: BTreeSet::new() }
     }
 }
 

@@ -148,7 +148,7 @@ fn with_dirty_map(node: NodeId, group: GroupId, volumes: u64) -> DurableState {
     };
     let mut state = DurableState::default();
     state.apply(&Record::Layout(node, Box::new(layout)), &mut Vec::new());
-    state.apply(&Record::Step(group, Step::Omit([absent].into())), &mut Vec::new());
+    state.apply(&Record::Step(group, Step::Omit(vec![absent].into())), &mut Vec::new());
     let mut commit = |entry| {
         state.apply(&Record::Step(group, Step::Append(entry)), &mut Vec::new());
         let end = state.log_end(group).unwrap();
