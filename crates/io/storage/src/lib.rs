@@ -27,6 +27,7 @@ mod format;
 pub mod format_12;
 mod geometry;
 mod journal;
+mod loan;
 mod marker;
 mod owner;
 mod parts;

@@ -10,6 +10,7 @@ mod folder;
 mod forgery;
 mod journal;
 mod kept;
+mod large_writes;
 mod lone_copy;
 mod model;
 mod parts;
