@@ -123,8 +123,8 @@ fn write_to(disk: &mut FileDisk, leaves: u64) -> (Store, Chain) {
     (store, chain)
 }
 
-/// A survivor's state, in which one block in 73 of 1 TiB volumes is dirty. That is 11 TB of 800.
-fn with_dirty_map(node: NodeId, group: GroupId, volumes: u64) -> DurableState {
+/// Adds a survivor's copy, in which one block in 73 of 1 TiB volumes is dirty. That is 11 TB of 800.
+fn add_dirty_map(state: &mut DurableState, node: NodeId, group: GroupId, volumes: u64) {
     const BLOCKS: u64 = (1 << 40) / BLOCK;
     let absent = NodeId(9999);
     let placement = |(node, site)| Placement { shard: ShardIndex(0), site, node };
@@ -146,7 +146,6 @@ fn with_dirty_map(node: NodeId, group: GroupId, volumes: u64) -> DurableState {
         scrub_period: DEFAULT_PERIOD,
         resync: Default::default(),
     };
-    let mut state = DurableState::default();
     state.apply(&Record::Layout(node, Box::new(layout)), &mut Vec::new());
     state.apply(&Record::Step(group, Step::Omit(vec![absent].into())), &mut Vec::new());
     let mut commit = |entry| {
@@ -165,7 +164,6 @@ fn with_dirty_map(node: NodeId, group: GroupId, volumes: u64) -> DurableState {
             commit(Entry::Write(Write { origin, volume, token, piece, first: true, place: None }));
         }
     }
-    state
 }
 
 #[test]
@@ -178,13 +176,13 @@ fn make_up_a_lane() {
     let node = NodeId(node).with_lane(lane);
     let disk = &mut FileDisk::new(&lane_folder(setting("STORE_DIR").as_ref(), lane));
     let geometry = Geometry::PRODUCTION.with_journal_bytes(1 << 20);
-    let Recovered { mut journal, last, .. } = recover(disk, geometry, node, 0).unwrap();
+    let Recovered { mut durable_state, mut journal, last, .. } = recover(disk, geometry, node, 0).unwrap();
     let (root, space) = made_up(gigabytes * 1_000_000_000 / BLOCK / ENTRIES, group);
     for (file, last_block) in space.short_files(&root, disk).unwrap() {
         disk.write_at(file, last_block, &[0; BLOCK as usize]).unwrap();
         disk.sync(file).unwrap();
     }
-    let state = with_dirty_map(node, group, gigabytes.div_ceil(1100)).encode();
+    add_dirty_map(&mut durable_state, node, group, gigabytes.div_ceil(1100));
     let store = &mut Store::restore(root, space, None);
-    Checkpoint::begin(&mut journal, store, last, state).save(disk).unwrap();
+    Checkpoint::begin(&mut journal, store, last, durable_state.encode()).save(disk).unwrap();
 }
