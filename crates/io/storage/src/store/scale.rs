@@ -182,7 +182,9 @@ fn make_up_a_lane() {
         disk.write_at(file, last_block, &[0; BLOCK as usize]).unwrap();
         disk.sync(file).unwrap();
     }
-    add_dirty_map(&mut durable_state, node, group, gigabytes.div_ceil(1100));
+    if setting("STORE_DIRTY") == "yes" {
+        add_dirty_map(&mut durable_state, node, group, gigabytes.div_ceil(1100));
+    }
     let store = &mut Store::restore(root, space, None);
     Checkpoint::begin(&mut journal, store, last, durable_state.encode()).save(disk).unwrap();
 }
