@@ -91,7 +91,7 @@ fn a_checkpoint_writes_a_fraction_of_the_map_and_memory_stays_in_its_budget() {
         loaded = chain.load(disk, &SavedRoot::without_map(&store.root)).ok();
     });
     let (root, space) = loaded.unwrap();
-    assert!(memory.bytes_max >> 20 <= 110 * gigabytes / 1000 + 56, "{memory:?}");
+    assert!(memory.bytes_max >> 20 <= 150 * gigabytes / 1000 + 16, "{memory:?}");
     println!("the chain is loaded in {:.2?}", began.elapsed());
     let saved = Map { root: &store.root, space: store.space.as_ref().unwrap() };
     assert!(encoded(Map { root: &root, space: &space }) == encoded(saved));
