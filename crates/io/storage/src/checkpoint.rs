@@ -25,7 +25,6 @@ use crate::error::OpenError;
 use crate::format::Format;
 use crate::format_12;
 use crate::journal::{Journal, ReplayPoint, Superblock};
-use crate::loan::Settlement;
 use crate::parts::{FiledParts, PartTable};
 use crate::store::{FrozenStore, NewRoot, Root, SavedRoot, Space, Store};
 
@@ -72,8 +71,7 @@ impl Checkpoint {
         Checkpoint::new(journal.begin_checkpoint(lsn), store.begin_checkpoint(), state)
     }
 
-    pub(crate) fn new((point, settlement): (ReplayPoint, Settlement), mut frozen: FrozenStore, state: EncodedState) -> Checkpoint {
-        frozen.settlement = settlement;
+    pub(crate) fn new(point: ReplayPoint, frozen: FrozenStore, state: EncodedState) -> Checkpoint {
         Checkpoint {
             point,
             frozen,
@@ -136,12 +134,7 @@ impl Checkpoint {
         disk: &mut impl Disk,
     ) -> Result<(), DiskError> {
         self.finish_store(store);
-        journal.finish_checkpoint(disk, self.lent())
-    }
-
-    /// The segments that the journal may use once it has finished the checkpoint.
-    pub(crate) fn lent(&self) -> Vec<usize> {
-        self.frozen.lent.clone()
+        journal.finish_checkpoint(disk)
     }
 
     pub(crate) fn finish_store(&mut self, store: &mut Store) {

@@ -5,8 +5,6 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::extent::{BLOCK, Piece, SECTOR};
 
-use crate::disk::FileId;
-
 /// The sizes of the journal and the store. The journal's may change at any start, while the store's
 /// are fixed when a folder is formatted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,16 +93,6 @@ impl Geometry {
         (self.journal_bytes / BLOCK) as usize * self.store.leaf_entries / 8
     }
 
-    /// The length from which a write's data may be [placed](crate::loan): 16 KiB in production.
-    pub(crate) fn placed_write_bytes(&self) -> u64 {
-        self.batch_bytes.div_ceil(64)
-    }
-
-    /// How much of such data a batch needs for that. It has so much only if the disk is the limit.
-    pub(crate) fn placed_batch_bytes(&self) -> u64 {
-        self.batch_bytes.div_ceil(4)
-    }
-
     pub(crate) fn is_valid(&self) -> bool {
         (SECTOR..=1 << 20).contains(&self.journal_align)
             && self.journal_align.is_multiple_of(SECTOR)
@@ -127,11 +115,6 @@ impl Shape {
 
     pub(crate) fn file_blocks(&self) -> u64 {
         self.segment_blocks * u64::from(self.segments_per_file)
-    }
-
-    /// Which of a heap's files holds a block, and where.
-    pub(crate) fn locate(&self, file: fn(u32) -> FileId, block: u64) -> (FileId, u64) {
-        (file((block / self.file_blocks()) as u32), block % self.file_blocks() * BLOCK)
     }
 
     /// The bytes that the entries of a full page take.

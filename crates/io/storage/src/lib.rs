@@ -27,7 +27,6 @@ mod format;
 pub mod format_12;
 mod geometry;
 mod journal;
-mod loan;
 mod marker;
 mod owner;
 mod parts;

@@ -41,7 +41,6 @@ use crate::error::{OpenError, Senseless};
 use crate::format::Format;
 use crate::geometry::Geometry;
 use crate::journal::{Journal, Replay, ReplayPoint, Superblock};
-use crate::loan::Settlement;
 use crate::owner::Owner;
 use crate::store::Store;
 use crate::{format_12, marker};
@@ -153,7 +152,7 @@ pub fn recover_as<L: Fold>(
         Journal::reserve(disk, geometry)?;
         let mut store = Store::empty(geometry.store);
         let point = ReplayPoint::first(geometry, node, seed);
-        open_incarnation(disk, point, &mut store, &L::default(), BTreeSet::new(), Vec::new()).map(drop)
+        open_incarnation(disk, point, &mut store, &L::default(), BTreeSet::new()).map(drop)
     })?;
     recover_marked(disk, geometry, node, seed, marked).map_err(|error| match error {
         // The caller would start with an empty disk, and an upgrade does this to every copy at once.
@@ -186,7 +185,6 @@ fn recover_marked<L: Fold>(
         state = upgraded.into();
     }
     let mut durable_state = L::decode(EncodedState { rest: state, parts }).map_err(undecodable)?;
-    let shape = root.shape();
     let short_files = space.short_files(&root, disk)?;
     let mut store = Store::restore(root, space, chain);
     store.filed_parts = Arc::new(filed_parts);
@@ -227,9 +225,8 @@ fn recover_marked<L: Fold>(
         disk.write_at(file, last_block, &[0; BLOCK as usize])?;
         disk.sync(file)?;
     }
-    let point = point.next_incarnation(Geometry { store: shape, ..geometry }, last, seed);
-    let lent = replay.segments.into_iter().collect();
-    let losses = open_incarnation(disk, point, &mut store, &durable_state, losses, lent)?;
+    let point = point.next_incarnation(geometry, last, seed);
+    let losses = open_incarnation(disk, point, &mut store, &durable_state, losses)?;
     if may_give_up {
         // Starting the journal makes this durable.
         disk.remove(FileId::GiveUpJournal)?;
@@ -261,10 +258,8 @@ fn open_incarnation(
     store: &mut Store,
     durable_state: &impl Fold,
     earlier_losses: BTreeSet<GroupId>,
-    lent: Vec<usize>,
 ) -> Result<Vec<GroupId>, DiskError> {
-    let journal = (point, Settlement::new([], lent, 0));
-    let mut checkpoint = Checkpoint::new(journal, store.begin_checkpoint(), durable_state.encode());
+    let mut checkpoint = Checkpoint::new(point, store.begin_checkpoint(), durable_state.encode());
     checkpoint.losses = earlier_losses;
     checkpoint.save(disk)?;
     checkpoint.finish_store(store);

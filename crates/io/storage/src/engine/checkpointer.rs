@@ -16,7 +16,6 @@ use crate::checkpoint::Checkpoint;
 use crate::disk::DiskError;
 use crate::file_scrub::{FileScrub, SavedFiles};
 use crate::journal::ReplayPoint;
-use crate::loan::Settlement;
 use crate::store::{FrozenStore, Store};
 
 /// How often the thread checks whether a checkpoint or a hole punch is due.
@@ -46,7 +45,7 @@ const REST_BETWEEN_LAPS: Duration = Duration::from_secs(60);
 pub(super) struct Checkpointer {
     pub(super) store: Arc<Mutex<Store>>,
     pub(super) frozen: Receiver<(FrozenStore, Unencoded)>,
-    pub(super) points: Receiver<(ReplayPoint, Settlement)>,
+    pub(super) points: Receiver<ReplayPoint>,
     pub(super) journal: Sender<JournalJob>,
     pub(super) ballast: Ballast,
 }
@@ -126,7 +125,7 @@ impl Checkpointer {
         let flushed = lock(&self.store).take_flushed();
         drop(flushed);
         frozen.learn_of_damage(&lock(&self.store));
-        let data_bytes = frozen.data_bytes().saturating_sub(point.1.placed_bytes()) as f64;
+        let data_bytes = frozen.data_bytes() as f64;
         context.backpressure.start((data_bytes * (1.0 + *overhead)) as u64);
         while lock(&self.store).has_stale_reads() {
             if context.is_stopped() {
@@ -142,7 +141,7 @@ impl Checkpointer {
         context.report_losses(checkpoint.losses());
         // Update the store first, because the journal may request the next checkpoint at once.
         checkpoint.finish_store(&mut lock(&self.store));
-        self.journal.send(JournalJob::FinishCheckpoint(checkpoint.lent())).ok();
+        self.journal.send(JournalJob::FinishCheckpoint).ok();
         Ok(())
     }
 }
@@ -183,10 +182,10 @@ mod tests {
         let begin = |byte| {
             let mut store = lock(&store);
             store.apply(Change::Write { volume, piece: piece(byte).into() });
-            to_points.send((ReplayPoint::first(Geometry::TINY, NodeId(0), 0), Settlement::default())).unwrap();
+            to_points.send(ReplayPoint::first(Geometry::TINY, NodeId(0), 0)).unwrap();
             to_saver.send((store.begin_checkpoint(), Unencoded::new(Default::default))).unwrap();
         };
-        let is_finish = |job| matches!(job, JournalJob::FinishCheckpoint(_));
+        let is_finish = |job| matches!(job, JournalJob::FinishCheckpoint);
         begin(1);
         assert!(jobs.iter().any(is_finish));
         let pending = lock(&store).read(Query::Read { volume, extents, budget: u64::MAX });

@@ -17,7 +17,6 @@ use super::lock;
 use super::threads::{Context, Threads};
 use crate::disk::DiskError;
 use crate::journal::{Batch, Journal, ReplayPoint};
-use crate::loan::Settlement;
 
 /// How long the thread sleeps before it checks again, when the checkpoint is too far behind.
 const HOLD_BACK: Duration = Duration::from_micros(500);
@@ -37,8 +36,7 @@ pub(super) enum JournalJob {
     Write,
     WantCheckpoint,
     BeginCheckpoint(Lsn),
-    /// With the segments that it lends.
-    FinishCheckpoint(Vec<usize>),
+    FinishCheckpoint,
     Stop,
 }
 
@@ -70,7 +68,7 @@ impl JournalHandle {
     pub(super) fn start(
         threads: &mut Threads,
         journal: Journal,
-        points: Sender<(ReplayPoint, Settlement)>,
+        points: Sender<ReplayPoint>,
     ) -> Result<JournalHandle, DiskError> {
         let ((jobs, queued_jobs), (to_thread, records)) = (channel(), channel());
         let (reported, seal_at) = (Lsn(0), Instant::now() + IDLE);
@@ -124,7 +122,7 @@ impl JournalHandle {
 fn run(
     writer: &Mutex<JournalWriter>,
     jobs: &Receiver<JournalJob>,
-    points: &Sender<(ReplayPoint, Settlement)>,
+    points: &Sender<ReplayPoint>,
     mut context: Context,
 ) -> Result<(), DiskError> {
     twinsite_busy_poll::wake_promptly();
@@ -138,7 +136,7 @@ fn run(
                 JournalJob::Write => {}
                 JournalJob::WantCheckpoint => journal.want_checkpoint(),
                 JournalJob::BeginCheckpoint(lsn) => _ = points.send(journal.begin_checkpoint(lsn)),
-                JournalJob::FinishCheckpoint(lent) => journal.finish_checkpoint(&mut context.disk, lent)?,
+                JournalJob::FinishCheckpoint => journal.finish_checkpoint(&mut context.disk)?,
                 JournalJob::Stop => return Ok(()),
             }
         }

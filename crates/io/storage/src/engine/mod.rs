@@ -141,7 +141,7 @@ impl Engine {
 
         threads.context().disk.await_earlier_writes()?;
         let seed = RandomState::new().hash_one(options.node);
-        let Recovered { durable_state, last, damaged, losses, mut journal, store } =
+        let Recovered { durable_state, last, damaged, losses, journal, store } =
             recover(&mut threads.context().disk, geometry, options.node, seed)?;
         // The ring may have been larger, and recovery has made all of that one obsolete.
         threads.context().disk.shorten(FileId::Ring, Journal::file_len(geometry))?;
@@ -154,10 +154,6 @@ impl Engine {
             );
         }
 
-        // In memory the node writes its journal itself, and must not wait for new pages.
-        if !threads.context().disk.is_in_memory() {
-            journal.place_large_writes();
-        }
         let (to_points, points) = channel();
         let journal = JournalHandle::start(&mut threads, journal, to_points)?;
         let (store, (to_saver, frozen)) = (Arc::new(Mutex::new(store)), channel());

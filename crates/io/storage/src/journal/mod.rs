@@ -14,30 +14,26 @@
 
 mod end;
 mod format;
-mod placing;
 mod replay;
 mod superblock;
 
 use std::collections::VecDeque;
 
 use aligned_vec::{AVec, ConstAlign};
-use bytes::Bytes;
 use postcard::ser_flavors::Flavor;
 use serde::Serialize;
 use twinsite_protocol::node::Record;
-use twinsite_protocol::types::extent::{BLOCK, Content, Piece};
+use twinsite_protocol::types::extent::Piece;
 use twinsite_protocol::types::ids::Lsn;
 
 use self::end::End;
 pub(crate) use self::format::ReplayPoint;
 use self::format::{Cursor, HEADER_LEN, Header, Incarnation, JournalFile, LENGTH_LEN};
-use self::placing::{Borrower, Placement};
 pub(crate) use self::replay::Replay;
 use self::superblock::SUPERBLOCK_LEN;
 pub(crate) use self::superblock::Superblock;
 use crate::disk::{DIRECT_ALIGN, Disk, DiskError, FileId};
 use crate::geometry::Geometry;
-use crate::loan::Settlement;
 
 /// A buffer that is aligned for direct I/O, so that it can be written without a copy.
 type Buffer = AVec<u8, ConstAlign<DIRECT_ALIGN>>;
@@ -74,7 +70,6 @@ pub struct Journal {
     checkpoint: Progress,
     /// The buffers of earlier batches, kept for the next.
     spares: Vec<Buffer>,
-    borrower: Option<Borrower>,
 }
 
 /// A batch that is still taking records.
@@ -83,10 +78,6 @@ struct OpenBatch {
     bytes: Buffer,
     last: Lsn,
     replay_cost: u64,
-    /// The data that may be placed, each with its offset in the body.
-    large: Vec<(usize, Bytes)>,
-    /// Such data of the record that is being encoded.
-    awaited: Option<Bytes>,
 }
 
 /// How far the next checkpoint has come: not needed, needed, requested from the node, or being
@@ -106,7 +97,6 @@ pub struct Batch {
     cursor: Cursor,
     bytes: Buffer,
     last: Lsn,
-    placement: Placement,
     /// Whether the batch holds no record.
     is_seal: bool,
     left_alone: Lsn,
@@ -146,13 +136,7 @@ impl Journal {
             unsealed: false,
             checkpoint: Progress::Idle,
             spares: Vec::new(),
-            borrower: None,
         })
-    }
-
-    /// From now on, streams of large writes go straight to the store's files, where checkpoints adopt them.
-    pub fn place_large_writes(&mut self) {
-        self.borrower.get_or_insert_with(|| Borrower::new(self.incarnation.geometry));
     }
 
     pub fn append(&mut self, lsn: Lsn, record: &Record) {
@@ -178,16 +162,6 @@ impl Journal {
             self.open_batch();
         }
         let batch = self.queue.back_mut().expect("a draft is open");
-        batch.awaited = match write {
-            Some(Piece { offset, content: Content::Data(data) })
-                if self.borrower.is_some()
-                    && data.len() as u64 >= self.incarnation.geometry.placed_write_bytes()
-                    && (offset | data.len() as u64).is_multiple_of(BLOCK) =>
-            {
-                Some(data.clone())
-            }
-            _ => None,
-        };
         batch.push(lsn, record);
         batch.replay_cost += write.map_or(0, |write| self.incarnation.geometry.replay_cost(write));
         if !lazy || batch.bytes.len() >= batch_bytes {
@@ -218,14 +192,7 @@ impl Journal {
 
     pub fn next_batch(&mut self) -> Option<Batch> {
         let place = self.next_place()?;
-        let OpenBatch { mut bytes, last, mut replay_cost, large, .. } = self.queue.pop_front()?;
-        let placed = self.borrower.as_mut().and_then(|it| it.place(&bytes[HEADER_LEN..], large, last));
-        let placement = placed.map_or_else(Placement::default, |(shorter, placement)| {
-            replay_cost += (bytes.len() - HEADER_LEN - shorter.len()) as u64;
-            bytes.truncate(HEADER_LEN);
-            bytes.extend_from_slice(&shorter);
-            placement
-        });
+        let OpenBatch { mut bytes, last, replay_cost } = self.queue.pop_front()?;
         let body = &bytes[HEADER_LEN..];
         let (body_len, body_sum) = (body.len() as u64, self.incarnation.checksum(body));
         let header = Header { cursor: self.head, after: self.durable, body_len, body_sum };
@@ -238,7 +205,6 @@ impl Journal {
             cursor: self.head,
             bytes,
             last,
-            placement,
             is_seal: last == self.durable,
             left_alone: self.left_alone,
             leaves_alone: self.left_alone > self.durable,
@@ -294,7 +260,7 @@ impl Journal {
         due
     }
 
-    pub(crate) fn begin_checkpoint(&mut self, lsn: Lsn) -> (ReplayPoint, Settlement) {
+    pub(crate) fn begin_checkpoint(&mut self, lsn: Lsn) -> ReplayPoint {
         assert!(lsn <= self.durable, "a checkpoint covers only durable records");
         assert!(!matches!(self.checkpoint, Progress::Saving { .. }), "one checkpoint at a time");
         let covered = self.history.partition_point(|(last, ..)| *last <= lsn);
@@ -304,18 +270,15 @@ impl Journal {
         self.checkpoint = Progress::Saving { tail, replay_cost };
         self.point =
             ReplayPoint { cursor: tail, lsn, sequence: self.point.sequence + 1, ..self.point };
-        (self.point, self.borrower.as_mut().map(|it| it.settle(lsn)).unwrap_or_default())
+        self.point
     }
 
-    pub(crate) fn finish_checkpoint(&mut self, disk: &mut impl Disk, lent: Vec<usize>) -> Result<(), DiskError> {
+    pub(crate) fn finish_checkpoint(&mut self, disk: &mut impl Disk) -> Result<(), DiskError> {
         let Progress::Saving { tail, replay_cost } = self.checkpoint else {
             panic!("no checkpoint has begun")
         };
         if tail.spill > self.tail.spill {
             disk.punch(FileId::Spill, self.tail.spill, tail.spill - self.tail.spill)?;
-        }
-        if let Some(borrower) = &mut self.borrower {
-            borrower.borrow(lent);
         }
         self.tail = tail;
         self.replay_cost -= replay_cost;
@@ -327,7 +290,7 @@ impl Journal {
         let mut bytes = self.spares.pop().unwrap_or_else(|| Buffer::new(0));
         bytes.clear();
         bytes.resize(HEADER_LEN, 0);
-        self.queue.push_back(OpenBatch { bytes, last: self.appended, replay_cost: 0, large: Vec::new(), awaited: None });
+        self.queue.push_back(OpenBatch { bytes, last: self.appended, replay_cost: 0 });
     }
 
     /// The file for the first queued batch, or `None` if it should not be written yet.
@@ -366,9 +329,6 @@ impl Flavor for &mut OpenBatch {
     }
 
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        if let Some(data) = self.awaited.take_if(|data| std::ptr::eq(&data[..], bytes)) {
-            self.large.push((self.bytes.len() - HEADER_LEN, data));
-        }
         self.bytes.extend_from_slice(bytes);
         Ok(())
     }
@@ -380,7 +340,6 @@ impl Flavor for &mut OpenBatch {
 
 impl Batch {
     pub fn write(&self, disk: &mut impl Disk) -> Result<(), DiskError> {
-        self.placement.write(disk)?;
         self.incarnation
             .locate(self.place, self.cursor, self.bytes.len())
             .try_for_each(|(file, offset, part)| disk.write_at(file, offset, &self.bytes[part]))

@@ -5,15 +5,12 @@
 //! Damage to the very last batch looks like a torn write, which is why an idle journal is
 //! [sealed](super::Journal::seal), and why [another file](super::end) says where the journal ends.
 
-use std::collections::BTreeSet;
-
 use bytes::{Buf, Bytes};
 use twinsite_protocol::mutants::{self, Mutant};
 use twinsite_protocol::types::ids::Lsn;
 
 use super::end;
 use super::format::{Cursor, HEADER_LEN, Header, Incarnation, JournalFile, ReplayPoint};
-use super::placing::{self, Restored};
 use super::superblock::{SUPERBLOCK_LEN, Superblock};
 use crate::disk::{Disk, DiskError, FileId, Patience, salvage};
 use crate::error::{OpenError, Senseless};
@@ -38,10 +35,6 @@ pub(crate) struct Replay {
     unreadable: bool,
     /// Set if replay has stopped at something that passes its checksum.
     senseless: Option<Senseless>,
-    /// Whether it has stopped at a batch whose placed data is damaged.
-    lacks_data: bool,
-    /// The segments from which it has read placed data.
-    pub(crate) segments: BTreeSet<usize>,
 }
 
 impl Replay {
@@ -55,8 +48,6 @@ impl Replay {
             at_start: true,
             unreadable: false,
             senseless: None,
-            lacks_data: false,
-            segments: BTreeSet::new(),
         }
     }
 
@@ -138,7 +129,6 @@ impl Replay {
         let ring_end = SUPERBLOCK_LEN + self.incarnation.geometry.journal_bytes;
         let spill_len = disk.size(FileId::Spill)?.unwrap_or(0);
         Ok(self.obstacle().is_some()
-            || self.lacks_data
             || end::read(disk, &self.incarnation)?.is_some_and(|end| self.last < end.last && !mutants::active(Mutant::IgnoreJournalEnd))
             || disk.size(FileId::Ring)?.unwrap_or(0) < ring_end
             || self.cursor.spill < superblock.spilled(&self.incarnation)
@@ -164,16 +154,9 @@ impl Replay {
         if self.incarnation.checksum(&body) != header.body_sum {
             return Ok(false);
         }
-        match placing::restore(disk, body, self.incarnation.geometry.store, &mut self.segments)? {
-            Restored::Whole(body) => {
-                (self.body, self.body_after) = (body, header.after);
-                self.cursor = self.cursor.advanced(place, len);
-                return Ok(true);
-            }
-            Restored::Corrupt => self.lacks_data = true,
-            Restored::Unreadable => self.unreadable = true,
-        }
-        Ok(false)
+        (self.body, self.body_after) = (body, header.after);
+        self.cursor = self.cursor.advanced(place, len);
+        Ok(true)
     }
 
     /// Extends `batch`, the bytes at the cursor, to `len`.

@@ -6,7 +6,7 @@
 //! Only a checkpoint allocates and frees, so the bitmaps are changed in place. Blocks that a
 //! checkpoint frees are not reused until the next, because the previous one still refers to them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use twinsite_protocol::types::extent::BLOCK;
 
@@ -48,18 +48,7 @@ pub(super) struct Allocator {
     emptied: BTreeSet<usize>,
     /// The segments whose free space should go back to the file system.
     to_punch: BTreeSet<usize>,
-    /// The segments that the journal has on [loan](crate::loan). They count as having no room.
-    lent: BTreeMap<usize, Lent>,
-    /// How many segments the last checkpoint has.
-    saved_len: usize,
     changes: Changes,
-}
-
-#[derive(Default)]
-struct Lent {
-    /// The blocks that checkpoints have adopted, even if they have been freed since.
-    adopted: Mask,
-    must_be_punched: bool,
 }
 
 /// What the latest checkpoint has done to a bitmap.
@@ -68,8 +57,6 @@ pub(super) struct Changes {
     /// The blocks that were allocated, by segment.
     pub(super) taken: Vec<(usize, Mask)>,
     pub(super) freed: Vec<(Address, Cause)>,
-    /// The commit adds these to `taken`.
-    adopted: BTreeMap<usize, Mask>,
     /// The blocks of the last segment in `taken` that have not been handed out yet.
     left: Mask,
     /// How many more free blocks the heap has than it may keep spare.
@@ -134,8 +121,8 @@ impl Allocator {
             // A crash may have kept this space from being returned.
             to_punch.extend(used.is_empty().then_some(segment));
         }
-        let (emptied, lent, changes) = Default::default();
-        Allocator { saved_len: bitmap.used.len(), bitmap, live, room, emptied, to_punch, lent, changes }
+        let (emptied, changes) = Default::default();
+        Allocator { bitmap, live, room, emptied, to_punch, changes }
     }
 
     pub(super) fn bitmap(&self) -> &Bitmap {
@@ -161,54 +148,6 @@ impl Allocator {
         self.bitmap.address(taken[taken.len() - 1].0, block)
     }
 
-    /// Takes a block that the journal has written. Returns false if it has been taken before.
-    pub(super) fn adopt(&mut self, address: Address) -> bool {
-        let (segment, block) = self.bitmap.segment_of(address);
-        let now = self.changes.adopted.entry(segment).or_default();
-        let new = block - *now - self.lent[&segment].adopted;
-        *now = *now | new;
-        !new.is_empty()
-    }
-
-    /// Lends up to `count` segments that were empty at the last checkpoint. It must come before the commit.
-    pub(super) fn lend(&mut self, count: usize) -> Vec<usize> {
-        let size = self.bitmap.shape.segment_blocks;
-        let lend_one = |_| {
-            let empty = self.room.max().filter(|it| u64::from(it.1) == size).map(|it| it.0);
-            let segment = empty.or((self.changes.excess == 0).then_some(self.bitmap.used.len()))?;
-            self.changes.excess = self.changes.excess.saturating_sub(size);
-            self.withhold(&[segment]);
-            Some(segment)
-        };
-        (0..count).map_while(lend_one).collect()
-    }
-
-    /// Treats these segments as lent.
-    pub(super) fn withhold(&mut self, segments: &[usize]) {
-        for &segment in segments {
-            while self.bitmap.used.len() <= segment {
-                self.bitmap.used.push(Mask::default());
-                self.release(self.bitmap.used.len() - 1, Mask::default());
-            }
-            self.lent.entry(segment).or_default();
-            self.room.set(segment, 0);
-        }
-    }
-
-    /// Ends the loan of these segments. It must come after the commit.
-    pub(super) fn take_back(&mut self, segments: &[usize]) {
-        for &segment in segments {
-            let lent = self.lent.remove(&segment).expect("the segment was lent");
-            self.release(segment, Mask::default());
-            self.to_punch.extend(lent.must_be_punched.then_some(segment));
-            self.emptied.extend(self.bitmap.used[segment].is_empty().then_some(segment));
-        }
-    }
-
-    pub(super) fn has_lent(&self) -> bool {
-        !self.lent.is_empty()
-    }
-
     /// The block stays in use until the commit.
     pub(super) fn free(&mut self, address: Address, cause: Cause) {
         self.changes.freed.push((address, cause));
@@ -226,8 +165,7 @@ impl Allocator {
         }
         let spare = self.bitmap.used.len() as u64 * self.bitmap.shape.segment_blocks - self.live;
         let allowed = self.live.min(SPARE_BLOCKS).max(self.live / SPARE_SHARE);
-        let lent = self.lent.len() as u64 * self.bitmap.shape.segment_blocks;
-        self.changes.excess = spare.saturating_sub(allowed.max(lent));
+        self.changes.excess = spare.saturating_sub(allowed);
     }
 
     fn commit(&mut self) {
@@ -235,14 +173,6 @@ impl Allocator {
         if let Some((segment, blocks)) = changes.taken.last_mut() {
             *blocks = *blocks - changes.left;
             self.release(*segment, changes.left);
-        }
-        // The map's log must name every segment.
-        let new = std::mem::replace(&mut self.saved_len, self.bitmap.used.len())..self.saved_len;
-        changes.taken.extend(new.filter(|it| self.bitmap.used[*it].is_empty()).map(|it| (it, Mask::default())));
-        for (segment, blocks) in std::mem::take(&mut changes.adopted) {
-            self.set(segment, self.bitmap.used[segment] | blocks);
-            self.lent.entry(segment).and_modify(|it| it.adopted = it.adopted | blocks);
-            changes.taken.push((segment, blocks));
         }
         changes.freed.retain(|(address, _)| self.bitmap.is_used(*address));
         for (address, cause) in &changes.freed {
@@ -262,10 +192,6 @@ impl Allocator {
 
     fn take_hole(&mut self, heap: &Heap) -> Option<Hole> {
         let segment = self.to_punch.pop_first()?;
-        if let Some(lent) = self.lent.get_mut(&segment) {
-            lent.must_be_punched = true;
-            return Some(heap.hole(segment as u64, Mask::default()));
-        }
         Some(heap.hole(segment as u64, self.free_in(segment)))
     }
 
@@ -292,7 +218,6 @@ impl Allocator {
     fn set(&mut self, segment: usize, blocks: Mask) {
         let before = std::mem::replace(&mut self.bitmap.used[segment], blocks);
         self.live = self.live + u64::from(blocks.count()) - u64::from(before.count());
-        let free = self.bitmap.shape.segment_blocks as u32 - blocks.count();
-        self.room.set(segment, if self.lent.contains_key(&segment) { 0 } else { free as u16 });
+        self.room.set(segment, (self.bitmap.shape.segment_blocks as u32 - blocks.count()) as u16);
     }
 }

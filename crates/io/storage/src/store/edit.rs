@@ -26,7 +26,6 @@ use super::{FrozenStore, schedule};
 use crate::checksum;
 use crate::disk::{Disk, DiskError, Patience};
 use crate::geometry::Shape;
-use crate::loan::Settlement;
 
 /// A new root whose blocks are durable, with the layers that it folded away.
 pub(crate) struct NewRoot {
@@ -52,7 +51,6 @@ pub(super) struct CheckpointContext<'a, D> {
     /// How many entries have been added to buffers.
     pub(super) added: usize,
     origins: BTreeMap<LayerId, LayerId>,
-    settlement: &'a Settlement,
     leaks: Leaks,
     kept: Kept,
     /// The index pages that `kept` refers to.
@@ -68,7 +66,6 @@ impl NewRoot {
         buffered_max: usize,
     ) -> Result<NewRoot, DiskError> {
         let FrozenStore { stacks, root: old, .. } = frozen;
-        space.data.withhold(&frozen.settlement.returned);
         space.begin();
         let mut leaks = Leaks::after(old, space);
         let data = BlockWriter::new(&old.data, &mut space.data);
@@ -82,7 +79,6 @@ impl NewRoot {
             found_loss: false,
             overlay_room: Room::default(),
             worn: &frozen.worn,
-            settlement: &frozen.settlement,
             added: 0,
             origins: BTreeMap::new(),
             leaks,
@@ -295,11 +291,8 @@ impl<D: Disk> CheckpointContext<'_, D> {
     /// A block that has changed in memory keeps the checksum that it should have, as if it had rotted.
     fn put_whole(&mut self, whole: &SummedBlock) -> Result<Entry, DiskError> {
         let bytes = whole.bytes.try_into().expect("the block is whole");
-        let address = match self.settlement.address_of(whole.bytes).map(Address) {
-            Some(placed) if self.data.allocator.adopt(placed) => placed,
-            _ => self.data.put(self.disk, whole.bytes)?,
-        };
-        let sum = checksum::carried(bytes, whole.sum);
+        let (address, sum) =
+            (self.data.put(self.disk, whole.bytes)?, checksum::carried(bytes, whole.sum));
         self.found_loss |= !whole.is_intact();
         Ok(Entry { block: whole.block, address, sum, lost: 0 })
     }

@@ -56,10 +56,13 @@ impl Heap {
 
     /// The file that holds a block, and where.
     pub(super) fn locate(&self, Address(block): Address) -> (FileId, u64) {
-        match self.kind {
-            HeapKind::Data => self.shape.locate(FileId::Data, block),
-            HeapKind::Index => self.shape.locate(FileId::Index, block),
-        }
+        let file_blocks = self.shape.file_blocks();
+        let number = (block / file_blocks) as u32;
+        let file = match self.kind {
+            HeapKind::Data => FileId::Data(number),
+            HeapKind::Index => FileId::Index(number),
+        };
+        (file, block % file_blocks * BLOCK)
     }
 
     pub(super) fn prefetch(&self, disk: &mut impl ReadDisk, address: Address) {

@@ -81,7 +81,6 @@ pub use self::usage::Usage;
 use crate::chain::Chain;
 use crate::disk::{Disk, DiskError, Patience, with_shared_wait};
 use crate::geometry::Shape;
-use crate::loan::Settlement;
 use crate::parts::FiledParts;
 
 /// The store's state in memory. Its methods never touch the disk. They return objects, such as
@@ -123,9 +122,6 @@ pub(crate) struct FrozenStore {
     generation: Arc<Generation>,
     keeping: Arc<Requests>,
     worn: BTreeSet<Address>,
-    pub(crate) settlement: Settlement,
-    /// The segments that saving it has lent.
-    pub(crate) lent: Vec<usize>,
     pub(crate) root: Arc<Root>,
     space: Option<Space>,
     pub(crate) chain: Option<Chain>,
@@ -220,7 +216,7 @@ impl Store {
 
     /// Whether a checkpoint would fold a layer, merge a zone, mend a page or a file, or give space back, even with nothing unsaved.
     pub fn has_cleanup_work(&self) -> bool {
-        self.root.has_cleanup_work() || self.space.as_ref().is_some_and(|space| space.data.has_lent())
+        self.root.has_cleanup_work()
             || self.has_damaged_file
             || self.chain.is_some_and(|chain| chain.is_damaged())
     }
@@ -257,8 +253,6 @@ impl Store {
             stacks,
             generation,
             keeping: self.frozen_keeping.clone(),
-            settlement: Settlement::default(),
-            lent: Vec::new(),
             worn: root.index.worn.take(),
             root,
             space: self.space.take(),
@@ -348,9 +342,7 @@ impl FrozenStore {
             );
             return Err(DiskError::Failed { action: "read", name: "the store".into(), reason });
         }
-        self.lent = space.data.lend(self.settlement.wanted);
         space.commit();
-        space.data.take_back(&self.settlement.returned);
         // The last checkpoint and the journal are still whole if the process ends here.
         assert!(
             new.root.is_valid_after(&self.root, space),

@@ -10,7 +10,6 @@ mod folder;
 mod forgery;
 mod journal;
 mod kept;
-mod large_writes;
 mod lone_copy;
 mod model;
 mod parts;
