@@ -1,6 +1,7 @@
 //! The administration commands. Each makes a few calls to the manager, and prints the answer as
 //! text or JSON.
 
+mod capacity;
 mod catalog;
 mod confirm;
 mod doctor;
@@ -9,6 +10,7 @@ mod group;
 mod hosts;
 mod import;
 mod load_balancing;
+mod maintenance;
 pub mod node;
 mod output;
 mod progress;
@@ -19,7 +21,9 @@ mod status;
 mod target;
 mod text_block;
 mod top;
+mod upgrade;
 mod volume;
+mod volume_show;
 mod wait;
 
 use output::Format;
@@ -40,8 +44,12 @@ pub enum Command {
     Group(group::Args),
     /// Manage volumes.
     Volume(volume::Args),
+    /// Show the space that each site, node and group has, uses and has been promised.
+    Capacity(capacity::Args),
     /// Manage named sets of hosts, to which whole groups are attached.
     Hosts(hosts::Args),
+    /// Take a node, a site or the witness out for planned work, and put it back.
+    Maintenance(maintenance::Args),
     /// Watch and steer the copying that brings a site back in sync.
     Resync(resync::Args),
     /// Move copies, online, until the nodes are evenly filled and a site's copies are apart.
@@ -54,6 +62,8 @@ pub enum Command {
     /// Back up, restore and recover the catalog: the list of groups and volumes.
     #[command(subcommand)]
     Catalog(catalog::Command),
+    /// Follow an upgrade of the processes, and end it.
+    Upgrade(upgrade::Args),
     /// Wait until the cluster reaches a given state.
     #[command(subcommand)]
     Wait(wait::Condition),
@@ -68,9 +78,12 @@ pub fn run(target: &Target, command: Command) -> anyhow::Result<()> {
         Command::Doctor { format } => doctor::run(&client, format),
         Command::Group(args) => group::run(&client, args),
         Command::Volume(args) => volume::run(&client, args),
+        Command::Capacity(args) => capacity::run(&client, args),
         Command::Hosts(args) => hosts::run(&client, args),
+        Command::Maintenance(args) => maintenance::run(&client, args),
         Command::Resync(args) => resync::run(&client, args),
         Command::Catalog(command) => catalog::run(&client, command),
+        Command::Upgrade(args) => upgrade::run(&client, args),
         Command::Wait(condition) => wait::run(&client, condition),
         Command::LoadBalancing(args) => load_balancing::run(&client, args),
         Command::Rebalance { format } => node::rebalance(&client, format),

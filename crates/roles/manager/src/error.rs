@@ -25,6 +25,10 @@ pub(crate) enum Error {
          a gateway that has yet to start, add --unheard"
     )]
     UnheardHost(Name),
+    #[error(
+        "no gateway is called {host}; did you mean {gateway}? If the name is right, add --unheard"
+    )]
+    MisspeltHost { host: Name, gateway: String },
     #[error("a host set has at most {HOSTS_MAX} hosts")]
     TooManyHosts,
     #[error(
@@ -71,6 +75,28 @@ pub(crate) enum Error {
     NoSuchGateway(Name),
     #[error("gateway {0} is still in use; stop it, and detach its volumes")]
     GatewayInUse(Name),
+
+    #[error(
+        "no process, machine or site is called {0}; give a name from `twinsite status --json`, or a, b or witness"
+    )]
+    NoSuchProcess(String),
+    #[error(
+        "nothing was changed: {0} could stop; first end the other maintenance, and see that \
+         `twinsite wait in-sync` and `twinsite wait witness` pass, or take out less at once"
+    )]
+    MaintenanceWouldStop(String),
+    #[error("the maintenance goes on, because {0}; repeat this later, or add --now")]
+    NotBack(String),
+    #[error(
+        "nothing was changed: this needs group {group} in sync, with a witness ({reason}); try again \
+         after `twinsite wait settled` and `twinsite wait witness`"
+    )]
+    Unsettled { group: Name, reason: String },
+    #[error(
+        "nothing was changed: site {site} has no further node in service with room for a copy of \
+         group {group}; add one, or see `twinsite capacity`"
+    )]
+    NoNodeForCopy { group: Name, site: Site },
 
     #[error("group {0} already exists; choose another name")]
     GroupExists(Name),
@@ -360,6 +386,8 @@ pub(crate) enum Error {
     )]
     NoSuchSeat { volume: Name, seat: String },
 
+    #[error("{0}")]
+    Upgrade(String),
     #[error("nothing was restored: another {kind} is now called {name}; delete it and try again")]
     NameTaken { kind: &'static str, name: Name },
     #[error(

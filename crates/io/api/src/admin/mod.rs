@@ -2,24 +2,30 @@
 
 mod access;
 mod bulk;
+mod capacity;
 mod client;
 mod host_sets;
+mod maintenance;
 mod metrics;
 mod nodes;
 mod promotion;
 mod request;
 mod resync;
 mod traffic;
+mod versions;
 mod view;
 
 pub use access::{Access, AccessError};
 pub use bulk::*;
+pub use capacity::*;
 pub use client::{Client, Error, OVERVIEW_PATH};
 pub use host_sets::*;
+pub use maintenance::*;
 pub use metrics::*;
 pub use nodes::*;
 pub use promotion::*;
 pub use request::*;
 pub use resync::*;
 pub use traffic::*;
+pub use versions::*;
 pub use view::*;

@@ -6,7 +6,7 @@ use twinsite_protocol::types::fence::Access;
 use twinsite_protocol::types::ids::Site;
 use twinsite_protocol::types::status::Rule;
 
-use super::{GroupOptions, PromotionPlan, Resync, ResyncControl};
+use super::{GroupOptions, MaintenanceView, PromotionPlan, Resync, ResyncControl, UpgradeStatus};
 use crate::Name;
 
 /// The state of every group and every process.
@@ -14,9 +14,17 @@ use crate::Name;
 pub struct Status {
     pub groups: Vec<GroupView>,
     pub resync: ResyncControl,
+    #[serde(default)]
+    pub versions: Option<UpgradeStatus>,
     /// The nodes that have only their reserved space left, so that writes to them fail with
     /// `ENOSPC`.
     pub full_nodes: Vec<String>,
+    /// The other nodes on which writes or a resync may soon find no room.
+    #[serde(default)]
+    pub filling_nodes: Vec<String>,
+    /// The processes whose absence is planned.
+    #[serde(default)]
+    pub maintenance: Vec<MaintenanceView>,
     /// What is wrong with processes that report.
     #[serde(default)]
     pub faults: Vec<ProcessFault>,
@@ -68,6 +76,10 @@ pub enum FaultKind {
 }
 
 impl Status {
+    pub fn is_under_maintenance(&self, process: &str) -> bool {
+        self.maintenance.iter().any(|it| it.name == process)
+    }
+
     /// The names of the processes that have this fault.
     pub fn with_fault(&self, kind: FaultKind) -> impl Iterator<Item = &str> {
         self.faults.iter().filter(move |it| it.kind == kind).map(|it| &*it.name)
@@ -372,6 +384,10 @@ pub struct VolumeView {
     pub group: Name,
     pub shard: u16,
     pub size_bytes: u64,
+    /// An estimate of its data, which lacks the writes of up to a minute. Null until a current copy has reported.
+    pub used_bytes: Option<u64>,
+    /// The gateways at which a client has it open.
+    pub open_at: Vec<String>,
     /// The hosts to which the volume is attached.
     pub hosts: Vec<Name>,
     pub access: Access,
@@ -440,6 +456,16 @@ pub struct Event {
     /// For an administrative act: the name in the operator's certificate, or `(token)`.
     pub by: Option<String>,
     pub message: String,
+}
+
+impl Event {
+    /// The message without the nodes of its own group, for when it stands for other groups' arbitrations too.
+    pub fn message_for_many(&self) -> String {
+        let parts = self.message.split_once(", on ").filter(|_| self.rule.is_some());
+        let short = parts
+            .and_then(|(outcome, rest)| Some(format!("{outcome}: {}", rest.split_once(": ")?.1)));
+        short.unwrap_or_else(|| self.message.clone())
+    }
 }
 
 /// The category of an event.
