@@ -291,7 +291,8 @@ impl ReadDisk for FileDisk {
         // The kernel cuts a longer hint short.
         const HINT: usize = 128 << 10;
         _ = self.if_present(id, Access::Other, |file| {
-            let hint = |at| rustix::fs::fadvise(file, at, NonZero::new(HINT as u64), Advice::WillNeed);
+            let hint =
+                |at| rustix::fs::fadvise(file, at, NonZero::new(HINT as u64), Advice::WillNeed);
             Ok((offset..offset + STEP as u64).step_by(HINT).try_for_each(hint)?)
         });
     }

@@ -106,9 +106,7 @@ mod tests {
         backpressure.set_room(1000);
         backpressure.start(100);
         backpressure.set_room(680);
-        assert!(
-            backpressure.is_urgent() && backpressure.pressure() < Pressure::FULL
-        );
+        assert!(backpressure.is_urgent() && backpressure.pressure() < Pressure::FULL);
         backpressure.set_room(600);
         assert!(backpressure.pressure() >= Pressure::FULL);
         backpressure.advance(20);

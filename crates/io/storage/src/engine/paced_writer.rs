@@ -46,7 +46,8 @@ impl<'a> Pace<'a> {
     /// Ends a burst, and returns the pause before the next.
     fn end_burst(&mut self, now: Instant) -> Duration {
         let (room, passed) = (self.backpressure.room(), (now - self.ended).as_secs_f64());
-        let (taken, kept) = (self.room.saturating_sub(room), (-passed / MEMORY.as_secs_f64()).exp());
+        let (taken, kept) =
+            (self.room.saturating_sub(room), (-passed / MEMORY.as_secs_f64()).exp());
         self.recent = (kept * self.recent.0 + taken as f64, kept * self.recent.1 + passed);
         let took = now.saturating_duration_since(self.began);
         let allowed = match self.backpressure.even_rate() {
@@ -80,7 +81,12 @@ impl<'a> PacedWriter<'a> {
         disk: &'a mut FileDisk,
         backpressure: &'a CheckpointBackpressure,
     ) -> PacedWriter<'a> {
-        PacedWriter { disk, pace: Pace::new(backpressure, Instant::now()), queued: 0, files: BTreeSet::new() }
+        PacedWriter {
+            disk,
+            pace: Pace::new(backpressure, Instant::now()),
+            queued: 0,
+            files: BTreeSet::new(),
+        }
     }
 }
 
@@ -176,7 +182,8 @@ mod tests {
     #[test]
     fn a_checkpoint_is_spread_evenly_and_a_delay_brings_no_long_burst() {
         for micros in [20, 1000] {
-            let latency = |number| Duration::from_micros(if number == 200 { 50_000 } else { micros });
+            let latency =
+                |number| Duration::from_micros(if number == 200 { 50_000 } else { micros });
             let (used, longest) = save(latency);
             assert!((0.6..0.75).contains(&used) && longest < 300e3, "{used}, {longest}");
         }

@@ -192,8 +192,12 @@ impl SavedRoot {
                 Step::EmptyBuffer(start) => layer.as_mut()?.zone(start, shape).buffer = Vec::new(),
                 Step::KeepToFree(count) => self.to_free.truncate(count),
                 Step::AddToFree(leaf) => self.to_free.push(leaf),
-                Step::Heap(HeapKind::Data) => (heap, next_segment, next_block) = (&mut self.data, 0, 0),
-                Step::Heap(HeapKind::Index) => (heap, next_segment, next_block) = (&mut self.index, 0, 0),
+                Step::Heap(HeapKind::Data) => {
+                    (heap, next_segment, next_block) = (&mut self.data, 0, 0)
+                }
+                Step::Heap(HeapKind::Index) => {
+                    (heap, next_segment, next_block) = (&mut self.index, 0, 0)
+                }
                 Step::Flip(skip, blocks) => {
                     let segment = next_segment.checked_add(skip)?;
                     change(heap, segment, &|used| used ^ blocks)?;

@@ -6,10 +6,12 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use twinsite_protocol::types::extent::{BLOCK, Content, Piece};
 use twinsite_protocol::log::{Entry, Write};
 use twinsite_protocol::node::{DurableState, Record, Step};
-use twinsite_protocol::types::ids::{GatewayId, GroupId, Incarnation, Lane, NodeId, ShardIndex, Site, VolumeId};
+use twinsite_protocol::types::extent::{BLOCK, Content, Piece};
+use twinsite_protocol::types::ids::{
+    GatewayId, GroupId, Incarnation, Lane, NodeId, ShardIndex, Site, VolumeId,
+};
 use twinsite_protocol::types::layout::{Layout, Placement, Resume, WhenStale};
 use twinsite_protocol::types::position::{Fingerprint, Origin, RequestId};
 use twinsite_protocol::types::scrub::DEFAULT_PERIOD;
@@ -26,9 +28,9 @@ use super::tests::{WithoutData, encoded};
 use super::zone::Zone;
 use super::{Root, SavedRoot, Space, Store};
 use crate::chain::Chain;
-use crate::{Checkpoint, Recovered, checksum, lane_folder, recover};
 use crate::disk::{Disk, FileDisk};
 use crate::geometry::Geometry;
+use crate::{Checkpoint, Recovered, checksum, lane_folder, recover};
 
 /// Pages that are split as they fill are about two thirds full.
 const ENTRIES: u64 = 170;
@@ -156,7 +158,8 @@ fn add_dirty_map(state: &mut DurableState, node: NodeId, group: GroupId, volumes
     for volume in (0..volumes).map(VolumeId) {
         commit(Entry::Resize { volume, size: BLOCKS * BLOCK });
         for block in (0..BLOCKS).step_by(1 << 16) {
-            let (gateway, incarnation, fingerprint) = (GatewayId(0), Incarnation(1), Fingerprint(0));
+            let (gateway, incarnation, fingerprint) =
+                (GatewayId(0), Incarnation(1), Fingerprint(0));
             let id = RequestId(1 + volume.0 * BLOCKS + block);
             let origin = Origin { gateway, incarnation, id, low_water: id, fingerprint };
             let piece = Piece { offset: block * BLOCK, content: Content::Zero(900 * BLOCK) }.into();
@@ -176,7 +179,8 @@ fn make_up_a_lane() {
     let node = NodeId(node).with_lane(lane);
     let disk = &mut FileDisk::new(&lane_folder(setting("STORE_DIR").as_ref(), lane));
     let geometry = Geometry::PRODUCTION.with_journal_bytes(1 << 20);
-    let Recovered { mut durable_state, mut journal, last, .. } = recover(disk, geometry, node, 0).unwrap();
+    let Recovered { mut durable_state, mut journal, last, .. } =
+        recover(disk, geometry, node, 0).unwrap();
     let (root, space) = made_up(gigabytes * 1_000_000_000 / BLOCK / ENTRIES, group);
     for (file, last_block) in space.short_files(&root, disk).unwrap() {
         disk.write_at(file, last_block, &[0; BLOCK as usize]).unwrap();
