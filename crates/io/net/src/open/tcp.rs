@@ -18,7 +18,11 @@ const SLOW_START: &str = "/proc/sys/net/ipv4/tcp_slow_start_after_idle";
 
 pub(super) fn tune(stream: &TcpStream) -> io::Result<()> {
     stream.set_nodelay(true)?;
-    if !stream.peer_addr()?.ip().to_canonical().is_loopback() {
+    if stream.peer_addr()?.ip().to_canonical().is_loopback() {
+        // There is no path to share, yet BBR holds data back for milliseconds. Every kernel lets any
+        // process choose Reno. See `journal/cuts-in-a-lane.md`.
+        _ = sockopt::set_tcp_congestion(stream, "reno");
+    } else {
         let retransmits_soon = retransmit_soon(stream);
         static ADVICE: Once = Once::new();
         ADVICE.call_once(|| advise(stream, retransmits_soon));
@@ -68,6 +72,14 @@ mod tests {
         let result =
             unsafe { libc::getsockopt(fd, libc::IPPROTO_TCP, TCP_RTO_MIN_US, value, &mut len) };
         (result == 0).then_some(micros)
+    }
+
+    #[tokio::test]
+    async fn a_connection_within_one_machine_is_not_paced() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        tune(&stream).unwrap();
+        assert_eq!(sockopt::tcp_congestion(&stream).unwrap(), "reno");
     }
 
     #[tokio::test]
