@@ -164,7 +164,9 @@ fn add_dirty_map(state: &mut DurableState, node: NodeId, group: GroupId, volumes
             let origin = Origin { gateway, incarnation, id, low_water: id, fingerprint };
             let piece = Piece { offset: block * BLOCK, content: Content::Zero(900 * BLOCK) }.into();
             let token = Default::default();
-            commit(Entry::Write(Write { origin, volume, token, piece, first: true, place: None }.into()));
+            commit(Entry::Write(
+                Write { origin, volume, token, piece, first: true, place: None }.into(),
+            ));
         }
     }
 }
