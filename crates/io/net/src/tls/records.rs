@@ -1,11 +1,11 @@
 //! Seals and opens the records of TLS 1.3 (RFC 8446, section 5), with keys that rustls derives.
 
-use ring::aead::{self, Aad, LessSafeKey, UnboundKey};
+use aws_lc_rs::aead::{self, Aad, LessSafeKey, UnboundKey};
 use rustls::client::ClientConnectionData;
 use rustls::crypto::cipher::{Iv, Nonce};
 use rustls::kernel::KernelConnection;
 use rustls::server::ServerConnectionData;
-use rustls::{ConnectionTrafficSecrets, Error, ExtractedSecrets, InvalidMessage};
+use rustls::{ConnectionTrafficSecrets, Error, ExtractedSecrets, InvalidMessage, PeerMisbehaved};
 
 pub(super) const HEADER_LEN: usize = 5;
 const TAG_LEN: usize = 16;
@@ -24,6 +24,9 @@ const KEY_UPDATE_OF_BOTH: [u8; 5] = [24, 0, 0, 1, 1];
 /// A key seals so many records. That is half of what AES-GCM allows.
 const RECORDS_PER_KEY: u64 = if cfg!(test) { 5 } else { 1 << 23 };
 
+/// A peer may send so many records in a row that carry no data, changes of key included.
+pub(super) const EMPTY_RECORDS_MAX: u32 = 32;
+
 /// What is left of a connection of rustls after its handshake. It derives each next key.
 pub(super) enum Schedule {
     Client(KernelConnection<ClientConnectionData>),
@@ -36,6 +39,8 @@ pub(super) struct Keys {
     sealing: Key,
     opening: Key,
     owes_update: bool,
+    /// How many records have been opened since the last with data.
+    empty_records: u32,
 }
 
 struct Key {
@@ -60,7 +65,7 @@ pub(super) fn first_record(bytes: &[u8]) -> Result<Option<usize>, Error> {
 impl Keys {
     pub(super) fn new(secrets: ExtractedSecrets, schedule: Schedule) -> Result<Keys, Error> {
         let (sealing, opening) = (Key::new(secrets.tx)?, Key::new(secrets.rx)?);
-        Ok(Keys { schedule, sealing, opening, owes_update: false })
+        Ok(Keys { schedule, sealing, opening, owes_update: false, empty_records: 0 })
     }
 
     /// Appends `plain` to `sealed`, in records of its own.
@@ -78,14 +83,23 @@ impl Keys {
         Ok(())
     }
 
-    /// Opens the record that is all of `bytes` from `at` on. Its data goes to the start of `bytes`,
-    /// and the data's length is returned.
-    pub(super) fn open(&mut self, bytes: &mut [u8], at: usize) -> Result<usize, Error> {
-        let header: [u8; HEADER_LEN] = *bytes[at..].first_chunk().expect("it is a whole record");
-        let nonce = self.opening.next_nonce();
+    /// Opens a whole record into `room`, which must be as long, and returns the length of its data.
+    pub(super) fn open(&mut self, record: &[u8], room: &mut [u8]) -> Result<usize, Error> {
+        let len = self.open_any(record, room)?;
+        self.empty_records = if len == 0 { self.empty_records + 1 } else { 0 };
+        if self.empty_records > EMPTY_RECORDS_MAX {
+            return Err(PeerMisbehaved::TooManyEmptyFragments.into());
+        }
+        Ok(len)
+    }
+
+    fn open_any(&mut self, record: &[u8], room: &mut [u8]) -> Result<usize, Error> {
+        let (header, body) = record.split_at(HEADER_LEN);
+        let (sealed, tag) = body.split_last_chunk::<TAG_LEN>().ok_or(Error::DecryptError)?;
+        let (nonce, padded) = (self.opening.next_nonce(), &mut room[..sealed.len()]);
         let opened =
-            self.opening.key.open_within(nonce, Aad::from(header), bytes, at + HEADER_LEN..);
-        let padded = &*opened.map_err(|_| Error::DecryptError)?;
+            self.opening.key.open_separate_gather(nonce, Aad::from(header), sealed, tag, padded);
+        opened.map_err(|_| Error::DecryptError)?;
         // The content is followed by its kind, and then by any number of zeros.
         let len = padded.iter().rposition(|byte| *byte != 0).unwrap_or(0);
         match (padded.get(len).filter(|_| header[0] == DATA), &padded[..len]) {
@@ -130,16 +144,10 @@ impl Key {
 
     fn seal(&mut self, kind: u8, content: &[u8], sealed: &mut Vec<u8>) -> Result<(), Error> {
         let [high, low] = ((content.len() + 1 + TAG_LEN) as u16).to_be_bytes();
-        let (header, start) = ([DATA, 3, 3, high, low], sealed.len());
-        [&header[..], content, &[kind]].into_iter().for_each(|it| sealed.extend_from_slice(it));
-        let (nonce, body) = (self.next_nonce(), &mut sealed[start + HEADER_LEN..]);
-        match self.key.seal_in_place_separate_tag(nonce, Aad::from(header), body) {
-            Ok(tag) => sealed.extend_from_slice(tag.as_ref()),
-            Err(_) => {
-                sealed.truncate(start);
-                return Err(Error::EncryptError);
-            }
-        }
-        Ok(())
+        let (header, start, nonce) = ([DATA, 3, 3, high, low], sealed.len(), self.next_nonce());
+        sealed.extend_from_slice(&header);
+        let outcome =
+            self.key.seal_out_of_place_append(nonce, Aad::from(header), content, &[kind], sealed);
+        outcome.inspect_err(|_| sealed.truncate(start)).map_err(|_| Error::EncryptError)
     }
 }
