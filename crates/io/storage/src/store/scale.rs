@@ -131,6 +131,7 @@ fn add_dirty_map(state: &mut DurableState, node: NodeId, group: GroupId, volumes
     let absent = NodeId(9999);
     let placement = |(node, site)| Placement { shard: ShardIndex(0), site, node };
     let layout = Layout {
+        snapshots: Default::default(),
         group,
         key: Default::default(),
         revision: 1,
