@@ -5,6 +5,7 @@
 //! acknowledged before the image was read, or before the newest write in the image was issued?
 
 use std::collections::HashMap;
+use std::ops::Range;
 
 use super::{GroupRecord, Promise, Violation};
 use crate::history::{Image, Op, SnapshotImage, Time, Value, Values, VolumeId};
@@ -17,11 +18,11 @@ pub(super) fn check(record: &GroupRecord) -> Vec<Violation> {
     let mut found = Vec::new();
     for (index, image) in record.images.iter().enumerate() {
         let title = format!("the image at {} of {:.3?}", image.site, image.quiet_since);
-        if let Some(gap) = missing(record, &writes, image, image.quiet_since) {
+        if let Some(gap) = missing(record, &writes, image, image.quiet_since..image.quiet_since) {
             found.push(Violation::of(Promise::Durable, format!("{title} lacks {gap}")));
         }
         if let Some(newest) = newest(&writes, image)
-            && let Some(gap) = missing(record, &writes, image, newest.start)
+            && let Some(gap) = missing(record, &writes, image, newest.start..image.quiet_since)
         {
             let evidence = format!("{title} holds {newest} but lacks {gap}");
             found.push(Violation::of(Promise::WriteOrder, evidence));
@@ -53,18 +54,25 @@ fn flaw(record: &GroupRecord, writes: &Writes, snapshot: &SnapshotImage) -> Opti
         return Some(format!("holds {late}, which was sent after it had been taken"));
     }
     let horizon = newest.map_or(Time::ZERO, |write| write.start).max(image.quiet_since);
-    if let Some(gap) = missing(record, writes, image, horizon) {
+    if let Some(gap) = missing(record, writes, image, horizon..*taken_by) {
         return Some(format!("is no older than {horizon:.4?} but lacks {gap}"));
     }
     let first = record.snapshots.iter().find(|it| it.name == *name)?;
     difference(record, &first.image, image).map(|it| format!("has changed: {}", it.evidence))
 }
 
-/// Describes a write acknowledged before `horizon` whose sector in `image` holds something older.
-fn missing(record: &GroupRecord, writes: &Writes, image: &Image, horizon: Time) -> Option<String> {
+/// `image` is of some instant in `age`. Describes a write acknowledged before that, whose sector in it
+/// holds something older.
+fn missing(
+    record: &GroupRecord,
+    writes: &Writes,
+    image: &Image,
+    age: Range<Time>,
+) -> Option<String> {
+    let horizon = age.start;
     record.group.volumes.iter().zip(&image.volumes).find_map(|(&volume, values)| {
         let values: Vec<_> = values.iter().collect();
-        let written_by = written_by(record, writes, volume, &values, image.quiet_since);
+        let written_by = written_by(record, writes, volume, &values, age.end);
         let mut owed = record.ops_on(volume).filter(|op| {
             op.is_acknowledged_write() && op.end < horizon && !record.diverged(op, horizon)
         });

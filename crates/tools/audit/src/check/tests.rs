@@ -151,6 +151,13 @@ fn a_snapshot_that_is_early_late_torn_wrong_or_changing() {
 }
 
 #[test]
+fn zeros_in_a_snapshot_need_a_trim_from_before_its_command_returned() {
+    let trimmed = || story().write(A, data(1), 1..2).write(A, Zeros, 5..6).image(A, &[Zeros], 9);
+    trimmed().of_snapshot(3..7).passes();
+    trimmed().of_snapshot(3..4).breaks(&[SnapshotsAreInstants]);
+}
+
+#[test]
 fn a_stale_read() {
     let written = || story().write(A, data(1), 1..2).write(A, data(2), 3..5);
     written().read(B, data(1), 4..7).passes();
