@@ -3,7 +3,6 @@
 //! A claim is an option of the NBD handshake. So whoever may use a volume may claim it, with the same
 //! address and certificate, and no manager takes part.
 
-mod client;
 pub mod libvirt;
 
 use std::io::Write;
@@ -12,9 +11,8 @@ use std::path::PathBuf;
 use anyhow::{bail, ensure};
 use twinsite_api::ExportName;
 use twinsite_nbd::Terms;
+use twinsite_nbd_client::{Claimed, Gateway};
 use twinsite_settings::DEFAULT_SOCKET;
-
-use self::client::{Claimed, Gateway};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {

@@ -1,6 +1,7 @@
 //! The administration commands. Each makes a few calls to the manager, and prints the answer as
 //! text or JSON.
 
+mod backup;
 mod capacity;
 mod catalog;
 mod confirm;
@@ -50,6 +51,8 @@ pub enum Command {
     Capacity(capacity::Args),
     /// Manage snapshots: read-only states of all the volumes of a group.
     Snapshot(snapshot::Args),
+    /// Keep copies of a group in a folder, each with only what has changed, and restore them.
+    Backup(backup::Args),
     /// Manage named sets of hosts, to which whole groups are attached.
     Hosts(hosts::Args),
     /// Take a node, a site or the witness out for planned work, and put it back.
@@ -76,22 +79,23 @@ pub enum Command {
 }
 
 pub fn run(target: &Target, command: Command) -> anyhow::Result<()> {
-    let client = target.client()?;
+    let client = || target.client();
     match command {
-        Command::Status(args) => status::run(&client, args),
-        Command::Doctor { format } => doctor::run(&client, format),
-        Command::Group(args) => group::run(&client, args),
-        Command::Volume(args) => volume::run(&client, args),
-        Command::Capacity(args) => capacity::run(&client, args),
-        Command::Snapshot(args) => snapshot::run(&client, args),
-        Command::Hosts(args) => hosts::run(&client, args),
-        Command::Maintenance(args) => maintenance::run(&client, args),
-        Command::Resync(args) => resync::run(&client, args),
-        Command::Catalog(command) => catalog::run(&client, command),
-        Command::Upgrade(args) => upgrade::run(&client, args),
-        Command::Wait(condition) => wait::run(&client, condition),
-        Command::LoadBalancing(args) => load_balancing::run(&client, args),
-        Command::Rebalance { format } => node::rebalance(&client, format),
-        Command::Events(args) => events::run(&client, args),
+        Command::Status(args) => status::run(&client()?, args),
+        Command::Doctor { format } => doctor::run(&client()?, format),
+        Command::Group(args) => group::run(&client()?, args),
+        Command::Volume(args) => volume::run(&client()?, args),
+        Command::Capacity(args) => capacity::run(&client()?, args),
+        Command::Snapshot(args) => snapshot::run(&client()?, args),
+        Command::Backup(args) => backup::run(target, args),
+        Command::Hosts(args) => hosts::run(&client()?, args),
+        Command::Maintenance(args) => maintenance::run(&client()?, args),
+        Command::Resync(args) => resync::run(&client()?, args),
+        Command::Catalog(command) => catalog::run(&client()?, command),
+        Command::Upgrade(args) => upgrade::run(&client()?, args),
+        Command::Wait(condition) => wait::run(&client()?, condition),
+        Command::LoadBalancing(args) => load_balancing::run(&client()?, args),
+        Command::Rebalance { format } => node::rebalance(&client()?, format),
+        Command::Events(args) => events::run(&client()?, args),
     }
 }

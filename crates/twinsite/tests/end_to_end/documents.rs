@@ -67,6 +67,11 @@ fn the_page_on_snapshots_works() {
 }
 
 #[test]
+fn the_page_on_backup_works() {
+    follow("docs/backup.md", 10);
+}
+
+#[test]
 fn the_runbooks_drills_work() {
     follow("docs/runbook.md", 60);
 }

@@ -19,7 +19,7 @@ use twinsite_nbd::Terms;
 use twinsite_settings::DEFAULT_SOCKET;
 
 use self::domain::Disk;
-use crate::client::{Claimed, Gateway};
+use twinsite_nbd_client::{Claimed, Gateway};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {

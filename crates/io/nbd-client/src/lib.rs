@@ -1,4 +1,6 @@
-//! The client's side of a claim.
+//! A blocking NBD client of a gateway, which makes claims and copies exports.
+
+mod export;
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
@@ -14,18 +16,22 @@ use twinsite_identity::{Credential, Identity, Role, server_name};
 use twinsite_nbd::Terms;
 use twinsite_nbd::wire::{handshake_flag, magic, option, option_reply};
 
+pub use self::export::{Change, Export};
+
 /// A gateway that runs answers sooner, even if the volume's group does not serve.
 const TIMEOUT: Duration = Duration::from_secs(20);
 
+const NEEDS_TLS: &str = "the gateway requires TLS: give --certificates";
+
 const REPLY_MAX: usize = 8 << 10;
 
-pub(crate) struct Gateway<'a> {
+pub struct Gateway<'a> {
     /// `HOST:PORT`, or a path with a slash in it.
-    pub(crate) address: &'a str,
-    pub(crate) certificates: Option<&'a Path>,
+    pub address: &'a str,
+    pub certificates: Option<&'a Path>,
 }
 
-pub(crate) enum Claimed {
+pub enum Claimed {
     Granted(ExportName),
     /// The export has no holder, because everybody may write it. This is how the gateway says so.
     Shared(String),
@@ -35,10 +41,10 @@ trait Stream: Read + Write {}
 impl<T: Read + Write> Stream for T {}
 
 impl Gateway<'_> {
-    pub(crate) fn claim(&self, export: &ExportName, terms: Terms) -> anyhow::Result<Claimed> {
+    pub fn claim(&self, export: &ExportName, terms: Terms) -> anyhow::Result<Claimed> {
         let claim = || {
-            let mut handshake = self.connect()?;
-            let (kind, data) = handshake.ask(terms.option(), export.to_string().as_bytes())?;
+            let mut connection = self.connect()?;
+            let (kind, data) = connection.ask(terms.option(), export.to_string().as_bytes())?;
             let text = |from| String::from_utf8_lossy(data.get(from..).unwrap_or_default());
             match kind {
                 option_reply::SERVER => Ok(Claimed::Granted(text(4).parse()?)),
@@ -46,23 +52,27 @@ impl Gateway<'_> {
                 option_reply::UNSUPPORTED => {
                     bail!("that is not a gateway of twinsite 0.4 or later")
                 }
-                option_reply::TLS_REQUIRED => {
-                    bail!("the gateway requires TLS: give --certificates")
-                }
+                option_reply::TLS_REQUIRED => bail!(NEEDS_TLS),
                 _ => bail!("{}", text(0)),
             }
         };
         claim().with_context(|| format!("cannot claim {export} at {}", self.address))
     }
 
-    fn connect(&self) -> anyhow::Result<Handshake> {
+    /// Fails unless a gateway answers there, and would talk to this client.
+    pub fn reach(&self) -> anyhow::Result<()> {
+        let reach = || self.connect()?.negotiate(option::STRUCTURED_REPLY, &[]).map(drop);
+        reach().with_context(|| format!("cannot use {}", self.address))
+    }
+
+    fn connect(&self) -> anyhow::Result<Connection> {
         let credential = self.certificates.map(Credential::load_folder).transpose()?;
-        let mut handshake =
-            Handshake(dial(self.address).context("no gateway can be reached there")?);
-        handshake.greet()?;
+        let mut connection =
+            Connection(dial(self.address).context("no gateway can be reached there")?);
+        connection.greet()?;
         match credential {
-            Some(credential) => handshake.start_tls(&credential),
-            None => Ok(handshake),
+            Some(credential) => connection.start_tls(&credential),
+            None => Ok(connection),
         }
     }
 }
@@ -71,6 +81,7 @@ fn dial(address: &str) -> io::Result<Box<dyn Stream>> {
     if address.contains('/') {
         let socket = UnixStream::connect(address)?;
         socket.set_read_timeout(Some(TIMEOUT))?;
+        socket.set_write_timeout(Some(TIMEOUT))?;
         return Ok(Box::new(socket));
     }
     let none = Err(ErrorKind::AddrNotAvailable.into());
@@ -78,13 +89,14 @@ fn dial(address: &str) -> io::Result<Box<dyn Stream>> {
         tried.or_else(|_| TcpStream::connect_timeout(&address, TIMEOUT))
     })?;
     socket.set_read_timeout(Some(TIMEOUT))?;
+    socket.set_write_timeout(Some(TIMEOUT))?;
     socket.set_nodelay(true)?;
     Ok(Box::new(socket))
 }
 
-struct Handshake(Box<dyn Stream>);
+struct Connection(Box<dyn Stream>);
 
-impl Handshake {
+impl Connection {
     fn greet(&mut self) -> anyhow::Result<()> {
         let mut greeting = &self.take(18)?[..];
         let magics = (greeting.get_u64(), greeting.get_u64());
@@ -92,14 +104,14 @@ impl Handshake {
         Ok(self.0.write_all(&u32::from(handshake_flag::FIXED_NEWSTYLE).to_be_bytes())?)
     }
 
-    fn start_tls(mut self, credential: &Credential) -> anyhow::Result<Handshake> {
+    fn start_tls(mut self, credential: &Credential) -> anyhow::Result<Connection> {
         let (kind, _) = self.ask(option::STARTTLS, &[])?;
         ensure!(kind == option_reply::ACK, "the server does not offer TLS");
         let mut tls = ClientConnection::new(credential.client(), server_name())?;
         tls.complete_io(&mut self.0).context("the TLS handshake failed")?;
         let role = Identity::of_peer(&tls)?.role();
         ensure!(matches!(role, Role::Gateway(..)), "the server's certificate is not a gateway's");
-        Ok(Handshake(Box::new(StreamOwned::new(tls, self.0))))
+        Ok(Connection(Box::new(StreamOwned::new(tls, self.0))))
     }
 
     /// Sends an option, and returns the kind and the data of its first reply.
@@ -110,7 +122,10 @@ impl Handshake {
         bytes.put_u32(data.len() as u32);
         bytes.put_slice(data);
         self.0.write_all(&bytes)?;
+        self.next_reply(code)
+    }
 
+    fn next_reply(&mut self, code: u32) -> anyhow::Result<(u32, Vec<u8>)> {
         let mut head = &self.take(20)?[..];
         let start = (head.get_u64(), head.get_u32());
         let (kind, len) = (head.get_u32(), head.get_u32() as usize);

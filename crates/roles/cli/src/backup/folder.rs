@@ -1,0 +1,132 @@
+//! A backup's folder: `backup.json`, and `POINT/VOLUME.qcow2` for each image.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::io::{ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use twinsite_api::Name;
+use twinsite_extents::sync_folder;
+use twinsite_protocol::types::fence::Access;
+use twox_hash::XxHash3_64;
+
+use super::qcow2::{self, Extent};
+
+const INDEX: &str = "backup.json";
+const FORMAT: u64 = 1;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Folder {
+    #[serde(skip)]
+    pub path: PathBuf,
+    pub group: Name,
+    /// The oldest first.
+    pub points: Vec<Point>,
+    pub unfinished: Option<Point>,
+    /// Snapshots that it no longer needs, and may not have deleted yet.
+    pub obsolete: Vec<Name>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Point {
+    /// From one.
+    pub number: usize,
+    pub created: String,
+    /// It is random, so that it never names any other state.
+    pub snapshot: Name,
+    pub volumes: BTreeMap<Name, Image>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Image {
+    pub access: Access,
+    /// Whether it has only what has changed since the point before.
+    pub is_increment: bool,
+    pub is_finished: bool,
+    #[serde(flatten)]
+    pub extent: Extent,
+}
+
+fn checksum(backup: &Value) -> String {
+    format!("{:016x}", XxHash3_64::oneshot(backup.to_string().as_bytes()))
+}
+
+pub(super) fn image_name(point: usize, volume: &Name) -> String {
+    format!("{point}/{volume}.qcow2")
+}
+
+impl Folder {
+    pub(super) fn new(path: &Path, group: Name) -> Folder {
+        Folder {
+            path: path.into(),
+            group,
+            points: Vec::new(),
+            unfinished: None,
+            obsolete: Vec::new(),
+        }
+    }
+
+    pub(super) fn open(path: &Path) -> Result<Folder> {
+        Folder::find(path)?.with_context(|| format!("{} holds no backup", path.display()))
+    }
+
+    pub(super) fn find(path: &Path) -> Result<Option<Folder>> {
+        let load = || {
+            let mut index: Value = match fs::read(path.join(INDEX)) {
+                Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+                bytes => serde_json::from_slice(&bytes?).context("it is damaged")?,
+            };
+            ensure!(index["format"] == FORMAT, "it is damaged, or from a later release");
+            ensure!(index["checksum"] == checksum(&index["backup"]), "it is damaged");
+            Ok(Some(Folder {
+                path: path.into(),
+                ..serde_json::from_value(index["backup"].take())?
+            }))
+        };
+        load().with_context(|| format!("cannot read {}", path.join(INDEX).display()))
+    }
+
+    /// Whether the folder has anything but what a first save has left behind.
+    pub(super) fn has_files(path: &Path) -> Result<bool> {
+        let draft = Folder::draft(path);
+        Ok(fs::read_dir(path)?.any(|entry| !entry.is_ok_and(|it| it.path() == draft)))
+    }
+
+    fn draft(path: &Path) -> PathBuf {
+        path.join(INDEX).with_extension("new")
+    }
+
+    pub(super) fn save(&self) -> Result<()> {
+        let (backup, draft) = (serde_json::to_value(self)?, Folder::draft(&self.path));
+        let index = json!({"format": FORMAT, "checksum": checksum(&backup), "backup": backup});
+        let save = || {
+            let mut file = fs::File::create(&draft)?;
+            file.write_all(format!("{index:#}\n").as_bytes())?;
+            file.sync_all()?;
+            fs::rename(&draft, self.path.join(INDEX))?;
+            sync_folder(&self.path)
+        };
+        save().with_context(|| format!("cannot save {}", self.path.join(INDEX).display()))
+    }
+
+    /// The files that make up a volume at a point, the oldest first. There are none if that lacks it.
+    pub(super) fn chain(&self, point: usize, volume: &Name) -> Vec<(PathBuf, Extent)> {
+        let mut chain = Vec::new();
+        for point in self.points[..point].iter().rev() {
+            let Some(image) = point.volumes.get(volume) else { break };
+            chain.insert(0, (self.path.join(image_name(point.number, volume)), image.extent));
+            if !image.is_increment {
+                break;
+            }
+        }
+        chain
+    }
+}
+
+pub(super) fn verify(path: &Path, extent: Extent) -> Result<()> {
+    qcow2::read(path, extent, |_, _| Ok(()))
+        .with_context(|| format!("{} is damaged", path.display()))
+}

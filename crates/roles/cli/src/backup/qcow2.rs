@@ -1,0 +1,211 @@
+//! Writes a qcow2 image in ascending order, so that it can go on after a crash, and reads it back.
+//!
+//! The header and the L1 table come first, then each L2 table before its data, and the reference
+//! counts last. Every cluster is used once.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
+
+/// The flag of an entry whose cluster has a reference count of one.
+const COPIED: u64 = 1 << 63;
+/// The L2 entry of a cluster that reads as zeros, whatever the backing file has.
+const ZEROS: u64 = 1;
+const L1_ENTRIES_MAX: u64 = 4 << 20;
+const HEADER_LEN: u32 = 104;
+const BACKING_FORMAT_EXTENSION: u32 = 0xe279_2aca;
+const BACKING_NAME_AT: usize = 128;
+
+/// How much of an image has been written.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Extent {
+    /// That of the volume.
+    pub size_bytes: u64,
+    /// Where in the volume the last cluster ends.
+    pub end: u64,
+    pub file_bytes: u64,
+    /// The sum of a hash of each cluster with its place.
+    checksum: u64,
+}
+
+impl Extent {
+    pub(super) fn empty(size_bytes: u64) -> Extent {
+        let empty = Extent { size_bytes, end: 0, file_bytes: 0, checksum: 0 };
+        Extent {
+            file_bytes: empty.cluster() + (8 * empty.tables()).next_multiple_of(empty.cluster()),
+            ..empty
+        }
+    }
+
+    /// The smallest size from 4 KiB with which QEMU accepts the L1 table.
+    pub(super) fn cluster(&self) -> u64 {
+        let fits =
+            |cluster: &u64| self.size_bytes.div_ceil(cluster / 8 * cluster) <= L1_ENTRIES_MAX;
+        (12..).map(|bits| 1 << bits).find(fits).expect("one is large enough")
+    }
+
+    /// The bytes of the volume that one L2 table maps.
+    fn span(&self) -> u64 {
+        self.cluster() / 8 * self.cluster()
+    }
+
+    fn tables(&self) -> u64 {
+        self.size_bytes.div_ceil(self.span())
+    }
+}
+
+fn hash(offset: u64, data: Option<&[u8]>) -> u64 {
+    XxHash3_64::oneshot_with_seed(offset, data.unwrap_or_default())
+}
+
+fn read_table(file: &File, at: u64, entries: u64) -> io::Result<Vec<u64>> {
+    let mut bytes = vec![0; 8 * entries as usize];
+    file.read_exact_at(&mut bytes, at & !COPIED)?;
+    Ok(bytes.as_chunks().0.iter().map(|entry| u64::from_be_bytes(*entry)).collect())
+}
+
+fn write_table(file: &File, at: u64, entries: &[u64]) -> io::Result<()> {
+    file.write_all_at(&Vec::from_iter(entries.iter().flat_map(|it| it.to_be_bytes())), at & !COPIED)
+}
+
+pub(super) struct Writer {
+    file: File,
+    pub extent: Extent,
+    /// The L2 table of the last cluster, and where in the file it belongs.
+    table: Option<(u64, Vec<u64>)>,
+}
+
+impl Writer {
+    /// Forgets whatever the file has beyond `extent`, which is empty or comes from [`Writer::sync`].
+    pub(super) fn open(path: &Path, extent: Extent) -> io::Result<Writer> {
+        let file = File::options()
+            .read(true)
+            .write(true)
+            .create(true)
+            .truncate(extent.end == 0)
+            .open(path)?;
+        file.set_len(extent.file_bytes)?;
+        let (cluster, used) = (extent.cluster(), extent.end.div_ceil(extent.span()));
+        let Some(last) = used.checked_sub(1) else {
+            return Ok(Writer { file, extent, table: None });
+        };
+        let mut tables = read_table(&file, cluster + 8 * last, extent.tables() - last)?;
+        tables[1..].fill(0);
+        write_table(&file, cluster + 8 * last, &tables)?;
+        let mut table =
+            read_table(&file, tables[0], (extent.end - last * extent.span()) / cluster)?;
+        table.resize(cluster as usize / 8, 0);
+        Ok(Writer { file, extent, table: Some((tables[0], table)) })
+    }
+
+    /// Adds one cluster beyond all the others. Without `data` it reads as zeros.
+    pub(super) fn add(&mut self, offset: u64, data: Option<&[u8]>) -> io::Result<()> {
+        let (cluster, span) = (self.extent.cluster(), self.extent.span());
+        assert!(offset >= self.extent.end && data.is_none_or(|it| it.len() as u64 == cluster));
+        if offset >= self.extent.end.next_multiple_of(span) {
+            self.save_table()?;
+            let at = self.allocate(cluster);
+            write_table(&self.file, cluster + offset / span * 8, &[at | COPIED])?;
+            self.table = Some((at, vec![0; cluster as usize / 8]));
+        }
+        let mut entry = ZEROS;
+        if let Some(data) = data {
+            entry = self.allocate(cluster) | COPIED;
+            self.file.write_all_at(data, entry & !COPIED)?;
+        }
+        self.table.as_mut().expect("it has been begun").1[(offset % span / cluster) as usize] =
+            entry;
+        self.extent.end = offset + cluster;
+        self.extent.checksum = self.extent.checksum.wrapping_add(hash(offset, data));
+        Ok(())
+    }
+
+    fn allocate(&mut self, bytes: u64) -> u64 {
+        let at = self.extent.file_bytes;
+        self.extent.file_bytes += bytes;
+        at
+    }
+
+    fn save_table(&self) -> io::Result<()> {
+        self.table.iter().try_for_each(|(at, entries)| write_table(&self.file, *at, entries))
+    }
+
+    pub(super) fn sync(&self) -> io::Result<Extent> {
+        self.save_table()?;
+        self.file.sync_all().map(|()| self.extent)
+    }
+
+    /// Only now does the file get a header, so no tool takes a part of an image for the whole.
+    pub(super) fn finish(mut self, backing: Option<&str>) -> io::Result<Extent> {
+        let cluster = self.extent.cluster();
+        let table_bytes = |blocks: u64| (8 * blocks).next_multiple_of(cluster);
+        let total = |blocks| (self.extent.file_bytes + table_bytes(blocks)) / cluster + blocks;
+        let blocks = (1..u64::MAX)
+            .find(|it| it * cluster / 2 >= total(*it))
+            .expect("they count themselves too");
+        let (total, ones) = (total(blocks), 1_u16.to_be_bytes().repeat(cluster as usize / 2));
+        let table_at = self.allocate(table_bytes(blocks));
+        for block in 0..blocks {
+            let (at, len) = (self.allocate(cluster), cluster.min(2 * total - block * cluster));
+            self.file.write_all_at(&ones[..len as usize], at)?;
+            write_table(&self.file, table_at + 8 * block, &[at])?;
+        }
+        self.file.set_len(self.extent.file_bytes)?;
+        self.file
+            .write_all_at(&self.header(backing, table_at, table_bytes(blocks) / cluster), 0)?;
+        self.sync()
+    }
+
+    fn header(&self, backing: Option<&str>, counts_at: u64, counts_clusters: u64) -> Vec<u8> {
+        let mut header = vec![0; BACKING_NAME_AT];
+        let mut put = |at: usize, field: &[u8]| header[at..][..field.len()].copy_from_slice(field);
+        put(0, b"QFI\xfb\0\0\0\x03");
+        put(20, &self.extent.cluster().ilog2().to_be_bytes());
+        put(24, &self.extent.size_bytes.to_be_bytes());
+        put(36, &(self.extent.tables() as u32).to_be_bytes());
+        put(40, &self.extent.cluster().to_be_bytes());
+        put(48, &counts_at.to_be_bytes());
+        put(56, &(counts_clusters as u32).to_be_bytes());
+        put(96, &u16::BITS.ilog2().to_be_bytes());
+        put(100, &HEADER_LEN.to_be_bytes());
+        if let Some(name) = backing {
+            put(8, &(BACKING_NAME_AT as u64).to_be_bytes());
+            put(16, &(name.len() as u32).to_be_bytes());
+            put(104, &BACKING_FORMAT_EXTENSION.to_be_bytes());
+            put(108, b"\0\0\0\x05qcow2");
+            header.extend(name.bytes());
+        }
+        header
+    }
+}
+
+/// Gives `take` all that was added. Only the result says whether that was right.
+pub(super) fn read(
+    path: &Path,
+    extent: Extent,
+    mut take: impl FnMut(u64, Option<&[u8]>) -> Result<()>,
+) -> Result<()> {
+    let (file, cluster) = (File::open(path)?, extent.cluster());
+    ensure!(file.metadata()?.len() == extent.file_bytes, "its length is wrong");
+    let (mut buffer, mut checksum) = (vec![0; cluster as usize], 0_u64);
+    let used = |table: Vec<u64>| (0..).zip(table).filter(|(_, entry)| *entry != 0);
+    for (table, at) in used(read_table(&file, cluster, extent.tables())?) {
+        for (index, entry) in used(read_table(&file, at, cluster / 8)?) {
+            if entry != ZEROS {
+                file.read_exact_at(&mut buffer, entry & !COPIED)?;
+            }
+            let (offset, data) =
+                (table * extent.span() + index * cluster, (entry != ZEROS).then_some(&buffer[..]));
+            ensure!(offset < extent.size_bytes, "it has a block beyond the volume's end");
+            checksum = checksum.wrapping_add(hash(offset, data));
+            take(offset, data)?;
+        }
+    }
+    ensure!(checksum == extent.checksum, "its checksum is wrong");
+    Ok(())
+}

@@ -1,0 +1,138 @@
+//! A backup copies only what has changed, standard tools read it, and a damaged one restores nothing.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+
+use serde_json::{Value, json};
+
+use crate::harness::nbd::TRIM;
+use crate::harness::{Expect, KIB, Lab, MIB, TWINSITE, noise};
+
+fn update_command(lab: &Lab) -> String {
+    format!("backup update kept --group g --gateway {}", lab.gateway("b"))
+}
+
+fn update(lab: &Lab) -> Value {
+    lab.report(&update_command(lab))
+}
+
+#[track_caller]
+fn expect_same(lab: &Lab, image: &str, export: &str) {
+    lab.run("qemu-img", &format!("check kept/{image}.qcow2")).succeeds();
+    lab.run("qemu-img", &format!("compare kept/{image}.qcow2 {}", lab.uri("a", export))).succeeds();
+}
+
+#[test]
+fn every_point_has_only_the_changes_and_can_be_restored_in_another_deployment() {
+    let lab = Lab::with_volume("16MiB");
+    let mut host = lab.connect("a", "v");
+    host.write(MIB, &noise(1, 9 * MIB)).unwrap();
+    let first = host.read(0, 16 * MIB).unwrap();
+    assert_eq!(update(&lab)["read_bytes"], 9 * MIB);
+    expect_same(&lab, "1/v", "v");
+
+    let size = 20 * MIB + 512;
+    lab.admin(&format!("volume grow v --size {size}B")).succeeds();
+    let mut host = lab.connect("a", "v");
+    for at in [0, 2 * MIB + 512, 9 * MIB, size - 512] {
+        host.write(at, &noise(at, 512)).unwrap();
+    }
+    host.call(TRIM, 3 * MIB, 4 << 20, &[]).unwrap();
+    let second = host.read(0, size).unwrap();
+    assert_eq!(update(&lab)["read_bytes"], 12 * KIB + 512);
+    assert!(fs::metadata(lab.path("kept/2/v.qcow2")).unwrap().len() < 100 * KIB);
+    assert_eq!(update(&lab)["read_bytes"], 0);
+    expect_same(&lab, "3/v", "v");
+    assert_eq!(lab.report("snapshot list")["snapshots"].as_array().unwrap().len(), 1);
+
+    lab.control("down").succeeds();
+    assert_eq!(lab.run(TWINSITE, "backup list kept").succeeds().lines().count(), 4);
+    lab.run(TWINSITE, "backup verify kept").succeeds();
+    let moved = tempfile::tempdir().unwrap();
+    let folder = moved.path().join("moved").display().to_string();
+    lab.run("mv", &format!("kept {folder}")).succeeds();
+    drop(lab);
+    let other = Lab::up("");
+    other.admin("group create h --prefer b").succeeds();
+    let restore = format!("backup restore {folder} --group h --gateway {}", other.gateway("a"));
+    other.admin(&restore).succeeds();
+    other.admin(&restore).fails_saying("volume v exists");
+    other.admin(&format!("{restore} --point 1 --suffix -old")).succeeds();
+    other.expect_contents("b", "v", &second);
+    other.expect_contents("b", "v-old", &first);
+}
+
+#[test]
+fn an_update_that_dies_midway_goes_on_with_the_same_instant() {
+    let lab = Lab::with_volume("128MiB");
+    let mut host = lab.connect("a", "v");
+    (0..6).for_each(|it| host.write(4 * KIB + it * 16 * MIB, &noise(it, 16 * MIB)).unwrap());
+    lab.admin("snapshot create then --group g").succeeds();
+    let limited =
+        format!("--core=0 --fsize={} {TWINSITE} --lab lab {}", 80 * MIB, update_command(&lab));
+    assert!(!lab.run("prlimit", &limited).output().unwrap().status.success());
+    let restore =
+        format!("backup restore kept --group g --suffix 2 --gateway {}", lab.gateway("a"));
+    lab.admin(&restore).fails_saying("has no point 1");
+
+    host.write(90 * MIB, &[1; 512]).unwrap();
+    let resumed = update(&lab);
+    assert_eq!((&resumed["resumed"], &resumed["read_bytes"]), (&json!(true), &json!(32 * MIB)));
+    expect_same(&lab, "1/v", "v@then");
+    assert_eq!(update(&lab)["read_bytes"], 4 * KIB);
+    expect_same(&lab, "2/v", "v");
+    lab.admin("backup verify kept").succeeds();
+}
+
+#[test]
+fn a_volume_is_copied_whole_if_its_base_is_gone_or_was_another_volume() {
+    let lab = Lab::with_volume("1MiB");
+    lab.admin("volume create huge --group g --size 9TiB").succeeds();
+    lab.fill("a", "v", 0, MIB);
+    let far = 8 << 40;
+    lab.connect("a", "huge").write(far, &[7; 4096]).unwrap();
+    assert_eq!(update(&lab)["copied_whole"], json!(["huge", "v"]));
+
+    lab.admin("volume delete v --force").succeeds();
+    lab.admin("volume create v --group g --size 1MiB").succeeds();
+    lab.connect("a", "huge").write(far + 4 * KIB, &[7; 4096]).unwrap();
+    assert_eq!(update(&lab)["copied_whole"], json!(["v"]));
+    expect_same(&lab, "2/v", "v");
+    lab.run("qemu-img", "check kept/2/huge.qcow2").succeeds();
+    lab.run("qemu-io", "-r kept/2/huge.qcow2 -c").arg(format!("read -P 7 {far} 8k")).succeeds();
+
+    lab.admin("volume delete huge --force").succeeds();
+    lab.fill("a", "v", 0, 64 * KIB);
+    fs::remove_file(lab.path("kept/2/v.qcow2")).unwrap();
+    assert_eq!(update(&lab)["copied_whole"], json!(["v"]));
+    let base = lab.report("snapshot list")["snapshots"][0]["name"].take();
+    lab.admin(&format!("snapshot delete {} --group g", base.as_str().unwrap())).succeeds();
+    assert_eq!(update(&lab)["copied_whole"], json!(["v"]));
+    expect_same(&lab, "4/v", "v");
+}
+
+#[test]
+fn damage_and_mistakes_are_explained_and_change_nothing() {
+    let lab = Lab::with_volume("1MiB");
+    lab.add_volume("w", "h", "a", "1MiB");
+    lab.fill("a", "v", 0, MIB);
+    update(&lab);
+    update(&lab);
+    let backup = |words: &str| lab.admin(&format!("backup {words} --gateway {}", lab.gateway("a")));
+    backup("update kept --group h").fails_saying("is a backup of group g");
+    backup("update lab --group g").fails_saying("is not empty");
+    backup("restore lab --group g").fails_saying("holds no backup");
+    backup("restore kept --group h --point 3").fails_saying("has no point 3");
+    backup("restore kept --group h --volume w").fails_saying("has no volume w");
+    lab.admin("backup update kept --group g --gateway ./none").fails_saying("no gateway");
+
+    let image = fs::File::options().write(true).open(lab.path("kept/1/v.qcow2")).unwrap();
+    image.write_all_at(b"rot", 500 * KIB).unwrap();
+    lab.admin("backup verify kept").fails_saying("kept/1/v.qcow2 is damaged");
+    backup("restore kept --group h --suffix 2").fails_saying("kept/1/v.qcow2 is damaged");
+    assert_eq!(lab.report("volume list")["volumes"].as_array().unwrap().len(), 2);
+
+    let index = fs::read_to_string(lab.path("kept/backup.json")).unwrap();
+    fs::write(lab.path("kept/backup.json"), index.replace("true", "false")).unwrap();
+    backup("update kept --group g").fails_saying("it is damaged");
+}
