@@ -10,12 +10,11 @@ use crate::Error;
 /// Refuses a file that is open to all users. A group is allowed, since that takes a decision.
 pub fn read(path: &Path) -> Result<String, Error> {
     let read = || {
-        let (mut file, mut text) = (File::open(path)?, String::new());
+        let (mut file, mut bytes) = (File::open(path)?, Vec::new());
         if file.metadata()?.mode() & 0o007 != 0 {
             return Err(Error::Exposed);
         }
-        file.read_to_string(&mut text)?;
-        Ok(text)
+        file.read_to_end(&mut bytes)?; Ok(encoding_rs::UTF_8.decode(&bytes).0.into_owned())
     };
     read().map_err(|error| error.in_file(path))
 }

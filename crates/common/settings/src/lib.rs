@@ -283,7 +283,11 @@ pub fn load<T: Check + DeserializeOwned>(path: &Path) -> Result<T, LoadError> {
 }
 
 pub fn parse<T: DeserializeOwned>(path: &Path) -> Result<T, LoadError> {
-    let text = std::fs::read_to_string(path)
+    let decode = |bytes: Vec<u8>| match encoding_rs::UTF_8.decode(&bytes) {
+(text, _, false) => Ok(text.into_owned()),
+_ => Err(std::io::Error::other("it is not Unicode; save it as UTF-8")),
+};
+let text = std::fs::read(path).and_then(decode)
         .map_err(|reason| LoadError::Read { path: path.into(), reason })?;
     toml::from_str(&text)
         .map_err(|reason| LoadError::Parse { path: path.into(), reason: Box::new(reason) })

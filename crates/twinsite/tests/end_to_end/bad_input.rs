@@ -132,3 +132,18 @@ fn a_folder_of_an_unknown_format_is_refused_and_left_alone() {
         assert!(lab.connect(site, "v").read(0, MIB).unwrap() == noise(1, MIB));
     }
 }
+
+#[test]
+fn files_are_read_as_windows_saves_them() {
+    let lab = Lab::with_volume("1MiB");
+    lab.admin("catalog backup lab/backup").succeeds();
+    lab.control("kill a-gateway-0").succeeds();
+    for file in ["backup", "credentials/token", "credentials/a-gateway-0.pem", "config/a-gateway-0.toml"] {
+        let path = lab.path(&format!("lab/{file}"));
+        let text = format!("\u{feff}{}", fs::read_to_string(&path).unwrap()).replace('\n', "\r\n");
+        fs::write(path, Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes))).unwrap();
+    }
+    lab.admin("catalog restore lab/backup").succeeds();
+    lab.control("start a-gateway-0").succeeds();
+    lab.fill("a", "v", 0, MIB);
+}

@@ -326,7 +326,9 @@ impl State {
             return self.reconfig_debounce.forget(id);
         }
         let sites = Site::BOTH.into_iter().filter(|site| health.serves_at(*site)).collect();
-        self.reconfig_debounce.see(id, sites, self.now);
+        let has_all_copies = health.has_all_copies();
+self.reconfig_debounce.see(id, sites, self.now);
+self.reconfig_debounce.see_copies(id, has_all_copies, self.now);
     }
 
     /// Merges the latest reports into the group's last known state.

@@ -1,4 +1,4 @@
-//! Keeps `status` from showing a group as unavailable during a routine reconfiguration.
+//! Keeps `status` from showing a group as unavailable or degraded during a routine reconfiguration.
 //!
 //! Admitting a copy pauses service for milliseconds, but a report that was gathered during the
 //! pause stays in effect until the next report.
@@ -16,7 +16,11 @@ const GRACE: Duration = Duration::from_secs(2);
 /// Where each group last served. It tracks only groups that were not fully in sync, since only
 /// those expect a reconfiguration.
 #[derive(Default)]
-pub(crate) struct ReconfigDebounce(Map<GroupId, LastService>);
+pub(crate) struct ReconfigDebounce {
+service: Map<GroupId, LastService>,
+/// The groups that had all their copies during a move, each with the time since which it has not.
+all_copies: Map<GroupId, Option<Moment>>,
+}
 
 struct LastService {
     sites: Vec<Site>,
@@ -27,20 +31,27 @@ impl ReconfigDebounce {
     /// Records the sites at which the group serves now. An empty list starts the grace period.
     pub(super) fn see(&mut self, group: GroupId, sites: Vec<Site>, now: Moment) {
         if !sites.is_empty() {
-            self.0.insert(group, LastService { sites, ended: None });
-        } else if let Some(last) = self.0.get_mut(&group) {
+            self.service.insert(group, LastService { sites, ended: None });
+        } else if let Some(last) = self.service.get_mut(&group) {
             last.ended.get_or_insert(now);
         }
     }
 
     pub(super) fn forget(&mut self, group: GroupId) {
-        self.0.swap_remove(&group);
-    }
+        self.service.swap_remove(&group); self.all_copies.swap_remove(&group); }
+
+pub(super) fn see_copies(&mut self, group: GroupId, has_all: bool, now: Moment) {
+if has_all { self.all_copies.insert(group, None); } else if let Some(ended) = self.all_copies.get_mut(&group) { ended.get_or_insert(now); }
+}
+
+pub(crate) fn just_had_all_copies(&self, group: GroupId, now: Moment) -> bool {
+matches!(self.all_copies.get(&group), Some(Some(ended)) if now < *ended + GRACE)
+}
 
     /// The sites at which the group served until a moment ago.
     pub(crate) fn just_served(&self, group: GroupId, now: Moment) -> &[Site] {
         let is_recent = |last: &&LastService| last.ended.is_some_and(|ended| now < ended + GRACE);
-        self.0.get(&group).filter(is_recent).map_or(&[], |last| &last.sites)
+        self.service.get(&group).filter(is_recent).map_or(&[], |last| &last.sites)
     }
 }
 
@@ -49,6 +60,16 @@ mod tests {
     use super::*;
 
     #[test]
+fn only_a_group_that_had_all_its_copies_is_excused() {
+let (mut debounce, group, at) = (ReconfigDebounce::default(), GroupId(1), Duration::from_secs);
+let excused = [(0, false), (1, true), (2, false), (3, false), (4, false)].map(|(now, has_all)| {
+debounce.see_copies(group, has_all, at(now));
+debounce.just_had_all_copies(group, at(now))
+});
+assert_eq!(excused, [false, false, true, true, false]);
+}
+
+#[test]
     fn the_grace_runs_from_the_first_sight_of_a_group_that_had_served() {
         let (mut reconfig_debounce, group, at) =
             (ReconfigDebounce::default(), GroupId(1), Duration::from_secs);

@@ -408,8 +408,16 @@ fn a_witness_whose_report_predates_an_admission_is_ready() {
     let witness = group.witness_status.as_mut().unwrap();
     (witness.waiting_for, witness.heard) = (Vec::new(), vec![node("a0")]);
     assert!(!group.view().witness_ready);
-    let config = &mut group.witness_status.as_mut().unwrap().config;
-    let joiner = config.members.pop().unwrap();
-    config.absent.push(joiner);
+    group.witness_status.as_mut().unwrap().config.members.pop();
     assert!(group.view().witness_ready);
+}
+
+#[test]
+fn a_pause_is_told_from_a_missing_copy() {
+    let only_pauses = |group: Fixture| group.with_health(|health| health.only_pauses());
+    let beside_a = || pair("a0 b0").says("a0", Serving);
+    assert!(only_pauses(beside_a().says("b0", Waiting(Wait::Witness))));
+    assert!(!only_pauses(beside_a()));
+    assert!(!only_pauses(beside_a().says("b0", Waiting(Wait::Disk))));
+    assert!(!only_pauses(beside_a().says("b0", Out)));
 }
