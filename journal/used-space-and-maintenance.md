@@ -13,6 +13,15 @@ The price is an estimate that lags by a checkpoint, and counts an overwritten bl
 
 A warning at a fifth of the file system was the first idea. On a development machine with 56 of 252 GB available, it would have been two points from firing for an empty node. So the fifth is of what the node itself could hold.
 
+With 12,000 volumes, each attached to 40 hosts, and about 20,000 writes a second, three runs of each listing took these times on a machine whose load was above its 32 cores:
+
+| Listing | Seconds |
+|---|---|
+| `volume list` | 1.10, just after the attachment, then 0.33 and 0.43 |
+| `volume list --json` | 0.38 to 0.55 |
+| `volume top`, `volume show`, `capacity`, `node list`, `events` | 0.01 to 0.10 |
+| `status`, `group list` | 0.04 to 0.22 |
+
 Latency for each volume was not built, since it needs a histogram or a lookup on the gateway's path. `volume show` gives the gateway's.
 
 ## Unused paths
@@ -25,8 +34,14 @@ It is a record in the catalog, and no process is told. A node already hands over
 The record ends by itself, because it suspends rebuilding. The refusal counts a process under maintenance as stopped even while it runs, so two operators cannot each take one site.
 It is cautious: with no witness it refuses any node, although a group with two copies a site would survive one.
 
+## False alarms
+The reports of a witness and of the nodes are from different moments. In a drain of 604 groups, 1 of 120 samples of `status` said that the witness was not ready, because its report predated an admission. Another 10 warned with no advice, as they do while
+one site's report is from the pause. `status` now allows for both, and gave no warning in 92 samples of two drains.
+
 ## Copies a site
 The protocol needed no change. A move already adds a member and then drops one, and the simulator's manager has always varied the number of placements in each site.
+
+Keeping the copy on the node with more free space left three nodes with 361, 148 and 91 of 600 groups, because that figure does not change within one command. The placer's weights do.
 
 ## Importing an empty image
 `qemu-img convert -n` took 69 s for an empty TiB, against 5 s onto `qemu-nbd` (QEMU 7.2, a busy machine, one run), and under 0.1 s with `--target-is-zero`. QEMU zeroes 32 MiB at a time and waits for each, which is 49 s of round trips at 1.5 ms.

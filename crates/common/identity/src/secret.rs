@@ -14,7 +14,8 @@ pub fn read(path: &Path) -> Result<String, Error> {
         if file.metadata()?.mode() & 0o007 != 0 {
             return Err(Error::Exposed);
         }
-        file.read_to_end(&mut bytes)?; Ok(encoding_rs::UTF_8.decode(&bytes).0.into_owned())
+        file.read_to_end(&mut bytes)?;
+        Ok(encoding_rs::UTF_8.decode(&bytes).0.into_owned())
     };
     read().map_err(|error| error.in_file(path))
 }

@@ -7,6 +7,7 @@
 
 mod check;
 mod faults;
+mod size;
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -15,6 +16,7 @@ pub use check::{Check, Problem};
 pub use faults::{Cuts, DiskFaults};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+pub use size::parse_size;
 use twinsite_protocol::types::ids::{GatewayId, NodeId, Site, WitnessId};
 
 /// The most lanes in a process.
@@ -35,17 +37,22 @@ pub fn is_in_memory(dir: &Path) -> bool {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeSettings {
+    /// The number in its certificate.
     pub id: NodeId,
+    /// The folder for all that it stores.
     pub dir: PathBuf,
+    /// Its file from `twinsite certificates`.
     pub credential: PathBuf,
+    /// Where it takes connections, as `HOST:PORT`.
     pub listen: String,
+    /// The manager's `HOST:PORT`, or several with commas between them.
     pub manager: String,
     /// Serves metrics and health, for alerts and health checks. It is off because it answers
     /// anybody who can connect, so turn it on where the monitoring has a network that you trust.
     /// The gain was not measured. An idle node with 12,000 groups took 0.7 to 1.4% of a core, and
     /// 1.4% when it was scraped every second. See `journal/counting-on-the-write-path.md`.
     pub metrics: Option<SocketAddr>,
-    /// The size of all the lanes' journals together.
+    /// The size of all the lanes' journals together. It is 512 MiB if not given.
     pub journal_bytes: Option<u64>,
     /// How many lanes to run, if not as many as suit the cores and the disk. A node always runs
     /// those that its folder has.
@@ -69,7 +76,9 @@ pub struct NodeSettings {
     pub disk_faults_file: Option<PathBuf>,
     /// Names a file of [`Cuts`]. It is off for the same reason, and likewise only for a lab.
     pub cuts_file: Option<PathBuf>,
+    /// Every node of both sites.
     pub nodes: Vec<NodeEntry>,
+    /// Every witness.
     pub witnesses: Vec<WitnessEntry>,
 }
 
@@ -84,9 +93,13 @@ impl NodeSettings {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct GatewaySettings {
+    /// The number in its certificate.
     pub id: GatewayId,
+    /// `a` or `b`.
     pub site: Site,
+    /// The folder for all that it stores.
     pub dir: PathBuf,
+    /// Its file from `twinsite certificates`.
     pub credential: PathBuf,
     /// An address, or the absolute path of a Unix socket.
     pub nbd: Option<String>,
@@ -100,6 +113,7 @@ pub struct GatewaySettings {
     /// at that port could do.
     #[serde(default)]
     pub nbd_beyond_loopback: bool,
+    /// One of `offered`, `beyond-loopback` and `required`.
     /// Requiring TLS keeps out every client without a host's certificate, a detached host among
     /// them. By default it is required only beyond loopback, so that guests on the gateway's own
     /// machine need no certificate. Require it of all if you do not trust that machine's users.
@@ -111,6 +125,7 @@ pub struct GatewaySettings {
     /// only in a lab. See `journal/bugs/L9-detached-host-writes-on.md`.
     #[serde(default)]
     pub serve_unattached: bool,
+    /// The manager's `HOST:PORT`, or several with commas between them.
     pub manager: String,
     /// Off unless it is given, as [for a node](NodeSettings::metrics).
     pub metrics: Option<SocketAddr>,
@@ -132,6 +147,7 @@ pub struct GatewaySettings {
     pub save_in_background: Option<bool>,
     /// Only for a lab, as [for a node](NodeSettings::cuts_file).
     pub cuts_file: Option<PathBuf>,
+    /// Every node of both sites.
     pub nodes: Vec<NodeEntry>,
 }
 
@@ -181,10 +197,15 @@ impl GatewaySettings {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct WitnessSettings {
+    /// The number in its certificate.
     pub id: WitnessId,
+    /// The folder for all that it stores.
     pub dir: PathBuf,
+    /// Its file from `twinsite certificates`.
     pub credential: PathBuf,
+    /// Where it takes connections, as `HOST:PORT`.
     pub listen: String,
+    /// The manager's `HOST:PORT`, or several with commas between them.
     pub manager: String,
     /// Off unless it is given, as [for a node](NodeSettings::metrics).
     pub metrics: Option<SocketAddr>,
@@ -194,7 +215,9 @@ pub struct WitnessSettings {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ManagerSettings {
+    /// The folder for all that it stores.
     pub dir: PathBuf,
+    /// Its file from `twinsite certificates`.
     pub credential: PathBuf,
     /// Serves the API to operators and to the other roles.
     pub listen: String,
@@ -212,6 +235,7 @@ pub struct ManagerSettings {
     /// needs an etcd cluster. Turn it on if `status` and `group promote` must outlive the manager's
     /// site. See `journal/catalog-on-etcd.md`.
     pub etcd: Option<EtcdSettings>,
+    /// Every node of both sites.
     pub nodes: Vec<NodeEntry>,
 }
 
@@ -234,6 +258,7 @@ pub struct EtcdSettings {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct LocalApi {
+    /// Where it takes connections, as `HOST:PORT`.
     pub listen: SocketAddr,
     /// Holds what an admin's requests must show.
     pub token_file: PathBuf,
@@ -247,9 +272,13 @@ pub struct LocalApi {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeEntry {
+    /// The number in its certificate.
     pub id: NodeId,
+    /// The name in its certificate.
     pub name: String,
+    /// `a` or `b`.
     pub site: Site,
+    /// Its `HOST:PORT`, as the process that reads this file reaches it.
     pub address: String,
     /// The manager keeps a site's copies in different racks. Other roles ignore it.
     pub rack: Option<String>,
@@ -261,7 +290,9 @@ pub struct NodeEntry {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct WitnessEntry {
+    /// The number in its certificate.
     pub id: WitnessId,
+    /// Its `HOST:PORT`, as the process that reads this file reaches it.
     pub address: String,
 }
 
@@ -284,10 +315,11 @@ pub fn load<T: Check + DeserializeOwned>(path: &Path) -> Result<T, LoadError> {
 
 pub fn parse<T: DeserializeOwned>(path: &Path) -> Result<T, LoadError> {
     let decode = |bytes: Vec<u8>| match encoding_rs::UTF_8.decode(&bytes) {
-(text, _, false) => Ok(text.into_owned()),
-_ => Err(std::io::Error::other("it is not Unicode; save it as UTF-8")),
-};
-let text = std::fs::read(path).and_then(decode)
+        (text, _, false) => Ok(text.into_owned()),
+        _ => Err(std::io::Error::other("it is not Unicode; save it as UTF-8")),
+    };
+    let text = std::fs::read(path)
+        .and_then(decode)
         .map_err(|reason| LoadError::Read { path: path.into(), reason })?;
     toml::from_str(&text)
         .map_err(|reason| LoadError::Parse { path: path.into(), reason: Box::new(reason) })

@@ -76,7 +76,7 @@ pub(crate) fn run(client: &Client, command: Command) -> anyhow::Result<()> {
             let backup = std::fs::read(&file);
             let backup = backup.with_context(|| format!("cannot read {}", file.display()))?;
             let backup = encoding_rs::UTF_8.decode(&backup).0.into_owned().into_bytes();
-format
+            format
                 .print(&client.restore_catalog(backup)?, |restored| describe("Restored", restored))
         }
         Command::Adopt { ignore_contested, give_up_names, format } => {

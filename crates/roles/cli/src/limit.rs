@@ -47,3 +47,11 @@ fn rate_or_none(text: &str, parse: fn(&str) -> Result<u64, String>) -> Result<u6
 pub(crate) fn show(limit: IoLimit) -> String {
     SetLimit::from(limit).describe()
 }
+
+/// A volume's own limit and its group's, or `none`.
+pub(crate) fn show_both(own: IoLimit, of_group: IoLimit) -> String {
+    let limits =
+        [(own, ""), (of_group, " for the group")].into_iter().filter(|(it, _)| !it.is_unlimited());
+    let limits = Vec::from_iter(limits.map(|(limit, whose)| show(limit) + whose));
+    if limits.is_empty() { "none".to_owned() } else { limits.join("; ") }
+}

@@ -1,25 +1,13 @@
 //! Parses and formats sizes and rates.
 
-use bytesize::ByteSize;
 pub(crate) use twinsite_api::words::size as show;
-
-/// Parses a number of bytes, with or without a unit such as `MiB`. The manager checks its range.
-/// A lone letter is a binary unit, as for qemu-img.
-pub(crate) fn parse(text: &str) -> Result<u64, String> {
-    let is_binary = text.to_uppercase().ends_with(['K', 'M', 'G', 'T', 'P', 'E']);
-    parse_plain(&format!("{text}{}", if is_binary { "iB" } else { "" }))
-}
-
-fn parse_plain(text: &str) -> Result<u64, String> {
-    let size = text.parse::<ByteSize>().map_err(|_| "write a size such as 512MiB or 67GiB")?;
-    Ok(size.as_u64())
-}
+pub(crate) use twinsite_settings::parse_size as parse;
 
 /// Parses a rate such as `200MiB/s`, `200MiB` or `2Gbit` into bytes per second.
 pub(crate) fn parse_rate(text: &str) -> Result<u64, String> {
     let amount = text.strip_suffix("/s").unwrap_or(text);
     let rate = match amount.strip_suffix("bit") {
-        Some(bits) => parse_plain(bits).ok().map(|bits| bits / 8),
+        Some(bits) => parse(&format!("{bits}B")).ok().map(|bits| bits / 8),
         // Refuse `2Gb` and `2G`, which could mean either bits or bytes.
         None => parse(amount).ok().filter(|_| amount.ends_with(|c| matches!(c, 'B' | '0'..='9'))),
     };

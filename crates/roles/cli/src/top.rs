@@ -3,7 +3,7 @@
 use twinsite_api::admin::{Client, TopVolumes};
 
 use crate::output::{Format, some_of, table};
-use crate::size;
+use crate::{limit, size};
 
 pub(crate) fn run(client: &Client, limit: Option<usize>, format: Format) -> anyhow::Result<()> {
     let mut top = client.top_volumes()?;
@@ -25,10 +25,21 @@ fn list_top(top: &TopVolumes) -> String {
             size::show(volume.read_bytes_per_s),
             volume.used_bytes.map_or("-".to_owned(), size::show),
             some_of(volume.open_at.iter().map(String::as_str)),
+            limit::show_both(volume.limit, volume.group_limit),
         ]
     });
     table(
-        ["VOLUME", "GROUP", "WRITES/S", "READS/S", "WRITTEN/S", "READ/S", "USED", "OPEN AT"],
+        [
+            "VOLUME",
+            "GROUP",
+            "WRITES/S",
+            "READS/S",
+            "WRITTEN/S",
+            "READ/S",
+            "USED",
+            "OPEN AT",
+            "LIMIT",
+        ],
         rows,
     )
 }

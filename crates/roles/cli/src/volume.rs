@@ -284,13 +284,16 @@ fn list(volumes: &[VolumeView]) -> String {
             volume.used_bytes.map_or("-".to_owned(), size::show),
             if volume.pending { "change pending" } else { "ready" }.to_owned(),
             some_of(volume.hosts.iter().map(Name::as_str)),
-            access(volume),
+            match volume.limit.is_unlimited() {
+                true => access(volume),
+                false => format!("{}; limit: {}", access(volume), limit::show(volume.limit)),
+            },
         ]
     });
     table(["VOLUME", "GROUP", "SIZE", "USED", "STATE", "HOSTS", "ACCESS"], rows)
 }
 
-pub(crate) fn access(VolumeView { access, holders, fenced, limit, .. }: &VolumeView) -> String {
+pub(crate) fn access(VolumeView { access, holders, fenced, .. }: &VolumeView) -> String {
     let held = holders.iter().map(|Holder { seat, gateway, host, connected }| {
         let seat = seat.as_ref().map_or(String::new(), |seat| format!("seat {seat} "));
         let host = host.as_ref().map_or(String::new(), |host| format!(" by {host}"));
@@ -301,6 +304,6 @@ pub(crate) fn access(VolumeView { access, holders, fenced, limit, .. }: &VolumeV
         }
     });
     let fenced = fenced.iter().map(|writer| format!("; fenced: {writer}"));
-    let limit = (!limit.is_unlimited()).then(|| format!("; limit: {}", limit::show(*limit)));
-    access.to_string() + &String::from_iter(held.chain(fenced).chain(limit))
+
+    access.to_string() + &String::from_iter(held.chain(fenced))
 }

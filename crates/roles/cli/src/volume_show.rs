@@ -6,7 +6,7 @@ use twinsite_api::admin::{Client, GroupState, GroupView, VolumeTraffic, VolumeVi
 
 use crate::output::{Format, milliseconds, sites};
 use crate::text_block::{TermSize, TextBlock};
-use crate::{size, volume};
+use crate::{limit, size, volume};
 
 #[derive(Serialize)]
 struct Report {
@@ -55,6 +55,7 @@ fn describe(Report { volume, traffic, gateways, .. }: &Report, group: &GroupView
     let hosts = Vec::from_iter(volume.hosts.iter().map(Name::as_str)).join(", ");
     text.field("hosts", [if hosts.is_empty() { "attached to none".to_owned() } else { hosts }]);
     text.field("traffic", [traffic.as_ref().map_or("none lately".to_owned(), rates)]);
+    text.field("limit", [limit::show_both(volume.limit, group.limit)]);
     let nowhere = gateways.is_empty().then(|| "no gateway".to_owned());
     text.field("open at", gateways.iter().map(latency).chain(nowhere));
     text.lines().join("\n")

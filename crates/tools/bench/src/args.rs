@@ -6,11 +6,11 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::ensure;
-use bytesize::ByteSize;
 use clap::{Args, Subcommand, ValueEnum, value_parser};
 use humantime::parse_duration;
 use serde::{Deserialize, Serialize};
 use twinsite_nbd::{BLOCK_MIN, PAYLOAD_MAX};
+use twinsite_settings::parse_size;
 
 use crate::load::BLOCK;
 use crate::profile::{FULL_SCALE_VOLUMES, Layout, Profile};
@@ -383,7 +383,7 @@ fn positive_duration(text: &str) -> Result<Duration, String> {
 
 fn weighted_size(text: &str) -> Result<WeightedSize, String> {
     let (size, weight) = text.split_once(':').unwrap_or((text, "1"));
-    let bytes = u32::try_from(size.parse::<ByteSize>()?.as_u64())
+    let bytes = u32::try_from(parse_size(size)?)
         .ok()
         .filter(|bytes| (1..=PAYLOAD_MAX).contains(bytes) && bytes.is_multiple_of(BLOCK_MIN))
         .ok_or("expected a multiple of 512 bytes up to 32MiB, such as 4KiB")?;
@@ -391,7 +391,7 @@ fn weighted_size(text: &str) -> Result<WeightedSize, String> {
 }
 
 fn whole_blocks(text: &str) -> Result<u64, String> {
-    let bytes = text.parse::<ByteSize>()?.as_u64();
+    let bytes = parse_size(text)?;
     let whole = bytes > 0 && bytes.is_multiple_of(BLOCK.into());
     whole.then_some(bytes).ok_or_else(|| "expected a multiple of 4KiB, such as 1GiB".to_owned())
 }

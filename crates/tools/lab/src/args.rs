@@ -9,7 +9,7 @@ use bytesize::ByteSize;
 use clap::{Subcommand, value_parser};
 use twinsite_link::Bandwidth;
 use twinsite_protocol::types::ids::Site;
-use twinsite_settings::LANES_MAX;
+use twinsite_settings::{LANES_MAX, parse_size};
 
 use crate::plan::Catalog;
 
@@ -154,7 +154,7 @@ pub(crate) struct Up {
     #[arg(long, value_name = "KIND", env = "TWINSITE_LAB_CATALOG")]
     pub(crate) catalog: Option<Catalog>,
     /// The size of each node's journal, such as 64MiB
-    #[arg(long, value_name = "SIZE")]
+    #[arg(long, value_name = "SIZE", value_parser = |text: &str| parse_size(text).map(ByteSize))]
     pub(crate) journal_size: Option<ByteSize>,
     /// Lanes in each node; it keeps those that it has [default: up to 4 in memory and 2 on a disk, as the cores allow]
     #[arg(long, value_name = "N", value_parser = value_parser!(u8).range(1..=i64::from(LANES_MAX)))]

@@ -138,7 +138,9 @@ fn files_are_read_as_windows_saves_them() {
     let lab = Lab::with_volume("1MiB");
     lab.admin("catalog backup lab/backup").succeeds();
     lab.control("kill a-gateway-0").succeeds();
-    for file in ["backup", "credentials/token", "credentials/a-gateway-0.pem", "config/a-gateway-0.toml"] {
+    for file in
+        ["backup", "credentials/token", "credentials/a-gateway-0.pem", "config/a-gateway-0.toml"]
+    {
         let path = lab.path(&format!("lab/{file}"));
         let text = format!("\u{feff}{}", fs::read_to_string(&path).unwrap()).replace('\n', "\r\n");
         fs::write(path, Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes))).unwrap();

@@ -22,6 +22,7 @@ fn it_follows_a_cut_from_the_split_to_the_end_of_the_resync() {
     let (lab, address) = lab_and_address();
     lab.add_volume("v", "fares", "a", "1GiB");
     lab.add_volume("w", "dispatch", "b", "1GiB");
+    lab.admin("group limit fares --iops 90000").succeeds();
     let load = Load::start(&lab, "a", "v");
     let page = Browser::start(&lab);
     page.open(&address);
@@ -43,7 +44,11 @@ fn it_follows_a_cut_from_the_split_to_the_end_of_the_resync() {
     page.wait_for("#site-a", "Serves 1 of 2 groups");
     page.wait_for("#risk", "only at b 64 MiB");
     page.wait_for("#rows", "single-site");
-    page.wait_for("#volume-rows tr:first-child", "open at a-gateway-0");
+    page.wait_for(
+        "#volume-rows tr:first-child",
+        "open at a-gateway-0 · its group is limited to 90000 IOPS",
+    );
+    assert!(lab.admin("volume show v").succeeds().contains("limit: 90000 IOPS for the group"));
     page.wait_for("#space", "a resync needs");
     page.type_into("#volume-search", "DISP");
     page.wait_for("#volume-rows tr:only-child", "w\tdispatch\t64 MiB\t1 GiB");

@@ -284,3 +284,19 @@ fn a_misspelt_gateway_is_refused_and_a_host_of_unknown_site_is_a_warning() {
     lab.admin("volume attach v --host b-gatway-0 --unheard").succeeds();
     assert!(finding(&expect_failures(&lab, &[]), "attachments").starts_with("warning"));
 }
+
+#[test]
+fn a_new_node_that_a_peer_cannot_reach_is_reported_and_gets_no_copy() {
+    let lab = Lab::with_volume("1GiB");
+    lab.control("add-node --site b").succeeds();
+    lab.control("cut a-node-0 b-node-1").succeeds();
+    // Which check fails depends on whether the two had met before the cut.
+    eventually("doctor names the peer", || {
+        let said = String::from_utf8(lab.admin("doctor").output().unwrap().stdout).unwrap();
+        said.lines().any(|line| line.starts_with("FAIL") && line.contains("a-node-0"))
+    });
+    // The manager allows a new node three seconds to connect.
+    std::thread::sleep(std::time::Duration::from_secs(6));
+    lab.admin("group create h").succeeds();
+    assert_eq!(lab.group("h")["copies"][1]["node"], "b-node-0");
+}

@@ -76,3 +76,15 @@ fn copies_are_added_and_dropped_and_the_sites_switched_with_no_error_at_a_host()
     load.finish(&lab);
     lab.expect_mirrored("g", "old", &data);
 }
+
+#[test]
+fn dropping_a_copy_of_every_group_leaves_the_nodes_even() {
+    let lab = Lab::up("--nodes-per-site 2");
+    for number in 0..8 {
+        lab.admin(&format!("group create g{number} --copies-per-site 2")).succeeds();
+    }
+    lab.admin("wait witness").succeeds();
+    lab.admin("group set --all --copies-per-site 1").succeeds();
+    let nodes = lab.report("node list")["nodes"].as_array().unwrap().clone();
+    assert!(nodes.iter().all(|node| node["copies"] == 4), "{nodes:?}");
+}

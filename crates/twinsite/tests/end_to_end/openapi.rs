@@ -85,3 +85,21 @@ fn every_operation_exists_admits_whom_it_says_and_answers_as_it_says() {
     }
     assert!(tried >= 30, "{tried}");
 }
+
+#[test]
+fn a_misspelt_field_is_refused_and_lists_take_a_limit() {
+    let lab = lab();
+    let create = |body: Value| {
+        let (api, pem) = (lab.manifest()["tls_api"].clone(), "lab/credentials/admin.pem");
+        let args = format!(
+            "-s --noproxy * --cert {pem} --cacert {pem} -H content-type:application/json -d {body}"
+        );
+        lab.run("curl", &args).arg(format!("{}/v1/groups", api.as_str().unwrap())).succeeds()
+    };
+    assert!(create(json!({"name": "g", "perfer": "b"})).contains("no field"));
+    for name in ["g", "h"] {
+        assert!(create(json!({"name": name})).contains(r#""prefer_auto":true"#));
+    }
+    let count = |path| call(&lab, "viewer-token", "get", path).1.as_array().unwrap().len();
+    assert_eq!(["/v1/groups", "/v1/groups?limit=1", "/v1/events?limit=1"].map(count), [2, 1, 1]);
+}

@@ -2,6 +2,7 @@
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
+use twinsite_protocol::types::limit::IoLimit;
 
 use crate::Name;
 
@@ -21,6 +22,9 @@ pub struct VolumeTraffic {
     pub written_bytes_per_s: u64,
     pub read_bytes_per_s: u64,
     pub used_bytes: Option<u64>,
+    /// Its own limit, at each gateway.
+    pub limit: IoLimit,
+    pub group_limit: IoLimit,
     /// The gateways at which a client has it open.
     pub open_at: Vec<String>,
 }

@@ -96,7 +96,7 @@ pub(super) fn advise<const N: usize>(
                 "A node's address is missing",
                 format!(
                     "See that the settings of {names} list every node: one that is needed there \
-                     has never been reached."
+                     has never been reached. If they do, check its address and the network."
                 ),
             ),
             FaultKind::RequestsFail => Advice::urgent(

@@ -69,15 +69,18 @@ impl Sheet<'_> {
         let records = &self.records[self.header + 1..];
         ensure!(!records.is_empty(), "it lists no volumes");
         let mut spellings = HashMap::new();
-let mut parse = |record| {
-let row = columns.parse(record, access)?;
-let group = &row.group;
-let plain = group.as_str().trim_end_matches('.').to_lowercase();
-let first = spellings.entry(plain).or_insert_with(|| group.clone());
-ensure!(first == group, "{group} and {first} would be two groups, which fail over apart; spell them alike");
-Ok(row)
-};
-records.iter().map(|it| parse(it).with_context(|| self.line_of(it))).collect()
+        let mut parse = |record| {
+            let row = columns.parse(record, access)?;
+            let group = &row.group;
+            let plain = group.as_str().trim_end_matches('.').to_lowercase();
+            let first = spellings.entry(plain).or_insert_with(|| group.clone());
+            ensure!(
+                first == group,
+                "{group} and {first} would be two groups, which fail over apart; spell them alike"
+            );
+            Ok(row)
+        };
+        records.iter().map(|it| parse(it).with_context(|| self.line_of(it))).collect()
     }
 
     /// A stray quote makes one cell of all that follows it, up to the next quote. The result may

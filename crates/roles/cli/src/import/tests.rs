@@ -55,7 +55,8 @@ fn errors_say_where() {
     assert_refused("group;volume;size;prefer_site\n", "no column size_bytes");
     assert_refused(&format!("db,v0,512,b\n{CLEAN}"), "line 1 is above the header");
     for (rest, expected) in [
-        ("\n", "no volumes"), ("\ndb,v1,512,a\nDB,v2,512,a\n", "line 3: DB and db would be two groups"),
+        ("\n", "no volumes"),
+        ("\ndb,v1,512,a\nDB,v2,512,a\n", "line 3: DB and db would be two groups"),
         (",Volume\ndb,v1,512,a,v2\n", "line 1: two columns are called volume"),
         ("\ndb,v1,512,a\ndb,v2,big,a\n", "line 3: \"big\" is not a number"),
         ("\r\n\r\ndb,v1,512,a\r\ndb,v2,1.07E+09,a\r\n", "line 4: \"1.07E+09\" is not a number"),

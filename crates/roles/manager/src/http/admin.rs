@@ -13,6 +13,7 @@ use twinsite_api::admin::*;
 
 use super::auth::Acting;
 use super::openapi::{described_routes, document};
+use super::strict::Strict;
 use crate::error::Error;
 use crate::manager::{Manager, joined};
 use crate::ops::backup::{self, Backup};
@@ -23,7 +24,7 @@ use crate::ops::{
 
 // Handlers receive the extractors' rejections, so that those get the same JSON body as other
 // errors.
-type Body<T> = Result<Json<T>, JsonRejection>;
+type Body<T> = Result<Strict<T>, Error>;
 type NamePath = Result<Path<Name>, PathRejection>;
 type TwoNamePath = Result<Path<(Name, Name)>, PathRejection>;
 type Filter = Result<Query<GroupFilter>, QueryRejection>;

@@ -6,6 +6,7 @@ mod console;
 mod dispatch;
 mod openapi;
 mod plain;
+mod strict;
 mod sync;
 mod tls;
 mod versions;

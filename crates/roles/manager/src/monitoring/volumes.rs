@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
-use twinsite_api::admin::VolumeView;
+use twinsite_api::admin::{SetLimit, VolumeView};
 
 use super::overview::Page;
 use crate::catalog::{Group, Volume};
@@ -23,6 +23,8 @@ pub(super) enum Order {
 pub(super) struct Row {
     #[serde(flatten)]
     volume: VolumeView,
+    /// Its own limit and that of its group, in words, or empty.
+    limits: [String; 2],
     writes_per_s: f64,
     reads_per_s: f64,
     bytes_per_s: f64,
@@ -58,6 +60,7 @@ pub(super) fn page(
         let rates = rates(group, volume);
         Row {
             volume: inspect::volume_of(state, group, volume),
+            limits: [volume.limit, group.limit].map(|it| SetLimit::from(it).describe()),
             writes_per_s: rates.writes,
             reads_per_s: rates.reads,
             bytes_per_s: rates.written_bytes + rates.read_bytes,

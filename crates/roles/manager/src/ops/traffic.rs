@@ -23,6 +23,8 @@ pub(crate) fn top_volumes(state: &State) -> TopVolumes {
             written_bytes_per_s: rates.written_bytes as u64,
             read_bytes_per_s: rates.read_bytes as u64,
             used_bytes: state.used_by_volume(group, volume),
+            limit: volume.limit,
+            group_limit: group.limit,
             open_at: guests::open_at(state, volume),
         })
     }));

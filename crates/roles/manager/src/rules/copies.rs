@@ -52,17 +52,14 @@ fn add_copies(state: &State, group: &mut Group) -> Result<(), Error> {
 fn drop_copies(state: &State, group: &mut Group, health: &GroupHealth) -> Option<()> {
     let (config, mut firsts) = (state.config(group.id)?, Vec::from_iter(group.first_placements()));
     firsts.sort();
+    let placer = relocation::placer(state);
     for siblings in firsts.chunk_by(|one, other| (one.shard, one.site) == (other.shard, other.site))
     {
         let is_sound = |first: &&Placement| {
             let mut lanes = group.placements_on(first.node);
             lanes.all(|it| health.is_in_sync(it) && !health.has_lost_blocks(it.shard))
         };
-        let merit = |it: &&Placement| {
-            let free_bytes = state.reports.disk(it.node.disk()).map(|disk| disk.free_bytes);
-            (state.is_open(it.node), free_bytes)
-        };
-        let kept = siblings.iter().filter(is_sound).max_by_key(merit)?;
+        let kept = placer.least_burdened(siblings.iter().filter(is_sound))?;
         for other in siblings.iter().filter(|it| *it != kept) {
             for placement in Vec::from_iter(group.placements_on(other.node)) {
                 relocation::vacate(group, config, placement);

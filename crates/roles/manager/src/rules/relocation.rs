@@ -43,6 +43,7 @@ pub(crate) fn placer(state: &State) -> Placer {
                 .free_bytes
                 .saturating_sub(claims.get(&node.id).map_or(0, |it| it.resync_bytes)),
             short_of_room: disk.free_bytes < disk.capacity_bytes / FREE_PARTS_MIN,
+            unreached: state.is_unreached(node.id),
             open: state.is_open(node.id),
         }
     });

@@ -93,6 +93,7 @@ pub(crate) struct State {
     pub traffic: traffic::Traffic,
     pub usage: usage::Usage,
     pub writers: writers::Writers,
+    unreached_since: BTreeMap<NodeId, Moment>,
     pub hot_nodes: HotSpots,
     pub hot_lanes: HotSpots,
     pub load_balancing: LoadBalancing,
@@ -129,6 +130,7 @@ impl State {
             traffic: Default::default(),
             usage: Default::default(),
             writers: Default::default(),
+            unreached_since: BTreeMap::new(),
             hot_nodes: HotSpots::default(),
             hot_lanes: HotSpots::default(),
             load_balancing: LoadBalancing::default(),
@@ -327,8 +329,8 @@ impl State {
         }
         let sites = Site::BOTH.into_iter().filter(|site| health.serves_at(*site)).collect();
         let has_all_copies = health.has_all_copies();
-self.reconfig_debounce.see(id, sites, self.now);
-self.reconfig_debounce.see_copies(id, has_all_copies, self.now);
+        self.reconfig_debounce.see(id, sites, self.now);
+        self.reconfig_debounce.see_copies(id, has_all_copies, self.now);
     }
 
     /// Merges the latest reports into the group's last known state.

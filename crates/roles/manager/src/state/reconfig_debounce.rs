@@ -17,9 +17,9 @@ const GRACE: Duration = Duration::from_secs(2);
 /// those expect a reconfiguration.
 #[derive(Default)]
 pub(crate) struct ReconfigDebounce {
-service: Map<GroupId, LastService>,
-/// The groups that had all their copies during a move, each with the time since which it has not.
-all_copies: Map<GroupId, Option<Moment>>,
+    service: Map<GroupId, LastService>,
+    /// The groups that had all their copies during a move, each with the time since which it has not.
+    all_copies: Map<GroupId, Option<Moment>>,
 }
 
 struct LastService {
@@ -38,15 +38,21 @@ impl ReconfigDebounce {
     }
 
     pub(super) fn forget(&mut self, group: GroupId) {
-        self.service.swap_remove(&group); self.all_copies.swap_remove(&group); }
+        self.service.swap_remove(&group);
+        self.all_copies.swap_remove(&group);
+    }
 
-pub(super) fn see_copies(&mut self, group: GroupId, has_all: bool, now: Moment) {
-if has_all { self.all_copies.insert(group, None); } else if let Some(ended) = self.all_copies.get_mut(&group) { ended.get_or_insert(now); }
-}
+    pub(super) fn see_copies(&mut self, group: GroupId, has_all: bool, now: Moment) {
+        if has_all {
+            self.all_copies.insert(group, None);
+        } else if let Some(ended) = self.all_copies.get_mut(&group) {
+            ended.get_or_insert(now);
+        }
+    }
 
-pub(crate) fn just_had_all_copies(&self, group: GroupId, now: Moment) -> bool {
-matches!(self.all_copies.get(&group), Some(Some(ended)) if now < *ended + GRACE)
-}
+    pub(crate) fn just_had_all_copies(&self, group: GroupId, now: Moment) -> bool {
+        matches!(self.all_copies.get(&group), Some(Some(ended)) if now < *ended + GRACE)
+    }
 
     /// The sites at which the group served until a moment ago.
     pub(crate) fn just_served(&self, group: GroupId, now: Moment) -> &[Site] {
@@ -60,16 +66,18 @@ mod tests {
     use super::*;
 
     #[test]
-fn only_a_group_that_had_all_its_copies_is_excused() {
-let (mut debounce, group, at) = (ReconfigDebounce::default(), GroupId(1), Duration::from_secs);
-let excused = [(0, false), (1, true), (2, false), (3, false), (4, false)].map(|(now, has_all)| {
-debounce.see_copies(group, has_all, at(now));
-debounce.just_had_all_copies(group, at(now))
-});
-assert_eq!(excused, [false, false, true, true, false]);
-}
+    fn only_a_group_that_had_all_its_copies_is_excused() {
+        let (mut debounce, group, at) =
+            (ReconfigDebounce::default(), GroupId(1), Duration::from_secs);
+        let excused =
+            [(0, false), (1, true), (2, false), (3, false), (4, false)].map(|(now, has_all)| {
+                debounce.see_copies(group, has_all, at(now));
+                debounce.just_had_all_copies(group, at(now))
+            });
+        assert_eq!(excused, [false, false, true, true, false]);
+    }
 
-#[test]
+    #[test]
     fn the_grace_runs_from_the_first_sight_of_a_group_that_had_served() {
         let (mut reconfig_debounce, group, at) =
             (ReconfigDebounce::default(), GroupId(1), Duration::from_secs);

@@ -56,11 +56,15 @@ pub(crate) fn view(state: &State, group: &Group) -> GroupView {
 pub(crate) fn view_with_unlisted(state: &State, group: &Group, unlisted: usize) -> GroupView {
     let health = GroupHealth::of(state, group);
     let mut view = health.view();
-    if view.state == GroupState::Degraded && state.reconfig_debounce.just_had_all_copies(group.id, state.now) && health.only_pauses() {
-view.state = GroupState::InSync;
-view.serving_sites = Site::BOTH.into_iter().filter(|it| !view.held_sites.contains(it)).collect();
-}
-view.written_elsewhere = state.writers.are_elsewhere(group);
+    if view.state == GroupState::Degraded
+        && state.reconfig_debounce.just_had_all_copies(group.id, state.now)
+        && health.only_pauses()
+    {
+        view.state = GroupState::InSync;
+        view.serving_sites =
+            Site::BOTH.into_iter().filter(|it| !view.held_sites.contains(it)).collect();
+    }
+    view.written_elsewhere = state.writers.are_elsewhere(group);
     if group.shards().any(|shard| health.has_lost_blocks(shard)) {
         let former = state.reports.former(group).filter(|it| state.reports.hears(*it, state.now));
         view.warnings
@@ -201,9 +205,10 @@ impl<'a> GroupHealth<'a> {
     pub(crate) fn witness_is_ready(&self) -> bool {
         self.witness_status.is_some_and(|witness| {
             let hears = |it: &Placement| witness.heard.contains(&it.node);
-            let mut staying = witness.config.members.iter().filter(|it| self.is_member(it.node)).peekable();
-let keeps_up = staying.peek().is_some() && staying.all(hears);
-let has_admitted = |it: &Placement| keeps_up && !witness.config.has(it.node);
+            let mut staying =
+                witness.config.members.iter().filter(|it| self.is_member(it.node)).peekable();
+            let keeps_up = staying.peek().is_some() && staying.all(hears);
+            let has_admitted = |it: &Placement| keeps_up && !witness.config.has(it.node);
             let mut servers = self.group.holders().filter(|it| self.is_in_service(**it));
             witness.is_ready() && servers.all(|it| hears(it) || has_admitted(it))
         })
@@ -262,18 +267,26 @@ let has_admitted = |it: &Placement| keeps_up && !witness.config.has(it.node);
     }
 
     /// Whether each shard has enough whole members at each site, though some wait for a view to open.
-fn only_pauses(&self) -> bool {
-let is_current = |it: &Placement| {
-let is_able = |copy: &ReplicaStatus| matches!(copy.state, ReplicaState::Serving | ReplicaState::Waiting(Wait::Witness | Wait::Members(_)))
+    fn only_pauses(&self) -> bool {
+        let is_current = |it: &Placement| {
+            let is_able = |copy: &ReplicaStatus| {
+                matches!(copy.state, ReplicaState::Serving | ReplicaState::Waiting(Wait::Witness | Wait::Members(_)))
 // Its report is from before its admission.
-|| copy.state == ReplicaState::Out && copy.config.as_ref().is_none_or(|config| !config.has(it.node));
-self.is_member(it.node) && self.is_whole(it.node) && self.copy(it.node).is_some_and(is_able)
-};
-let wanted = usize::from(self.group.options.copies_per_site);
-self.group.shards().all(|shard| Site::BOTH.into_iter().all(|site| self.holders(shard, site).filter(is_current).count() >= wanted))
-}
+|| copy.state == ReplicaState::Out && copy.config.as_ref().is_none_or(|config| !config.has(it.node))
+            };
+            self.is_member(it.node)
+                && self.is_whole(it.node)
+                && self.copy(it.node).is_some_and(is_able)
+        };
+        let wanted = usize::from(self.group.options.copies_per_site);
+        self.group.shards().all(|shard| {
+            Site::BOTH
+                .into_iter()
+                .all(|site| self.holders(shard, site).filter(is_current).count() >= wanted)
+        })
+    }
 
-fn holders(&self, shard: ShardIndex, site: Site) -> impl Iterator<Item = Placement> {
+    fn holders(&self, shard: ShardIndex, site: Site) -> impl Iterator<Item = Placement> {
         self.group.holders().copied().filter(move |it| (it.shard, it.site) == (shard, site))
     }
 

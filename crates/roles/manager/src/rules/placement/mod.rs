@@ -51,6 +51,8 @@ pub(crate) struct NodeInfo<'a> {
     pub capacity_bytes: u64,
     pub free_bytes: u64,
     pub short_of_room: bool,
+    /// Whether the node is unused, and some other node has failed to connect to it.
+    pub unreached: bool,
     /// Whether the node may be given new placements.
     pub open: bool,
 }
@@ -74,6 +76,7 @@ struct NodeLoad {
     capacity: f64,
     free_bytes: u64,
     short_of_room: bool,
+    unreached: bool,
     open: bool,
     weight: f64,
     partners: usize,
@@ -136,6 +139,7 @@ impl Placer {
                 capacity,
                 free_bytes: info.free_bytes,
                 short_of_room: info.short_of_room,
+                unreached: info.unreached,
                 open: info.open,
                 weight: 0.0,
                 partners: 0,

@@ -138,6 +138,18 @@ impl Placer {
         Some(self.nodes[new].node)
     }
 
+    /// The copy whose node is best able to keep it.
+    pub(crate) fn least_burdened<'a>(
+        &self,
+        copies: impl Iterator<Item = &'a Placement>,
+    ) -> Option<&'a Placement> {
+        let burden = |node: usize| {
+            (!self.nodes[node].open, self.nodes[node].short_of_room, self.share(node))
+        };
+        let ranked = copies.filter_map(|copy| Some((burden(self.index(copy.node)?), copy)));
+        Some(ranked.reduce(|best, next| if next.0 < best.0 { next } else { best })?.1)
+    }
+
     /// Updates the loads for a placement that goes back to the node that it was to replace.
     pub(crate) fn give_back(&mut self, group: &Group, from: Placement, to: NodeId) {
         let peers = self.peers(group, from.node);

@@ -16,6 +16,7 @@ const GAIN_MIN: f64 = 1.02;
 /// wins.
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
 pub(super) struct Rank {
+    unreached: bool,
     shared_domain: SharedFailureDomain,
     short_of_room: bool,
     partners_over_max: usize,
@@ -55,7 +56,8 @@ impl Rank {
             && self.partners_over_max == 0
             && self.excess_load == 0.0
             && self.fullness * GAIN_MIN < old.fullness;
-        self.short_of_room <= old.short_of_room
+        !self.unreached
+            && self.short_of_room <= old.short_of_room
             && (self.shared_domain < old.shared_domain || levels)
     }
 }
@@ -66,6 +68,7 @@ impl Placer {
         let fullness = (usage.weight + request.weight) / usage.capacity;
         let scatter = SCATTER_WIDTH * (2 * usize::from(request.copies_per_site) - 1);
         Rank {
+            unreached: usage.unreached,
             shared_domain: self.shared_domain(node, request.peers),
             short_of_room: usage.short_of_room || usage.free_bytes < request.bytes,
             partners_over_max: self.partners_over(PARTNERS_MAX, node, request.peers),

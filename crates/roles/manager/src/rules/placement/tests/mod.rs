@@ -42,6 +42,7 @@ impl Cluster {
             capacity_bytes: 100 * TIB,
             free_bytes: 50 * TIB,
             short_of_room: false,
+            unreached: false,
             open: true,
         }));
     }
@@ -274,5 +275,19 @@ fn shards_follow_size_and_number_as_far_as_the_nodes_allow() {
     ] {
         let totals = (0..volumes).fold(VolumeTotals::default(), |totals, _| totals.with(size));
         assert_eq!(totals.bundles(copies, nodes), shards, "{volumes} of {size} on {nodes}");
+    }
+}
+
+#[test]
+fn a_copy_moves_to_the_node_that_has_room_for_its_data() {
+    let mut cluster = Cluster::new(3);
+    cluster.import(1, alike(1));
+    let (group, from) = (cluster.groups[0].clone(), cluster.groups[0].placements[0]);
+    for roomy in [0, 2, 4].map(NodeId).into_iter().filter(|node| *node != from.node) {
+        for info in &mut cluster.infos {
+            info.free_bytes = if info.node == roomy { 50 * TIB } else { 20 * TIB };
+        }
+        let step = cluster.placer().relocate(&group, from, MoveReason::Repair, 30 * TIB, &[]);
+        assert_eq!(step.unwrap().to, roomy);
     }
 }
