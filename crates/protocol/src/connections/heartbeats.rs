@@ -40,6 +40,7 @@ impl Connections {
     pub(super) fn handle_heartbeat(&mut self, now: Instant, peer: Peer, heartbeat: Heartbeat) {
         let Some(state) = self.peers.get_mut(&peer) else { return };
         let Some(connection) = &mut state.connection else { return };
+        connection.inbound_queue.note(now, heartbeat.clock);
         // A newer heartbeat has already arrived on the other channel.
         if connection.peer_clock.is_some_and(|(latest, _)| heartbeat.clock < latest) {
             return;
@@ -114,7 +115,7 @@ impl PeerState {
         );
     }
 
-    fn heartbeat_on(
+    pub(super) fn heartbeat_on(
         &mut self,
         channel: Channel,
         now: Instant,

@@ -3,6 +3,7 @@
 //! - `backlog` says how far behind the heartbeats a peer's messages are.
 //! - `dialling` keeps a connection open while it has users.
 //! - `heartbeats` detects failures.
+//! - `inbound_queue` says how long a peer's messages have queued on their way.
 //! - `leases` says what a process may rely on.
 //! - `local_reads` says the same by a gateway's clock.
 //! - `path_test` finds paths that carry heartbeats but no data.
@@ -11,6 +12,7 @@
 mod backlog;
 mod dialling;
 mod heartbeats;
+mod inbound_queue;
 mod leases;
 mod local_reads;
 mod path_test;

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::backlog::Backlog;
+use super::inbound_queue::InboundQueue;
 use super::local_reads::DatedChecks;
 use crate::pace::PathPace;
 use crate::types::time::{Instant, LEASE};
@@ -46,6 +47,9 @@ pub(super) struct Connection {
     /// How many messages the peer had sent by its last heartbeat.
     pub(super) announced: u64,
     pub(super) backlog: Backlog,
+    pub(super) inbound_queue: InboundQueue,
+    /// When a heartbeat was last sent only to date the messages after it.
+    pub(super) last_dated: Instant,
     pub(super) owes_padding: bool,
     pub(super) awaits_ping: bool,
     pub(super) ping_answered: Option<Instant>,

@@ -297,6 +297,7 @@ impl Node {
         let clock =
             |witness: &_| self.shared.connections.estimate_peer_clock(now, Peer::Witness(*witness));
         self.shared.resync.sync_clock(now, self.shared.witnesses.iter().find_map(clock));
+        self.shared.writes.bulk.tick(now, self.shared.resync.next_drain(now));
         for _ in 0..TIMERS_PER_TICK {
             let Some(group) = self.shared.timers.pop_due(now) else { break };
             self.wake(now, group);

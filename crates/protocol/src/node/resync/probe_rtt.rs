@@ -58,6 +58,12 @@ impl ProbeRtt {
         Some((now.0 % PERIOD + self.clock_offset?.rem_euclid(PERIOD as i64) as u64) % PERIOD)
     }
 
+    /// The next moment that lies halfway between the starts of two pauses.
+    pub(super) fn next_midpoint(self, now: Instant) -> Option<Instant> {
+        let since_last = (self.position(now)? + PERIOD / 2) % PERIOD;
+        Some(now + Duration::from_micros(PERIOD - since_last))
+    }
+
     pub(super) fn phase(self, now: Instant) -> Phase {
         match self.position(now) {
             Some(..DRAIN) => Phase::Draining,

@@ -185,6 +185,11 @@ impl Scheduler {
         self.probe_rtt.sync_clock(now, witness_time);
     }
 
+    /// When all nodes' bulk windows next drain. It is between the pauses, which must see the usual bulk.
+    pub(in crate::node) fn next_drain(&self, now: Instant) -> Option<Instant> {
+        self.probe_rtt.next_midpoint(now)
+    }
+
     pub(in crate::node) fn lose(&mut self, node: NodeId) {
         self.paths.remove(&node);
     }

@@ -40,7 +40,7 @@ use super::durable_state::Step;
 use super::peers::PeerReplicas;
 use super::replica::Purpose;
 use super::shared::Cx;
-use crate::log::{Entry, Quorum, Tail, Write};
+use crate::log::{Entry, Quorum, Tail};
 use crate::mutants::{self, Mutant};
 use crate::types::class::Class;
 use crate::types::extent_set::ExtentSet;
@@ -86,6 +86,8 @@ pub(super) struct OpenView {
     /// order sent.
     forwarded: VecDeque<(Serial, Author, Entry)>,
     last_serial: Serial,
+    /// The last bulk write that another member has admitted.
+    last_foreign_bulk: Index,
     /// Whether [`OpenView::follow_layout`] has run for the current layout.
     follows_layout: bool,
     order: Order<Author>,
@@ -138,6 +140,7 @@ impl OpenView {
             unsynced: VecDeque::from([(lsn, cx.durable.log.end().index)]),
             forwarded: VecDeque::new(),
             last_serial: Serial(0),
+            last_foreign_bulk: Index(0),
             follows_layout: false,
             order: Order::new(cx.now, cx.durable.log.end().index, sequencer == me.node),
             service: Service::new(cx),
@@ -196,7 +199,13 @@ impl OpenView {
     ) -> Index {
         let (index, mut place) = (cx.durable.log.end().index.next(), &None);
         if let Entry::Write(write) = &entry {
-            note_foreground_write(cx, write);
+            if !cx.durable.at_risk.is_exposed() {
+                cx.shared.resync.on_foreground_write(cx.now);
+            }
+            if Class::of(write.piece.payload()) == Class::Bulk && matches!(entered, Entered::At(_))
+            {
+                self.last_foreign_bulk = index;
+            }
             self.order.note_logged(cx.now, index, write, entered);
             place = &write.place;
         }
@@ -274,6 +283,12 @@ impl OpenView {
         let durable = std::iter::from_fn(|| self.unsynced.pop_front_if(|(lsn, _)| synced(*lsn)));
         let newly_durable = durable.last().map(|(_, index)| index);
         if let Some(durable) = newly_durable {
+            // The others' bulk windows need to know how long the acknowledgement queues.
+            if self.durable.is_some_and(|before| before < self.last_foreign_bulk) {
+                for node in &self.others {
+                    cx.shared.connections.date_next_message(cx.now, Peer::Node(*node));
+                }
+            }
             self.service.note_synced(cx.now, self.durable.replace(durable), durable);
         }
         let ours = self.durable?;
@@ -282,6 +297,7 @@ impl OpenView {
         let everywhere = theirs().try_fold(ours, |least, it| Some(least.min(it?.durable)));
         let committed_elsewhere = theirs().flatten().map(|it| it.committed.min(ours)).max();
         self.established |= everywhere.is_some();
+        self.service.note_inbound_delay(cx, &self.others);
         self.service.release(cx, everywhere.unwrap_or_default());
         let mut limit =
             everywhere.map(|it| it.min(recorded)).max(committed_elsewhere).unwrap_or_default();
@@ -421,15 +437,5 @@ impl OpenView {
             }
             _ => unreachable!("the answer does not match the query"),
         }
-    }
-}
-
-/// Tells the bulk window and the resync throttles that a foreground write competes with them.
-fn note_foreground_write(cx: &mut Cx, write: &Write) {
-    if Class::of(write.piece.payload()) == Class::Small {
-        cx.shared.writes.bulk.on_foreground_write(cx.now);
-    }
-    if !cx.durable.at_risk.is_exposed() {
-        cx.shared.resync.on_foreground_write(cx.now);
     }
 }

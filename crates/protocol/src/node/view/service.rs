@@ -18,7 +18,7 @@ use crate::mutants::{self, Mutant};
 use crate::node::shared::{Caller, Cx, Sender};
 use crate::types::class::{BULK_PART, Class};
 use crate::types::config::LogPoint;
-use crate::types::ids::VolumeId;
+use crate::types::ids::{NodeId, Peer, VolumeId};
 use crate::types::outcome::{Failure, Outcome};
 use crate::types::position::Index;
 use crate::types::scrub::Rescrub;
@@ -99,6 +99,8 @@ pub(super) struct Service {
     released: usize,
     /// The end of the tail that a survivor's view began with, and its bytes. They wait for a recorder too.
     inherited: Option<(Index, u64)>,
+    /// The longest that a member's latest acknowledgement of bulk has queued on its way here.
+    inbound_delay: Duration,
 }
 
 impl Service {
@@ -170,6 +172,14 @@ impl Service {
         Some(next)
     }
 
+    pub(super) fn note_inbound_delay(&mut self, cx: &Cx, members: &[NodeId]) {
+        if self.uncommitted[Class::Bulk] > 0 {
+            let delays =
+                members.iter().map(|it| cx.shared.connections.inbound_delay(Peer::Node(*it)));
+            self.inbound_delay = delays.max().unwrap_or_default();
+        }
+    }
+
     /// Gives the node's windows back what the writes up to `durable` took. The windows are for the disk
     /// and the link, so a survivor's wait for its recorder must neither fill nor shrink them.
     pub(super) fn release(&mut self, cx: &mut Cx, durable: Index) {
@@ -188,7 +198,9 @@ impl Service {
                     }
                 }
                 Class::Bulk if is_local => cx.shared.writes.bulk.complete_local(cx.now, done.cost),
-                Class::Bulk => cx.shared.writes.bulk.complete(cx.now, done.cost, done.at),
+                Class::Bulk => {
+                    cx.shared.writes.bulk.complete(cx.now, done.cost, done.at, self.inbound_delay)
+                }
             }
         }
     }

@@ -151,7 +151,7 @@ impl Profile {
                 journal_sizes: LOG_RECORDS,
                 data_sizes: &[(8 * KIB, 2), (16 * KIB, 1)],
                 burst: CHECKPOINT,
-                generator_cost: 4.0,
+                generator_cost: 10.0,
                 ..peak
             },
             Profile::Mixed => Parameters {

@@ -1,0 +1,205 @@
+//! The window on a model of the link, in which acknowledgements queue behind the other direction's data.
+//! Times are in microseconds.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+
+use super::*;
+
+const SECOND: u64 = 1_000_000;
+
+/// Lanes that always have bulk to send. They start one after another within the first five seconds.
+#[derive(Clone, Copy)]
+struct Model {
+    /// How many send in each direction.
+    lanes: [usize; 2],
+    bytes_per_us: u64,
+    /// The time that the far disk takes for a write that arrives now.
+    disk: fn(u64) -> u64,
+    has_common_clock: bool,
+}
+
+/// The figures of the last ten seconds of twenty.
+#[derive(Debug)]
+struct Outcome {
+    /// The share of the link that is used, in the worse of the directions that have lanes.
+    used: f64,
+    /// The least that a lane gets, over an equal share of its direction.
+    fairness: f64,
+    /// The p99 of the two queues together, which is what a small write meets.
+    queue: u64,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Stage {
+    Durable,
+    Acknowledged { queued: u64 },
+}
+
+fn link(lanes: [usize; 2], bytes_per_us: u64) -> Model {
+    Model { lanes, bytes_per_us, disk: |_| 500, has_common_clock: true }
+}
+
+impl Model {
+    fn run(self) -> Outcome {
+        const ONE_WAY: u64 = 750;
+        let ways = Vec::from_iter((0..2).flat_map(|way| std::iter::repeat_n(way, self.lanes[way])));
+        let mut windows = Vec::from_iter(ways.iter().map(|_| BulkWindow::new()));
+        let mut events = BinaryHeap::<Reverse<(u64, usize, u64, Stage)>>::new();
+        let (mut busy_until, mut carried, mut queues) = ([0u64; 2], vec![0; ways.len()], vec![]);
+        for now in (0..20 * SECOND).step_by(20) {
+            let queued = busy_until.map(|until| until.saturating_sub(now));
+            queues.push(queued);
+            while events.peek().is_some_and(|Reverse((due, ..))| *due <= now) {
+                let Reverse((_, lane, sent, stage)) = events.pop().unwrap();
+                if let Stage::Acknowledged { queued } = stage {
+                    let queued = Duration::from_micros(queued);
+                    windows[lane].complete(Instant(now), BULK_PART, Instant(sent), queued);
+                } else {
+                    let queued = queued[1 - ways[lane]];
+                    let stage = Stage::Acknowledged { queued };
+                    events.push(Reverse((now + queued + ONE_WAY, lane, sent, stage)));
+                }
+            }
+            let started = 1 + now as usize * ways.len() / (5 * SECOND as usize);
+            for (lane, window) in windows.iter_mut().enumerate().take(started) {
+                if now % 25_000 == 0 {
+                    let next = Instant((now + 1).next_multiple_of(1_010_000));
+                    window.tick(Instant(now), self.has_common_clock.then_some(next));
+                }
+                while window.has_room(Instant(now), 0) {
+                    window.take(Instant(now), BULK_PART);
+                    let until = &mut busy_until[ways[lane]];
+                    *until = now.max(*until) + BULK_PART / self.bytes_per_us;
+                    let arrives = *until + ONE_WAY;
+                    events.push(Reverse((
+                        arrives + (self.disk)(arrives),
+                        lane,
+                        now,
+                        Stage::Durable,
+                    )));
+                    carried[lane] += if now > 10 * SECOND { BULK_PART } else { 0 };
+                }
+            }
+        }
+        let total = |way| (0..ways.len()).filter(|it| ways[*it] == way).map(|it| carried[it]).sum();
+        let totals: [u64; 2] = [0, 1].map(total);
+        let least = |figure: &dyn Fn(usize) -> f64| (0..ways.len()).map(figure).fold(9.0, f64::min);
+        let at = |time: u64| queues[time as usize / 20];
+        let both = |time| at(time)[0] + at((time + at(time)[0] + 1250).min(19_999_999))[1];
+        let mut queues = Vec::from_iter((10 * SECOND..20 * SECOND).step_by(500).map(both));
+        queues.sort_unstable();
+        let outcome = Outcome {
+            used: least(&|it| totals[ways[it]] as f64 / (10 * SECOND * self.bytes_per_us) as f64),
+            fairness: least(&|it| {
+                (carried[it] * self.lanes[ways[it]] as u64) as f64 / totals[ways[it]] as f64
+            }),
+            queue: queues[queues.len() * 99 / 100],
+        };
+        println!("{:?} at {}: {outcome:.2?}", self.lanes, self.bytes_per_us);
+        outcome
+    }
+}
+
+#[test]
+fn lanes_that_start_late_share_a_full_link_and_keep_its_queue_short() {
+    let models = [link([1, 0], 1250), link([1, 0], 125), link([4, 0], 125), link([16, 0], 1250)];
+    for Outcome { used, fairness, queue } in models.map(Model::run) {
+        assert!(used > 0.95 && fairness > 0.6 && queue < 3000);
+    }
+}
+
+#[test]
+fn both_directions_are_filled_however_many_lanes_each_has() {
+    let models = [link([1, 1], 312), link([4, 4], 125), link([1, 4], 312), link([16, 2], 1250)];
+    for Outcome { used, fairness, queue } in models.map(Model::run) {
+        assert!(used > 0.85 && fairness > 0.2 && queue < 6000);
+    }
+}
+
+#[test]
+fn it_needs_no_common_clock_on_one_node() {
+    let Outcome { used, queue, .. } = Model { has_common_clock: false, ..link([4, 4], 312) }.run();
+    assert!(used > 0.85 && queue < 5000);
+}
+
+/// One write in about four is up to 15 ms late.
+fn noisy(now: u64) -> u64 {
+    let rng = now.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+    500 + if rng.is_multiple_of(4) { rng / 16 % 15_000 } else { 0 }
+}
+
+#[test]
+fn noise_does_not_close_the_window() {
+    assert!(Model { disk: noisy, ..link([1, 0], 250) }.run().used > 0.7);
+}
+
+#[test]
+fn a_disk_that_syncs_in_batches_is_not_taken_for_a_queue() {
+    let disk = |now: u64| now.next_multiple_of(3000) + 3000 - now;
+    assert!(Model { disk, ..link([1, 0], 1250) }.run().used > 0.9);
+}
+
+#[test]
+fn the_queue_is_short_again_after_noise() {
+    let disk = |now| if now < 6 * SECOND { noisy(now) } else { 500 };
+    for model in [link([1, 0], 125), link([4, 0], 125), link([16, 0], 1250)] {
+        let Outcome { used, queue, .. } = Model { disk, ..model }.run();
+        assert!(used > 0.95 && queue < 3000);
+    }
+}
+
+#[test]
+fn it_recovers_when_the_path_becomes_slower() {
+    let disk = |now| if now < 6 * SECOND { 500 } else { 6500 };
+    assert!(Model { disk, ..link([1, 0], 1250) }.run().used > 0.9);
+}
+
+#[test]
+fn a_narrow_link_gets_less_than_a_second_of_queue() {
+    for lanes in [1, 4] {
+        let Outcome { used, queue, .. } = link([lanes, 0], 2).run();
+        assert!(used > 0.9 && queue < SECOND);
+    }
+}
+
+/// Returns the bytes that one lane completes in that many seconds, once a quick write has shown the base.
+/// `latency` is given the bytes in flight.
+fn carried_in(seconds: u64, small: u64, latency: impl Fn(u64) -> u64) -> u64 {
+    let (mut window, mut in_flight, mut carried) = (BulkWindow::new(), VecDeque::new(), 0);
+    window.observe(Duration::from_millis(2));
+    for now in (0..seconds * SECOND).step_by(1000) {
+        window.tick(Instant(now), Some(Instant((now + 1).next_multiple_of(SECOND))));
+        while let Some((_, sent)) = in_flight.pop_front_if(|(due, _)| *due <= now) {
+            window.complete(Instant(now), BULK_PART, sent, Duration::ZERO);
+            carried += BULK_PART;
+        }
+        while window.has_room(Instant(now), small) {
+            window.take(Instant(now), BULK_PART);
+            in_flight.push_back((now + latency(window.in_flight), Instant(now)));
+        }
+    }
+    carried
+}
+
+/// The link carries 10 bytes in a microsecond, and small writes keep 4 MiB queued on it.
+#[test]
+fn a_flood_of_small_writes_does_not_starve_it() {
+    let carried = carried_in(7, 4 << 20, |in_flight| ((4 << 20) + in_flight) / 10);
+    assert!(carried > 70_000_000 / 3, "{carried}");
+}
+
+#[test]
+fn a_disk_that_turns_slow_still_gets_megabytes_a_second() {
+    let carried = carried_in(2, 0, |_| 200_000);
+    assert!(carried > 6 << 20, "{carried}");
+}
+
+#[test]
+fn a_survivor_is_not_held_to_the_limit_of_a_link_that_it_has_lost() {
+    let mut window = BulkWindow { limit: LIMIT_MIN, ..BulkWindow::new() };
+    let now = Instant(0) + 2 * LINK_MEMORY;
+    window.take(now, LIMIT_LOCAL / 2);
+    window.complete_local(now, BULK_PART);
+    assert!(window.has_room(now, 0));
+}
