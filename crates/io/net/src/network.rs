@@ -238,6 +238,9 @@ impl<P: Payload> Network<P> {
             self.unflushed.push(peer);
         }
         stream.queue(message);
+        if message.is_timed() && !self.endpoint.mutes.has(peer) {
+            stream.flush();
+        }
     }
 
     /// Writes the queued messages. Those for a muted peer are written by the first call after the

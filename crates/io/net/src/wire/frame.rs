@@ -75,7 +75,7 @@ impl Outbox {
         postcard::serialize_with_flavor(message, Appender(&mut self.bytes))
             .expect("every message can be encoded");
         self.open = self.bytes.len() - start;
-        if self.open >= FRAME_FULL || message.ends_frame() {
+        if self.open >= FRAME_FULL || message.is_timed() {
             self.close_frame();
         }
     }

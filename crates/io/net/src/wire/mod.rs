@@ -10,14 +10,14 @@ pub use hello::{ConnectionId, Hello, HelloError};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use twinsite_protocol::types::ids::{GroupId, GroupKey, Site};
-use twinsite_protocol::wire::message::{Channel, GroupMessage, Message};
+use twinsite_protocol::wire::message::{Channel, GroupMessage, Message, ResyncMessage};
 
 /// A message that can be sent in a frame.
 pub trait Payload: Serialize + DeserializeOwned {
     fn channel(&self) -> Channel;
 
-    /// Whether it must be delivered as it arrives, without waiting for those sent after it.
-    fn ends_frame(&self) -> bool {
+    /// Whether it must be written at once and delivered as it arrives, without waiting for those sent after it.
+    fn is_timed(&self) -> bool {
         false
     }
 
@@ -33,10 +33,15 @@ pub trait Payload: Serialize + DeserializeOwned {
 }
 
 impl Payload for Message {
-    /// Resync measures the delay of its chunks and probes. Waiting for the rest of a frame would
-    /// look like queueing on the link.
-    fn ends_frame(&self) -> bool {
-        matches!(self, Message::Group(_, GroupMessage::Resync(..) | GroupMessage::Probe))
+    /// Resync measures the delay of its chunks and probes. Waiting for the rest of a frame or of a
+    /// turn would look like queueing on the link.
+    fn is_timed(&self) -> bool {
+        match self {
+            Message::Group(_, GroupMessage::Resync(_, it)) => {
+                matches!(**it, ResyncMessage::Chunk { .. })
+            }
+            _ => matches!(self, Message::Group(_, GroupMessage::Probe)),
+        }
     }
 
     fn channel(&self) -> Channel {
