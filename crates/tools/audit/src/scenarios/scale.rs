@@ -7,8 +7,11 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use super::LINK;
 use crate::history::{Duty, GroupId, Rule, Site, VolumeId};
-use crate::record::{Client, Load, MIB, Pattern, Request, eventually};
+use crate::record::{Client, Load, MIB, Pattern, Recorder, Request, eventually};
 use crate::stage::{At, CROWD_SECTORS, Plan, Stage};
+
+/// A handshake takes a round trip, which in a cut goes to the witness. One at a time would take minutes.
+const HANDSHAKES_AT_ONCE: usize = 16;
 
 pub(super) const NARROW_LINK: Plan =
     Plan { lab_options: &["--bandwidth", "1Gbit"], volume_sectors: 16 * MIB, ..Plan::USUAL };
@@ -69,13 +72,9 @@ pub(super) fn stampede(stage: &mut Stage) -> Result<()> {
     }
     write_once(stranded.iter_mut().collect());
     for wave in losers.chunks(width) {
-        let mut accepted = Vec::new();
-        for &(volume, site) in wave {
-            let mut client = Client::new(&stage.recorder, site, volume);
-            if eventually("an answer to a handshake", || Ok(client.connect_if_served()?))? {
-                accepted.push(client);
-            }
-        }
+        let mut accepted = connect_with(&stage.recorder, wave, |client| {
+            eventually("an answer to a handshake", || Ok(client.connect_if_served()?))
+        })?;
         write_once(accepted.iter_mut().collect());
     }
     for group in stage.recorder.group_ids() {
@@ -91,12 +90,28 @@ fn connections_allowed() -> Result<usize> {
 }
 
 fn connect<'s>(stage: &'s Stage, targets: &[(VolumeId, Site)]) -> Result<Vec<Client<'s>>> {
-    let open = |&(volume, site): &(VolumeId, Site)| {
-        let mut client = Client::new(&stage.recorder, site, volume);
-        eventually("a connection", || Ok(client.connect()?))?;
-        Ok(client)
+    connect_with(&stage.recorder, targets, |client| {
+        eventually("a connection", || Ok(client.connect()?)).map(|()| true)
+    })
+}
+
+/// Returns the clients that `open` says were accepted, in the order of their targets.
+fn connect_with<'r>(
+    recorder: &'r Recorder,
+    targets: &[(VolumeId, Site)],
+    open: impl Fn(&mut Client) -> Result<bool> + Sync,
+) -> Result<Vec<Client<'r>>> {
+    let open = &|&(volume, site): &(VolumeId, Site)| {
+        let mut client = Client::new(recorder, site, volume);
+        open(&mut client).map(|is_accepted| is_accepted.then_some(client)).transpose()
     };
-    targets.iter().map(open).collect()
+    let parts = targets.chunks(targets.len().div_ceil(HANDSHAKES_AT_ONCE).max(1));
+    let clients = std::thread::scope(|scope| {
+        let open_all = |part: &[_]| part.iter().filter_map(open).collect::<Result<Vec<_>>>();
+        let threads = Vec::from_iter(parts.map(|part| scope.spawn(move || open_all(part))));
+        threads.into_iter().map(|it| it.join().expect("no panic")).collect::<Result<Vec<_>>>()
+    })?;
+    Ok(clients.into_iter().flatten().collect())
 }
 
 fn write_everywhere(clients: &mut [Client]) -> Result<()> {
