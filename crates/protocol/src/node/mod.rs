@@ -99,8 +99,9 @@ impl Node {
     /// A report of many takes several calls, of which only the last returns it.
     pub fn take_changes(&mut self, now: Instant) -> Option<Changes<ReplicaStatus>> {
         let begun = self.report.take();
-        let mut report = begun.unwrap_or_else(|| Report::of(std::mem::take(&mut self.changed)));
-        for group in report.next_step() {
+        let mut report =
+            begun.unwrap_or_else(|| Report::of(now, std::mem::take(&mut self.changed)));
+        for group in report.next_step(now) {
             let status = self.status_of(now, group);
             // These statuses can change with nothing but the passing of time.
             let restless = |it: &ReplicaStatus| {

@@ -207,10 +207,11 @@ impl Witness {
 
     /// The statuses that may have changed since the last report, so that idle groups cost nothing.
     /// A report of many takes several calls, of which only the last returns it.
-    pub fn take_changes(&mut self) -> Option<Changes<GroupStatus>> {
+    pub fn take_changes(&mut self, now: Instant) -> Option<Changes<GroupStatus>> {
         let begun = self.report.take();
-        let mut report = begun.unwrap_or_else(|| Report::of(std::mem::take(&mut self.changed)));
-        for group in report.next_step() {
+        let mut report =
+            begun.unwrap_or_else(|| Report::of(now, std::mem::take(&mut self.changed)));
+        for group in report.next_step(now) {
             report.changes.note(group, self.status_of(group));
         }
         self.report = Some(report);

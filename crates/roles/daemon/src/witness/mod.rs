@@ -61,6 +61,7 @@ async fn serve(settings: WitnessSettings) -> anyhow::Result<Infallible> {
     let (requests, commands) = tokio::sync::mpsc::channel(1);
     tokio::task::spawn_local(Control::of(&settings.dir)?.serve(requests));
     let environment = WitnessEnvironment { saver, mailbox, commands, manager, promotions, monitor };
+    twinsite_busy_poll::wake_promptly();
     drive(
         Witness::new(settings.id, rand::random(), known, clock::now())
             .awaiting_recall(clock::now()),
@@ -123,7 +124,7 @@ impl Environment<Witness> for WitnessEnvironment {
                 inputs.push(WitnessInput::Vouch(group));
             }
         }
-        self.mailbox.poll(cx, inputs, || witness.take_changes().map(Update::Since));
+        self.mailbox.poll(cx, inputs, || witness.take_changes(clock::now()).map(Update::Since));
         Ok(())
     }
 

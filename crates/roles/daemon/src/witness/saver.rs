@@ -1,6 +1,6 @@
 //! Group commit: one batch is written to the disk while the next accumulates.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::io;
 use std::task::{Context, Poll, ready};
 
@@ -10,12 +10,16 @@ use twinsite_protocol::witness::SaveId;
 
 use super::store::Change;
 
-type Batch<C> = BTreeMap<GroupId, Vec<C>>;
+type Batch<C> = Vec<(GroupId, C)>;
+
+/// A shorter batch is not worth compacting.
+const COMPACT_MIN: usize = 1 << 16;
 
 pub(super) struct Saver<C> {
-    /// The next batch. A group's whole record replaces its earlier changes, so a slow disk cannot make
-    /// this grow without bound.
+    /// The next batch. It is compacted whenever it has doubled, so a slow disk cannot make it grow
+    /// without bound.
     gathering: Batch<C>,
+    compact_at: usize,
     last_queued: SaveId,
     /// The id of the last save in the batch that is being written.
     saving: Option<SaveId>,
@@ -31,13 +35,14 @@ impl<C: Change> Saver<C> {
         let (batches, mut to_save) = mpsc::channel::<Batch<C>>(1);
         let (saved, outcomes) = mpsc::channel(1);
         std::thread::Builder::new().name("group-records".into()).spawn(move || {
+            twinsite_busy_poll::wake_promptly();
             while let Some(batch) = to_save.blocking_recv() {
-                let of_group = |(group, all)| Vec::into_iter(all).map(move |it| (group, it));
-                let _ = saved.blocking_send(save(batch.into_iter().flat_map(of_group).collect()));
+                let _ = saved.blocking_send(save(batch));
             }
         })?;
         Ok(Saver {
             gathering: Batch::new(),
+            compact_at: COMPACT_MIN,
             last_queued: SaveId(0),
             saving: None,
             batches,
@@ -46,18 +51,29 @@ impl<C: Change> Saver<C> {
     }
 
     pub(super) fn queue(&mut self, id: SaveId, group: GroupId, change: C) {
-        let changes = self.gathering.entry(group).or_default();
-        if change.is_whole() {
-            changes.clear();
-        }
-        changes.push(change);
+        self.gathering.push((group, change));
         self.last_queued = id;
+        if self.gathering.len() >= self.compact_at {
+            self.compact();
+        }
+    }
+
+    /// Drops the changes that a later whole record replaces.
+    fn compact(&mut self) {
+        let mut replaced = BTreeSet::new();
+        self.gathering.reverse();
+        self.gathering.retain(|(group, change)| match change.is_whole() {
+            true => replaced.insert(*group),
+            false => !replaced.contains(group),
+        });
+        self.gathering.reverse();
+        self.compact_at = COMPACT_MIN.max(2 * self.gathering.len());
     }
 
     /// Starts writing the accumulated batch, unless another is being written.
     pub(super) fn commit(&mut self) {
         if self.saving.is_none() && !self.gathering.is_empty() {
-            self.saving = Some(self.last_queued);
+            (self.saving, self.compact_at) = (Some(self.last_queued), COMPACT_MIN);
             self.batches.try_send(std::mem::take(&mut self.gathering)).expect("the thread is idle");
         }
     }
@@ -86,6 +102,19 @@ mod tests {
         }
     }
 
+    #[test]
+    fn a_hung_disk_costs_bounded_memory_and_no_change_that_counts() {
+        let mut saver = Saver::start(|_| Ok(())).unwrap();
+        saver.queue(SaveId(0), GroupId(7), 0);
+        for id in 1..=1_000_000 {
+            saver.queue(SaveId(id), GroupId(8), id);
+            assert!(saver.gathering.len() < COMPACT_MIN);
+        }
+        saver.compact();
+        let kept = [(7, 0), (8, 999_999), (8, 1_000_000)];
+        assert_eq!(saver.gathering, kept.map(|(group, id)| (GroupId(group), id)));
+    }
+
     #[tokio::test]
     async fn saves_gather_behind_a_busy_disk_and_are_reported_only_when_durable() {
         let (disk, written) = std::sync::mpsc::sync_channel(0);
@@ -101,7 +130,7 @@ mod tests {
         assert_eq!(written.recv().unwrap(), [(GroupId(7), 1)]);
         assert_eq!(poll_fn(|cx| saver.poll_saved(cx)).await.unwrap(), SaveId(1));
         saver.commit();
-        assert_eq!(written.recv().unwrap(), [(GroupId(8), 3), (GroupId(8), 4)]);
+        assert_eq!(written.recv().unwrap(), [2, 3, 4].map(|id| (GroupId(8), id)));
         assert_eq!(poll_fn(|cx| saver.poll_saved(cx)).await.unwrap(), SaveId(4));
 
         drop(written);

@@ -318,7 +318,7 @@ impl Cluster {
                 self.nodes[index(peer)].perform(now, outputs);
             }
             Peer::Witness(_) => {
-                self.witness.take_changes();
+                self.witness.take_changes(self.now);
                 let polled = poll(&mut self.witness, now);
                 for output in self.carry_out(peer, polled) {
                     if let WitnessOutput::Save(save, group, change) = output {
