@@ -1,8 +1,8 @@
-//! How far a peer's messages lag behind its heartbeats, which take a channel of their own.
+//! How far messages lag behind the heartbeats, which take a channel of their own.
 
 use super::Connections;
 use crate::types::ids::Peer;
-use crate::types::time::Instant;
+use crate::types::time::{Instant, TICK};
 
 /// The messages that heartbeats have announced, and that have yet to arrive.
 #[derive(Default)]
@@ -37,6 +37,21 @@ impl Connections {
     pub(crate) fn is_arriving_from_before(&self, peer: Peer, time: Instant) -> bool {
         let lag = self.connection(peer).and_then(|it| it.backlog.0.as_ref());
         lag.is_some_and(|lag| lag.since < time)
+    }
+
+    /// Whether the other nodes have all that was sent to them by that `time`, and nothing of theirs is
+    /// held up either. The first call with a new time only notes what has been sent.
+    pub(crate) fn is_delivered(&mut self, now: Instant, time: Instant) -> bool {
+        let nodes = self.peers.iter_mut().filter(|(peer, _)| matches!(peer, Peer::Node(_)));
+        let mut is_delivered = true;
+        for it in nodes.filter_map(|(_, state)| state.connection.as_mut()) {
+            if it.sent_by.0 <= time {
+                it.sent_by = (now, it.sent);
+            }
+            let lags = it.backlog.0.as_ref().is_some_and(|lag| now.since(lag.since) >= TICK);
+            is_delivered &= it.delivered >= it.sent_by.1 && !lags;
+        }
+        is_delivered
     }
 }
 

@@ -138,6 +138,7 @@ impl PeerState {
             echo,
             echo_held,
             sent: connection.sent,
+            received: connection.received,
             barrier: connection.barrier,
             check: connection.checks.sent,
             check_echo: connection.checks.received,

@@ -47,6 +47,10 @@ pub(super) struct Connection {
     /// How many messages the peer had sent by its last heartbeat.
     pub(super) announced: u64,
     pub(super) backlog: Backlog,
+    /// How many of our messages the peer had received by its last heartbeat.
+    pub(super) delivered: u64,
+    /// A time, and what `sent` was then.
+    pub(super) sent_by: (Instant, u64),
     pub(super) inbound_queue: InboundQueue,
     /// When a heartbeat was last sent only to date the messages after it.
     pub(super) last_dated: Instant,
@@ -86,6 +90,7 @@ impl Connection {
         let check = heartbeat.check_echo.min(self.checks.sent);
         self.checks.unanswered.retain(|it| *it > check);
         (self.announced, self.owes_padding) = (heartbeat.sent, heartbeat.wants_padding);
+        self.delivered = heartbeat.received;
         if heartbeat.sent > self.received {
             self.data_stalled_since.get_or_insert(now);
             self.backlog.note_announced(now, heartbeat.sent);

@@ -19,6 +19,7 @@ fn heartbeat(now: Instant, sent: u64) -> Heartbeat {
         check_echo,
         verdict: PathVerdict::default(),
         wants_padding: false,
+        received: 0,
     }
 }
 

@@ -298,7 +298,8 @@ impl Node {
         let clock =
             |witness: &_| self.shared.connections.estimate_peer_clock(now, Peer::Witness(*witness));
         self.shared.resync.sync_clock(now, self.shared.witnesses.iter().find_map(clock));
-        self.shared.writes.bulk.tick(now, self.shared.resync.next_drain(now));
+        let is_delivered = |time| self.shared.connections.is_delivered(now, time);
+        self.shared.writes.bulk.tick(now, self.shared.resync.next_drain(now), is_delivered);
         for _ in 0..TIMERS_PER_TICK {
             let Some(group) = self.shared.timers.pop_due(now) else { break };
             self.wake(now, group);

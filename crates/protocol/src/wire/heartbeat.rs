@@ -23,7 +23,9 @@ pub struct Heartbeat {
     pub(crate) echo_held: Duration,
     /// How many group messages the sender has sent on this connection.
     pub(crate) sent: u64,
-    /// How many of those messages must have arrived for the echo to count as a lease.
+    /// How many of the receiver's it has received.
+    pub(crate) received: u64,
+    /// How many of the sender's messages must have arrived for the echo to count as a lease.
     pub(crate) barrier: u64,
     /// The sender's latest lease check, and the receiver's latest that the sender has received.
     pub(crate) check: LeaseCheck,

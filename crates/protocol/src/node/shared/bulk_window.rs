@@ -37,14 +37,11 @@ const STEP: f64 = 6144.0;
 const LIMIT_LOCAL: u64 = 1 << 20;
 const LINK_MEMORY: Duration = Duration::from_secs(3);
 
-/// After admitting nothing for this long, the window admits [`EXTRA_BYTES`] beyond its limit. The bytes in
-/// flight may belong to a stalled shard, or wait for a slow disk whose syncs take no longer with more data.
+/// A window that has admitted nothing for this long, although the link has delivered everything, admits
+/// [`EXTRA_BYTES`] beyond its limit. The bytes in flight may belong to a stalled shard, or wait for a slow disk
+/// whose syncs take no longer with more data.
 const EXTRA_AFTER: Duration = Duration::from_millis(50);
-const EXTRA_BYTES: u64 = 8 * BULK_PART;
-
-/// The excess grows only to what has completed in about this long, and stops once a write takes longer.
-/// So no write expires on a narrow link.
-const RECENT: Duration = Duration::from_millis(350);
+const EXTRA_BYTES: u64 = 16 * BULK_PART;
 
 /// While bulk takes longer than this, it may have as many bytes in flight as small writes have. Those
 /// then cause the queue themselves, and backing off would starve bulk.
@@ -61,8 +58,6 @@ pub(in crate::node) struct BulkWindow {
     last_mirrored: Instant,
     /// The bytes that may still be admitted beyond the limit.
     extra: u64,
-    /// A count of the bytes completed that decays over [`RECENT`], and its time.
-    recent: (u64, Instant),
 }
 
 impl BulkWindow {
@@ -75,25 +70,18 @@ impl BulkWindow {
             last_full: Instant(0),
             last_mirrored: Instant(0),
             extra: 0,
-            recent: (0, Instant(0)),
         }
     }
 
     /// Whether another bulk write may be admitted. `small` is the bytes of small writes in flight.
     pub(in crate::node) fn has_room(&self, now: Instant, small: u64) -> bool {
         let limit = if self.base.is_draining(now) { self.limit / 2 } else { self.limit };
-        let is_held_up = self.extra > 0 || now.since(self.last_taken) >= EXTRA_AFTER;
         self.in_flight < limit
             || self.base.latest > LATE && self.in_flight < small
-            || is_held_up
-                && self.base.latest < RECENT
-                && self.in_flight < limit + EXTRA_BYTES.max(self.recent.0)
+            || self.extra > 0
     }
 
     pub(in crate::node) fn take(&mut self, now: Instant, bytes: u64) {
-        if self.in_flight >= self.limit && now.since(self.last_taken) >= EXTRA_AFTER {
-            self.extra = EXTRA_BYTES;
-        }
         self.extra = self.extra.saturating_sub(bytes);
         self.in_flight += bytes;
         self.last_taken = now;
@@ -108,9 +96,19 @@ impl BulkWindow {
         self.in_flight = self.in_flight.checked_sub(bytes).expect("more bytes released than taken");
     }
 
-    /// `next_drain` is the time that all lanes have in common for it, if they have one.
-    pub(in crate::node) fn tick(&mut self, now: Instant, next_drain: Option<Instant>) {
+    /// `next_drain` is the time that all lanes have in common for it, if they have one. `is_delivered` tells
+    /// whether all that was sent by a given time has left the link.
+    pub(in crate::node) fn tick(
+        &mut self,
+        now: Instant,
+        next_drain: Option<Instant>,
+        is_delivered: impl FnOnce(Instant) -> bool,
+    ) {
         self.base.tick(now, next_drain);
+        let is_held_up = (self.limit..2 * LIMIT_MAX).contains(&self.in_flight)
+            && is_delivered(self.last_taken)
+            && now.since(self.last_taken) >= EXTRA_AFTER;
+        self.extra = if is_held_up { EXTRA_BYTES } else { 0 };
     }
 
     /// Notes a small write's latency, which shows the base before any bulk has been sent.
@@ -122,7 +120,7 @@ impl BulkWindow {
     /// could never reach such a base. If no mirrored bulk has completed for a while, the limit that
     /// was learnt for the link is dropped.
     pub(in crate::node) fn complete_local(&mut self, now: Instant, bytes: u64) {
-        self.release(now, bytes);
+        self.cancel(bytes);
         if now.since(self.last_mirrored) > LINK_MEMORY {
             self.limit = LIMIT_LOCAL;
         }
@@ -136,7 +134,7 @@ impl BulkWindow {
         sent: Instant,
         inbound_delay: Duration,
     ) {
-        self.release(now, bytes);
+        self.cancel(bytes);
         self.last_mirrored = now;
         let took = now.since(sent).max(Duration::from_micros(1));
         self.observe(took);
@@ -153,12 +151,5 @@ impl BulkWindow {
 
     fn queue(&self) -> Duration {
         QUEUE.max(self.base.get() / 4)
-    }
-
-    fn release(&mut self, now: Instant, bytes: u64) {
-        self.cancel(bytes);
-        let (recent, as_of) = self.recent;
-        let decay = 1.0 + now.since(as_of).div_duration_f64(RECENT);
-        self.recent = ((recent as f64 / decay) as u64 + bytes, now);
     }
 }

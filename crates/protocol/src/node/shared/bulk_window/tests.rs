@@ -7,6 +7,7 @@ use std::collections::{BinaryHeap, VecDeque};
 use super::*;
 
 const SECOND: u64 = 1_000_000;
+const HEARTBEAT: u64 = 100_000;
 
 /// Lanes that always have bulk to send. They start one after another within the first five seconds.
 #[derive(Clone, Copy)]
@@ -65,7 +66,9 @@ impl Model {
             for (lane, window) in windows.iter_mut().enumerate().take(started) {
                 if now % 25_000 == 0 {
                     let next = Instant((now + 1).next_multiple_of(1_010_000));
-                    window.tick(Instant(now), self.has_common_clock.then_some(next));
+                    window.tick(Instant(now), self.has_common_clock.then_some(next), |_| {
+                        queued == [0; 2]
+                    });
                 }
                 while window.has_room(Instant(now), 0) {
                     window.take(Instant(now), BULK_PART);
@@ -156,10 +159,10 @@ fn it_recovers_when_the_path_becomes_slower() {
 }
 
 #[test]
-fn a_narrow_link_gets_less_than_a_second_of_queue() {
-    for lanes in [1, 4] {
-        let Outcome { used, queue, .. } = link([lanes, 0], 2).run();
-        assert!(used > 0.9 && queue < SECOND);
+fn no_write_expires_in_the_queue_of_a_narrow_link() {
+    for lanes in [[1, 0], [4, 0], [1, 1], [4, 4]] {
+        let Outcome { used, queue, .. } = link(lanes, 2).run();
+        assert!(used > 0.8 && queue < 1_200_000);
     }
 }
 
@@ -169,7 +172,9 @@ fn carried_in(seconds: u64, small: u64, latency: impl Fn(u64) -> u64) -> u64 {
     let (mut window, mut in_flight, mut carried) = (BulkWindow::new(), VecDeque::new(), 0);
     window.observe(Duration::from_millis(2));
     for now in (0..seconds * SECOND).step_by(1000) {
-        window.tick(Instant(now), Some(Instant((now + 1).next_multiple_of(SECOND))));
+        window.tick(Instant(now), Some(Instant((now + 1).next_multiple_of(SECOND))), |_| {
+            small == 0 && now % HEARTBEAT == 0
+        });
         while let Some((_, sent)) = in_flight.pop_front_if(|(due, _)| *due <= now) {
             window.complete(Instant(now), BULK_PART, sent, Duration::ZERO);
             carried += BULK_PART;
@@ -193,6 +198,21 @@ fn a_flood_of_small_writes_does_not_starve_it() {
 fn a_disk_that_turns_slow_still_gets_megabytes_a_second() {
     let carried = carried_in(2, 0, |_| 200_000);
     assert!(carried > 6 << 20, "{carried}");
+}
+
+#[test]
+fn a_stalled_shard_that_holds_the_window_does_not_stop_the_others() {
+    let (mut window, mut carried) = (BulkWindow::new(), 0);
+    window.take(Instant(0), 6 << 20);
+    for now in (0..SECOND).step_by(2000) {
+        window.tick(Instant(now), None, |_| now % HEARTBEAT == 0);
+        while window.has_room(Instant(now), 0) {
+            window.take(Instant(now), BULK_PART);
+            window.complete(Instant(now + 2000), BULK_PART, Instant(now), Duration::ZERO);
+            carried += BULK_PART;
+        }
+    }
+    assert!(carried > 4 << 20, "{carried}");
 }
 
 #[test]
