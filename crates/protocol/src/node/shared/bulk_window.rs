@@ -24,6 +24,10 @@ const QUEUE: Duration = Duration::from_micros(700);
 const LIMIT_MIN: u64 = 2 * BULK_PART;
 const LIMIT_MAX: u64 = 16 << 20;
 
+/// The least limit until a drain has measured the base. Before that, any latency up to [`NOISE_MAX`] may be noise.
+const LIMIT_FIRST: u64 = 16 * BULK_PART;
+const NOISE_MAX: Duration = Duration::from_millis(100);
+
 /// A window's worth of writes changes the limit by this share of the latency's relative error.
 const GAIN: f64 = 0.25;
 
@@ -64,7 +68,7 @@ impl BulkWindow {
     pub(super) fn new() -> BulkWindow {
         BulkWindow {
             in_flight: 0,
-            limit: 2 * LIMIT_MIN,
+            limit: LIMIT_FIRST,
             base: Base::new(),
             last_taken: Instant(0),
             last_full: Instant(0),
@@ -75,8 +79,7 @@ impl BulkWindow {
 
     /// Whether another bulk write may be admitted. `small` is the bytes of small writes in flight.
     pub(in crate::node) fn has_room(&self, now: Instant, small: u64) -> bool {
-        let limit = if self.base.is_draining(now) { self.limit / 2 } else { self.limit };
-        self.in_flight < limit
+        self.in_flight < self.limit_at(now)
             || self.base.latest > LATE && self.in_flight < small
             || self.extra > 0
     }
@@ -105,7 +108,7 @@ impl BulkWindow {
         is_delivered: impl FnOnce(Instant) -> bool,
     ) {
         self.base.tick(now, next_drain);
-        let is_held_up = (self.limit..2 * LIMIT_MAX).contains(&self.in_flight)
+        let is_held_up = (self.limit_at(now)..2 * LIMIT_MAX).contains(&self.in_flight)
             && is_delivered(self.last_taken)
             && now.since(self.last_taken) >= EXTRA_AFTER;
         self.extra = if is_held_up { EXTRA_BYTES } else { 0 };
@@ -141,12 +144,21 @@ impl BulkWindow {
         // The bound keeps the queue short even if a clock has jumped.
         let latency = took - (inbound_delay / 2).min(took / 4);
         self.base.note_completed(sent, latency);
-        if self.last_full >= sent && !self.base.is_sample(sent) {
+        if self.last_full >= sent && !self.base.was_draining(sent) {
             let error = 1.0 - latency.div_duration_f64(self.base.get() + self.queue());
             let rate = GAIN * error.clamp(-ERROR_MAX, ERROR_MAX) + STEP / self.limit as f64;
             let limit = self.limit.saturating_add_signed((bytes as f64 * rate) as i64);
-            self.limit = limit.clamp(LIMIT_MIN, LIMIT_MAX);
+            let least = if self.base.is_measured() || latency > NOISE_MAX {
+                LIMIT_MIN
+            } else {
+                LIMIT_FIRST
+            };
+            self.limit = limit.clamp(least, LIMIT_MAX);
         }
+    }
+
+    fn limit_at(&self, now: Instant) -> u64 {
+        if self.base.is_draining(now) { self.limit / 2 } else { self.limit }
     }
 
     fn queue(&self) -> Duration {

@@ -8,9 +8,12 @@ use std::time::Duration;
 
 use crate::types::time::Instant;
 
-/// A drain ends this long after its first write.
-const DRAIN: Duration = Duration::from_millis(10);
+/// A drain takes samples for this long, and one latency more.
+const SAMPLING: Duration = Duration::from_millis(6);
 const SAMPLES_MAX: usize = 256;
+
+/// On a very slow path some drains are left out, so that so many latencies pass between two.
+const REST_IN_LATENCIES: u32 = 12;
 
 /// Without a clock in common, a lane drains whenever its own shows a multiple of so many microseconds.
 const OWN_PERIOD: u64 = 1_000_000;
@@ -19,17 +22,34 @@ const OWN_PERIOD: u64 = 1_000_000;
 /// shortest latency.
 const UNSURE_FACTOR_MAX: u32 = 4;
 
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct Drain {
+    begins: Instant,
+    /// By then every lane has had time to shed half its window.
+    is_empty_at: Instant,
+    ends: Instant,
+}
+
+impl Drain {
+    fn at(begins: Instant, latency: Duration) -> Drain {
+        Drain { begins, is_empty_at: begins + latency, ends: begins + 2 * latency + SAMPLING }
+    }
+
+    fn includes(self, time: Instant) -> bool {
+        (self.begins..self.ends).contains(&time)
+    }
+}
+
 pub(super) struct Base {
     shortest: Duration,
     pub(super) latest: Duration,
     /// The lower quartile of each of the last three drains, the newest first. The base is their median.
     drains: Option<[Duration; 3]>,
     has_common_clock: bool,
-    /// When the next drain begins, or the present one began.
-    due: Option<Instant>,
-    /// When the first write of the latest drain was sent.
-    opened: Option<Instant>,
-    /// Its latencies, until a later write has completed.
+    /// The present drain, or else the next.
+    next: Drain,
+    /// The last drain in which a write was sent, and its latencies until a later write has completed.
+    sampled: Drain,
     samples: Option<Vec<Duration>>,
 }
 
@@ -40,8 +60,8 @@ impl Base {
             latest: Duration::ZERO,
             drains: None,
             has_common_clock: false,
-            due: None,
-            opened: None,
+            next: Drain::default(),
+            sampled: Drain::default(),
             samples: None,
         }
     }
@@ -54,30 +74,32 @@ impl Base {
         }
     }
 
+    pub(super) fn is_measured(&self) -> bool {
+        self.drains.is_some()
+    }
+
     pub(super) fn tick(&mut self, now: Instant, next_drain: Option<Instant>) {
         self.has_common_clock = next_drain.is_some();
-        if !self.is_draining(now) {
-            self.due = next_drain.or(Some(Instant((now.0 + 1).next_multiple_of(OWN_PERIOD))));
+        let has_rested = now.since(self.sampled.ends) >= REST_IN_LATENCIES * self.latest;
+        if !self.is_draining(now) && has_rested {
+            let own = Instant((now.0 + 1).next_multiple_of(OWN_PERIOD));
+            self.next = Drain::at(next_drain.unwrap_or(own), self.latest);
         }
     }
 
-    /// A lane that sends nothing in time misses the drain, since the others' queue may be back by then.
     pub(super) fn is_draining(&self, now: Instant) -> bool {
-        self.due.is_some_and(|due| {
-            let opens = self.opened.filter(|opened| *opened >= due).unwrap_or(due + self.latest);
-            due <= now && now < opens + DRAIN
-        })
+        self.next.includes(now)
+    }
+
+    pub(super) fn was_draining(&self, sent: Instant) -> bool {
+        self.sampled.includes(sent)
     }
 
     pub(super) fn note_sent(&mut self, now: Instant) {
-        if self.is_draining(now) && self.opened < self.due {
+        if self.is_draining(now) && self.sampled != self.next {
             self.conclude();
-            (self.opened, self.samples) = (Some(now), Some(Vec::new()));
+            (self.sampled, self.samples) = (self.next, Some(Vec::new()));
         }
-    }
-
-    pub(super) fn is_sample(&self, sent: Instant) -> bool {
-        self.opened.is_some_and(|opened| (opened..opened + DRAIN).contains(&sent))
     }
 
     pub(super) fn observe(&mut self, took: Duration) {
@@ -86,11 +108,11 @@ impl Base {
 
     pub(super) fn note_completed(&mut self, sent: Instant, latency: Duration) {
         self.latest = latency;
-        if !self.is_sample(sent) {
-            if Some(sent) > self.opened {
-                self.conclude();
-            }
-        } else if let Some(samples) = self.samples.as_mut().filter(|it| it.len() < SAMPLES_MAX) {
+        if sent >= self.sampled.ends {
+            self.conclude();
+        } else if let Some(samples) = self.samples.as_mut().filter(|it| it.len() < SAMPLES_MAX)
+            && sent >= self.sampled.is_empty_at
+        {
             samples.push(latency);
         }
         // A far quicker write shows that what delayed those drains has ended.

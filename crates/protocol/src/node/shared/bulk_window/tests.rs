@@ -67,7 +67,7 @@ impl Model {
                 if now % 25_000 == 0 {
                     let next = Instant((now + 1).next_multiple_of(1_010_000));
                     window.tick(Instant(now), self.has_common_clock.then_some(next), |_| {
-                        queued == [0; 2]
+                        busy_until.iter().all(|until| until + 2 * ONE_WAY < now)
                     });
                 }
                 while window.has_room(Instant(now), 0) {
@@ -162,7 +162,7 @@ fn it_recovers_when_the_path_becomes_slower() {
 fn no_write_expires_in_the_queue_of_a_narrow_link() {
     for lanes in [[1, 0], [4, 0], [1, 1], [4, 4]] {
         let Outcome { used, queue, .. } = link(lanes, 2).run();
-        assert!(used > 0.8 && queue < 1_200_000);
+        assert!(used > 0.8 && queue < SECOND);
     }
 }
 
