@@ -99,10 +99,12 @@ struct PlacementRequest<'a> {
     site: Site,
     weight: f64,
     load: f64,
+    /// The data that has to be copied.
+    bytes: u64,
     /// The nodes that hold the shard's other copies.
     peers: &'a [usize],
     copies_per_site: u8,
-    /// Why the copy moves. `None` for a new shard, to which no data has to be copied.
+    /// Why the copy moves. `None` if it replaces none.
     reason: Option<MoveReason>,
 }
 
@@ -213,6 +215,7 @@ impl Placer {
                 site,
                 weight,
                 load: 0.0,
+                bytes: 0,
                 peers: &replica_set,
                 copies_per_site,
                 reason: None,
