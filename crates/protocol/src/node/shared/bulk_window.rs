@@ -14,7 +14,7 @@ mod tests;
 
 use std::time::Duration;
 
-use self::base::Base;
+use self::base::{Base, NOISE_MAX};
 use crate::types::class::BULK_PART;
 use crate::types::time::Instant;
 
@@ -26,13 +26,14 @@ const LIMIT_MAX: u64 = 16 << 20;
 
 /// The least limit until a drain has measured the base. Before that, any latency up to [`NOISE_MAX`] may be noise.
 const LIMIT_FIRST: u64 = 16 * BULK_PART;
-const NOISE_MAX: Duration = Duration::from_millis(100);
 
 /// A window's worth of writes changes the limit by this share of the latency's relative error.
 const GAIN: f64 = 0.25;
 
-/// No error counts as larger, so that a few very late writes are not taken for a queue.
+/// No error counts as larger, so that a few late writes are not taken for a queue. The second
+/// bound is for a latency beyond [`NOISE_MAX`].
 const ERROR_MAX: f64 = 0.4;
+const ERROR_MAX_LATE: f64 = 3.0;
 
 /// It also adds so many bytes, which makes the shares of competing lanes converge.
 const STEP: f64 = 6144.0;
@@ -146,7 +147,8 @@ impl BulkWindow {
         self.base.note_completed(sent, latency);
         if self.last_full >= sent && !self.base.was_draining(sent) {
             let error = 1.0 - latency.div_duration_f64(self.base.get() + self.queue());
-            let rate = GAIN * error.clamp(-ERROR_MAX, ERROR_MAX) + STEP / self.limit as f64;
+            let worst = if latency > NOISE_MAX { -ERROR_MAX_LATE } else { -ERROR_MAX };
+            let rate = GAIN * error.clamp(worst, ERROR_MAX) + STEP / self.limit as f64;
             let limit = self.limit.saturating_add_signed((bytes as f64 * rate) as i64);
             let least = if self.base.is_measured() || latency > NOISE_MAX {
                 LIMIT_MIN

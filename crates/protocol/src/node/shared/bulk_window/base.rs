@@ -12,8 +12,8 @@ use crate::types::time::Instant;
 const SAMPLING: Duration = Duration::from_millis(6);
 const SAMPLES_MAX: usize = 256;
 
-/// On a very slow path some drains are left out, so that so many latencies pass between two.
-const REST_IN_LATENCIES: u32 = 12;
+/// The base is at most this far above the shortest latency, so no long queue is ever aimed for.
+pub(super) const NOISE_MAX: Duration = Duration::from_millis(100);
 
 /// Without a clock in common, a lane drains whenever its own shows a multiple of so many microseconds.
 const OWN_PERIOD: u64 = 1_000_000;
@@ -69,7 +69,7 @@ impl Base {
     pub(super) fn get(&self) -> Duration {
         let measured = self.drains.map_or(self.shortest, |mut drains| quantile(&mut drains, 2));
         match self.has_common_clock {
-            true => measured,
+            true => measured.min(self.ceiling()),
             false => measured.min(self.shortest.saturating_mul(UNSURE_FACTOR_MAX)),
         }
     }
@@ -80,10 +80,9 @@ impl Base {
 
     pub(super) fn tick(&mut self, now: Instant, next_drain: Option<Instant>) {
         self.has_common_clock = next_drain.is_some();
-        let has_rested = now.since(self.sampled.ends) >= REST_IN_LATENCIES * self.latest;
-        if !self.is_draining(now) && has_rested {
+        if !self.is_draining(now) {
             let own = Instant((now.0 + 1).next_multiple_of(OWN_PERIOD));
-            self.next = Drain::at(next_drain.unwrap_or(own), self.latest);
+            self.next = Drain::at(next_drain.unwrap_or(own), self.latest.min(self.ceiling()));
         }
     }
 
@@ -117,6 +116,10 @@ impl Base {
         }
         // A far quicker write shows that what delayed those drains has ended.
         self.drains.iter_mut().flatten().for_each(|drain| *drain = (3 * latency).min(*drain));
+    }
+
+    fn ceiling(&self) -> Duration {
+        self.shortest.saturating_add(NOISE_MAX)
     }
 
     fn conclude(&mut self) {
