@@ -87,6 +87,7 @@ impl<C: Change> Saver<C> {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
     use std::future::poll_fn;
 
     use super::*;
