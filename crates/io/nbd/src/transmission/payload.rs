@@ -14,7 +14,7 @@ use super::receiver::{Gate, Pending};
 use super::sightings::RECENT;
 use super::slow_buffer::Transfer;
 use super::turn::Turn;
-use crate::{Backend, ConnectionError};
+use crate::{Backend, ConnectionError, PAYLOAD_MAX};
 
 /// A client is slow if a payload has not arrived after this long.
 const PAYLOAD_TIME: Duration = Duration::from_secs(1);
@@ -23,8 +23,11 @@ const PAYLOAD_TIME: Duration = Duration::from_secs(1);
 /// a line of slow clients delays the others less.
 const PAYLOAD_START: usize = 32 << 10;
 
-/// How long a hurried client has.
+/// How long a hurried client has at first. It earns [`PAYLOAD_TIME`] for every [`PAYLOAD_MAX`] that it
+/// sends, and may save up the second time. One stall can make every client seem slow, and if those that
+/// keep up lost their admissions too, all their payloads would be read at once.
 const HURRIED_TIME: Duration = Duration::from_millis(1);
+const HURRIED_TIME_MAX: Duration = Duration::from_millis(30);
 
 /// Time spent waiting for a client's payload beyond this does not count towards the request's deadline.
 /// All other time does, however slowly a busy server has read.
@@ -35,7 +38,7 @@ const PAYLOAD_GRACE: Duration = Duration::from_millis(500);
 pub(super) struct Arrival {
     began: Instant,
     /// Without reading ahead, only an admission shows a client's speed. A line of slow clients would
-    /// add up, so after one of them the others keep theirs only for what has arrived.
+    /// add up, so after one of them the others keep theirs only while their payloads flow.
     is_hurried: bool,
     phase: Phase,
     /// How long the server has waited for the client, and since when it does so now.
@@ -50,6 +53,11 @@ enum Phase {
     },
     Rest {
         until: Instant,
+    },
+    /// So many bytes have been `counted` towards its time.
+    Hurried {
+        until: Instant,
+        counted: usize,
     },
     /// The network may have held up the payload's end, so the client is checked. The write keeps its
     /// admission meanwhile, so it cannot wait long.
@@ -75,14 +83,13 @@ impl<V> Connection<V> {
             return Ok(Gate::Open);
         }
         let is_hurried = self.inbox.read_ahead_ran_out() && self.outbox.share.was_held_up(began);
-        // One that has been slow while its request waited gets no more time, or they would add up.
+        // One that has been slow while its request waited is hurried too, or their times would add up.
         let free_for = self.inbox.read_ahead_for(began);
         let has_been_slow = free_for >= PAYLOAD_TIME && held < len
             || free_for >= PAYLOAD_TIME / 4 && held < len.min(PAYLOAD_START);
-        let phase = match (is_hurried, has_been_slow) {
-            (true, _) => Phase::Rest { until: began + HURRIED_TIME },
-            (_, true) => Phase::Rest { until: began },
-            _ => Phase::Start { until: began + PAYLOAD_TIME / 4 },
+        let phase = match is_hurried || has_been_slow {
+            true => Phase::Hurried { until: began + HURRIED_TIME, counted: 0 },
+            false => Phase::Start { until: began + PAYLOAD_TIME / 4 },
         };
         let awaited = if has_been_slow { free_for } else { Duration::ZERO };
         Ok(Gate::Payload(Arrival { began, is_hurried, phase, awaited, awaiting_since: None }))
@@ -111,7 +118,7 @@ impl<V> Connection<V> {
         };
         loop {
             phase = match &mut phase {
-                Phase::Start { .. } | Phase::Rest { .. } if is_whole => {
+                Phase::Start { .. } | Phase::Rest { .. } | Phase::Hurried { .. } if is_whole => {
                     if !self.checks_writers() || taken < RECENT {
                         return go_on(pending, Gate::Open);
                     }
@@ -120,8 +127,14 @@ impl<V> Connection<V> {
                 Phase::Start { .. } if read >= PAYLOAD_START => {
                     Phase::Rest { until: turn.now + PAYLOAD_TIME * 3 / 4 }
                 }
-                Phase::Start { until } | Phase::Rest { until } => {
-                    if !turn.has_reached(*until) {
+                Phase::Hurried { until, counted } if read > *counted => {
+                    let earned = PAYLOAD_TIME * (read - *counted) as u32 / PAYLOAD_MAX;
+                    let left = (*until - turn.now + earned).min(HURRIED_TIME_MAX);
+                    Phase::Hurried { until: turn.now + left, counted: read }
+                }
+                Phase::Start { until } | Phase::Rest { until } | Phase::Hurried { until, .. } => {
+                    // While there is more to read, it is the server that is slow.
+                    if turn.is_used_up() || !turn.has_reached(*until) {
                         break;
                     }
                     if !is_hurried {

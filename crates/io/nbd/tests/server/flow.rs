@@ -354,6 +354,27 @@ fn slow_payloads_do_not_add_up_while_nothing_can_be_read_ahead() {
 }
 
 #[test]
+fn a_client_whose_payload_flows_keeps_its_room_after_another_was_slow() {
+    run(async {
+        let room = Arc::new(Semaphore::new(1));
+        let holder = Rc::new(Holder { room: Some(room.clone()), ..Holder::default() });
+        let budgets = twinsite_nbd::Budgets::from(Limits { read_ahead_bytes: 0, ..Limits::default() });
+        let connect = || Client::raw(holder.clone(), budgets.clone(), 1 << 20).open(false);
+        tokio::task::spawn_local(trickle(connect().await, 1));
+        settle().await;
+        let (mut quick, mut bytes) = (connect().await, Vec::new());
+        header(WRITE, 0, 8 << 20).encode(&mut bytes);
+        quick.put(&bytes).await;
+        for _ in 0..32 {
+            tokio::time::sleep(Duration::from_millis(3)).await;
+            assert_eq!(room.available_permits(), 0, "its payload is read without room");
+            quick.put(&[1; 256 << 10]).await;
+        }
+        assert_eq!(holder.count().await, 1);
+    });
+}
+
+#[test]
 fn a_client_that_reads_slowly_but_steadily_gives_way_to_another() {
     use tokio::io::AsyncReadExt;
     run(async {

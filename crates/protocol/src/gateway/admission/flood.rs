@@ -1,4 +1,4 @@
-//! Keeps a flood of small requests in its own sockets, where it delays nobody else.
+//! Keeps a flood of requests in its own sockets, where it delays nobody else.
 //!
 //! Beyond the gateway everything is first in, first out: the sockets, the nodes' threads, the link and
 //! the journals. So whatever a flow has queued there, every other group waits behind.

@@ -3,13 +3,12 @@
 //! A request must be answered within ten seconds, so a longer queue inside the gateway would only
 //! produce errors. Requests beyond the limit stay in their sockets, which slows their hosts down.
 //!
-//! Small requests must meet a [`FloodLimit`] too. Bulk needs none, since it queues at the leader, where it
-//! is overtaken.
+//! A flow must meet a [`FloodLimit`] too, unless it is of bulk writes. Those queue at the leader, where
+//! they are overtaken.
 
 use std::time::Duration;
 
 use super::flood::{FloodLimit, HEAVY, Sample, WallOffset};
-use crate::types::class::Class;
 use crate::types::time::Instant;
 
 /// The queueing delay to aim for. A flow can suddenly become 25 times slower before a request times
@@ -29,7 +28,7 @@ pub(super) struct InflightLimit {
     completed: u64,
     limit: u64,
     target_delay: Duration,
-    class: Class,
+    is_overtaken: bool,
     /// Only a heavy flow has one.
     flood_limit: Option<Box<FloodLimit>>,
 }
@@ -46,9 +45,9 @@ pub(super) struct AdmissionStamp {
 }
 
 impl InflightLimit {
-    pub(super) fn new(class: Class) -> InflightLimit {
+    pub(super) fn new(is_overtaken: bool) -> InflightLimit {
         let (limit, target_delay) = (INITIAL_LIMIT, TARGET_DELAY);
-        InflightLimit { held: 0, completed: 0, limit, target_delay, class, flood_limit: None }
+        InflightLimit { held: 0, completed: 0, limit, target_delay, is_overtaken, flood_limit: None }
     }
 
     pub(super) fn has_room(&self) -> bool {
@@ -61,7 +60,7 @@ impl InflightLimit {
 
     pub(super) fn take(&mut self, now: Instant, bytes: u64) -> AdmissionStamp {
         self.held += bytes;
-        if self.held >= HEAVY && self.class == Class::Small {
+        if self.held >= HEAVY && !self.is_overtaken {
             self.flood_limit.get_or_insert_with(|| FloodLimit::new(now).into());
         }
         self.flood_limit.iter_mut().for_each(|it| it.note_in_flight(self.held));
@@ -121,7 +120,7 @@ mod tests {
     /// and none before `trip` has passed. Returns its answers in the second half, and the longest stay.
     fn flood(flows: usize, trip: Duration, gap: fn(Duration) -> Duration) -> (u64, Duration) {
         let mut limits: Vec<InflightLimit> =
-            (0..flows).map(|_| InflightLimit::new(Class::Small)).collect();
+            (0..flows).map(|_| InflightLimit::new(false)).collect();
         let (start, mut queue) = (Instant(0), VecDeque::new());
         let (mut now, mut answered, mut longest) = (start, 0, Duration::ZERO);
         while now.since(start) < Duration::from_secs(30) {
@@ -157,7 +156,7 @@ mod tests {
     fn a_wait_for_a_distant_witness_does_not_hold_the_limit_down() {
         const MIB: u64 = 1 << 20;
         let peer_wait = Duration::from_millis(320);
-        let (mut inflight_limit, mut now) = (InflightLimit::new(Class::Bulk), Instant(0));
+        let (mut inflight_limit, mut now) = (InflightLimit::new(true), Instant(0));
         for _ in 0..8 {
             let mut stamps = Vec::new();
             while inflight_limit.has_room() {

@@ -88,9 +88,9 @@ struct FlowState {
 }
 
 impl FlowState {
-    fn new(class: Class) -> FlowState {
+    fn new(key: &FlowKey) -> FlowState {
         let (queue_timeout, aging) = Default::default();
-        FlowState { inflight_limit: InflightLimit::new(class), queue_timeout, aging }
+        FlowState { inflight_limit: InflightLimit::new(key.writes && key.class == Class::Bulk), queue_timeout, aging }
     }
 
     fn has_room(&self, now: Instant, request: Request) -> bool {
@@ -187,7 +187,7 @@ impl Admission {
     ) -> Option<Permit> {
         let entry = self.flows.entry(FlowKey::of(address, demand));
         let (flow, Demand { writes, since, .. }) = (entry.index(), demand);
-        entry.or_insert_with_key(|key| FlowState::new(key.class));
+        entry.or_insert_with_key(FlowState::new);
         let since = self.rate_limits.excuse(now, address.volume, since);
         let request = Request { address, bytes: charge(demand), writes, since, flow };
         let at_head = last_admitted.max(request.since);

@@ -70,7 +70,7 @@ fn first_to_go(askers: [(Kind, u64, Instant); 2]) -> u64 {
         assert!(admission.ask_aged(connection, 10, kind, age, last).is_none());
     }
     // A fresh in-flight limit, with room for one.
-    let mut inflight_limit = InflightLimit::new(Class::Bulk);
+    let mut inflight_limit = InflightLimit::new(true);
     inflight_limit.take(NOW, PART.0);
     admission.flow_of(full[0].request).inflight_limit = inflight_limit;
     let [(first, _)] = &admission.admitted()[..] else { panic!("there is room for one") };

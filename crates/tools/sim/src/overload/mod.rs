@@ -26,7 +26,7 @@ use crate::world::{Input, Medium, Notice, World};
 
 const TOPOLOGY: Topology = Topology { nodes: 2, lanes: 1, gateways: 1, witnesses: 1 };
 const GATEWAY: Peer = Peer::Gateway(GatewayId(0));
-const GROUPS: u64 = 8;
+const GROUPS: u64 = 48;
 const VOLUME_SIZE: u64 = 8 << 20;
 
 /// Volume 23 is in group 2.
@@ -49,6 +49,7 @@ struct Host {
     pace: Pace,
     next_at: Time,
     open: usize,
+    checks: usize,
 }
 
 /// Its index is its tag.
@@ -107,7 +108,7 @@ impl Overload {
         let handshake = Box::new(Handshake { address, host, is_certified, attachment, identity });
         self.tell(GatewayInput::Host(ConnectionId(index as u64), HostEvent::Connected(handshake)));
         let next = Piece { offset: 0, content: Content::Data(vec![7; size as usize].into()) };
-        self.hosts.push(Host { next, pace, next_at: self.world.now, open: 0 });
+        self.hosts.push(Host { next, pace, next_at: self.world.now, open: 0, checks: 0 });
         index
     }
 
@@ -162,6 +163,7 @@ impl Overload {
     fn take(&mut self, notice: Notice) {
         match notice {
             Notice::Host { connection, effect: HostEffect::Check(check, _), .. } => {
+                self.hosts[connection.0 as usize].checks += 1;
                 let seen = HostEvent::Seen { check, is_there: true, checks: 0 };
                 self.tell(GatewayInput::Host(connection, seen));
             }

@@ -62,6 +62,20 @@ fn an_overload_keeps_the_link_full_and_leaves_nothing_behind() {
     }
 }
 
+/// None of these groups has enough in flight to count as a flood.
+#[test]
+fn the_old_backlogs_of_many_groups_do_not_starve_a_group_that_has_none() {
+    let (mut run, journals, _) = with_journals(0);
+    run.drain(&journals);
+    let light = [run.start(0, 4 * KIB, Pace::Rate(100 * KIB))];
+    (8..GROUPS).for_each(|group| _ = run.start(10 * group, 8 * KIB, Pace::Depth(200)));
+    run.run_for(ms(4000));
+    let during = run.run_for(ms(4000));
+    let p99 = run.p99(&light, &during);
+    println!("beside 40 backlogs, a p99 of {p99:.0?}");
+    assert!(p99 < ms(500) && run.errors(&Vec::from_iter(0..run.hosts.len())) == 0);
+}
+
 fn limit(requests: u64, bytes: u64) -> IoLimit {
     IoLimit {
         requests_per_second: requests.try_into().ok(),
@@ -97,6 +111,7 @@ fn a_limit_fails_no_write_however_long_the_queue_and_nor_does_its_removal() {
     let host = [run.start(0, 4 * KIB, Pace::Depth(500))];
     let during = run.run_for(ms(20_000));
     expect_about(run.carried(&host, &during), 40 * KIB);
+    assert!(run.hosts[0].checks > 190, "a write that has waited is sent for an unchecked host");
     run.tell(GatewayInput::Limits(Vec::new()));
     run.drain(&host);
     assert_eq!(run.errors(&host), 0);

@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 
 use super::super::inflight_limit::InflightLimit;
 use super::*;
-use crate::types::class::Class;
 use crate::types::extent::BLOCK;
 use crate::util::rng::Rng;
 
@@ -24,7 +23,7 @@ struct Outcome {
 
 /// Flow `n` has been `offered(n, now)` requests in all. An answer takes `path(now)`, and up to a tenth more.
 fn share(flows: u64, path: fn(u64) -> u64, offered: fn(u64, u64) -> u64) -> Outcome {
-    let new = |_| (InflightLimit::new(Class::Small), 0);
+    let new = |_| (InflightLimit::new(false), 0);
     let (mut limits, mut rng) = (Vec::from_iter((0..flows).map(new)), Rng::new(flows));
     let (mut in_flight, mut busy_until) = (VecDeque::<(u64, u64, _)>::new(), 0);
     let (mut queues, mut answered, mut held_back) = (Vec::new(), 0, 0);
