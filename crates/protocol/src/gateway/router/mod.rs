@@ -368,7 +368,7 @@ impl Router {
                     shard
                 });
                 for part in self.jobs.start(tag, id, command, now.before(waited)) {
-                    shard.enqueue(now.before(waited), address.volume, part);
+                    shard.enqueue(now, waited, address.volume, part);
                 }
                 self.busy.insert(id);
                 self.ready.extend(queues_of(id, shard));

@@ -43,8 +43,9 @@ pub const SEND_DEADLINE: Duration = Duration::from_millis(8700);
 /// The time after its arrival at which an unanswered request fails.
 const DEADLINE: Duration = Duration::from_millis(9200);
 
-/// A queue whose next request has waited this long is served before the others. With plain round
-/// robin, a queue that built up while the node was faster might never be cleared in time.
+/// A queue whose next request has waited this long here is served before the others. With plain round
+/// robin, a queue that built up while the node was faster might never be cleared in time. The wait
+/// for admission does not count, or hosts with long backlogs would starve those that have none.
 const URGENT_AFTER: Duration = Duration::from_secs(3);
 
 /// How long requests wait while no replica of the shard has an open route.
@@ -128,6 +129,7 @@ struct Pending {
     sums: Sums,
     volume: VolumeId,
     arrived: Instant,
+    enqueued: Instant,
     /// The replica that the part was sent to and the time of sending, until that replica answers.
     in_flight: Option<(NodeId, Instant)>,
     /// The same for a replica from which a read was recalled. That one may still answer first.
@@ -446,7 +448,8 @@ impl Shard {
         }
     }
 
-    pub(super) fn enqueue(&mut self, arrived: Instant, volume: VolumeId, part: Part) {
+    pub(super) fn enqueue(&mut self, now: Instant, waited: Duration, volume: VolumeId, part: Part) {
+        let arrived = now.before(waited);
         self.last_id.0 += 1;
         self.next_scan = self.next_scan.min(arrived + DEADLINE);
         let (in_flight, failure, fingerprint, live_until) = (None, None, None, arrived);
@@ -455,6 +458,7 @@ impl Shard {
             part,
             volume,
             arrived,
+            enqueued: now,
             in_flight,
             recalled: None,
             live_until,
@@ -556,7 +560,7 @@ impl Shard {
                 jobs.await_host_check(pending.part.tag, id);
                 self.unsent[class].remove(&id);
             } else if !context.window(target, class).has_room_for(use_reserve) {
-                let can_wait = now.since(pending.arrived) < URGENT_AFTER;
+                let can_wait = now.since(pending.enqueued) < URGENT_AFTER;
                 return SendOutcome::WindowFull(WindowWait {
                     node: target,
                     class,
