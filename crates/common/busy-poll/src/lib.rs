@@ -1,12 +1,15 @@
 //! Decides when a thread on the write path busy-polls for work instead of sleeping.
 //!
 //! A wake-up adds about 60 µs to a write, and costs the waker too. Polling avoids that but occupies a
-//! core. A thread therefore polls only just after work, and while no other thread wants the core.
+//! core. A thread therefore polls only just after work or just before a reply is due, and only
+//! while no other thread wants the core.
 
+mod replies;
 mod scheduling;
 
 use std::time::{Duration, Instant};
 
+use self::replies::Replies;
 pub use self::scheduling::{wake_patiently, wake_promptly};
 
 /// How long a thread polls after its last work. Under load, that covers the gap until the next.
@@ -25,6 +28,13 @@ const PREEMPTED_AFTER: Duration = Duration::from_micros(500);
 const BACKOFF_FACTOR: u32 = 200;
 const BACKOFF_MAX: Duration = Duration::from_secs(2);
 
+/// What has passed through a thread in one piece of work.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Relayed {
+    pub request: bool,
+    pub reply: bool,
+}
+
 /// One thread's busy-polling state.
 ///
 /// The thread calls [`worked`](BusyPoll::worked) during each piece of work that is likely to be
@@ -37,11 +47,32 @@ pub struct BusyPoll {
     misses: u32,
     /// The earliest time at which polling may start.
     not_before: Instant,
+    replies: Replies,
 }
 
 impl BusyPoll {
     pub fn new(allowed: bool) -> BusyPoll {
-        BusyPoll { allowed, idle_since: None, misses: MISSES_MAX, not_before: Instant::now() }
+        let (not_before, replies) = (Instant::now(), Replies::default());
+        BusyPoll { allowed, idle_since: None, misses: MISSES_MAX, not_before, replies }
+    }
+
+    /// Counts as work. A thread that calls it must set the [`alarm`](BusyPoll::alarm) before it sleeps.
+    pub fn relayed(&mut self, Relayed { request, reply }: Relayed) {
+        let now = Instant::now();
+        if reply {
+            self.replies.note_reply(now);
+        }
+        if request {
+            self.replies.note_request(now);
+        }
+        self.worked();
+    }
+
+    /// How soon a thread that is about to sleep should wake by itself, and poll.
+    pub fn alarm(&self) -> Option<Duration> {
+        let due = self.replies.foresee().filter(|due| self.allowed && self.not_before < due.end)?;
+        let now = Instant::now();
+        (now < due.start).then(|| due.start - now)
     }
 
     pub fn worked(&mut self) {
@@ -68,7 +99,11 @@ impl BusyPoll {
 
     fn should_poll_at(&mut self, now: Instant) -> bool {
         let since = *self.idle_since.get_or_insert(now);
-        self.misses < MISSES_MAX && self.not_before <= now && now - since < POLL_FOR
+        self.not_before <= now
+            && match self.replies.foresee().filter(|due| now < due.end) {
+                Some(due) => due.start <= now,
+                None => self.misses < MISSES_MAX && now - since < POLL_FOR,
+            }
     }
 
     fn resumed(&mut self, left: Instant, now: Instant) {
@@ -109,6 +144,37 @@ mod tests {
         assert_eq!(polls(&mut busy_poll, &mut now, MS), 0);
         polls(&mut busy_poll, &mut now, POLL_FOR / 2);
         assert_eq!(polls(&mut busy_poll, &mut now, MS), MISSES_MAX);
+    }
+
+    /// Waits for a reply for each of these µs, ten times over. Returns for the last time how often it
+    /// was polling when the reply came, and for how many µs it polled.
+    fn await_replies(waits: &[u64]) -> (usize, usize) {
+        let (mut busy_poll, mut now, mut tally) = (BusyPoll::new(true), Instant::now(), (0, 0));
+        for _ in 0..10 {
+            tally = waits.iter().fold((0, 0), |(found, polled), wait| {
+                busy_poll.replies.note_request(now);
+                let times = (0..*wait).map(|micros| now + Duration::from_micros(micros));
+                let polls = times.filter(|at| busy_poll.should_poll_at(*at)).count();
+                now += Duration::from_micros(*wait);
+                let is_found = busy_poll.should_poll_at(now);
+                busy_poll.replies.note_reply(now);
+                busy_poll.worked_at(now);
+                (found + usize::from(is_found), polled + polls)
+            });
+        }
+        tally
+    }
+
+    #[test]
+    fn replies_that_take_about_as_long_are_found_by_a_short_poll() {
+        assert_eq!(await_replies(&[1700, 1750, 1720]), (3, 460));
+        assert_eq!(await_replies(&[1700, 1700, 1700, 4000]), (3, 720));
+    }
+
+    #[test]
+    fn uneven_or_slow_replies_are_not_polled_for() {
+        assert_eq!(await_replies(&[500, 3000, 1200, 800, 2100]), (0, 0));
+        assert_eq!(await_replies(&[10_000]), (0, 0));
     }
 
     #[test]

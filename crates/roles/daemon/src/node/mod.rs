@@ -29,10 +29,11 @@ use std::convert::Infallible;
 use std::mem::ManuallyDrop;
 use std::path::PathBuf;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use tokio::sync::mpsc;
 use twinsite_api::sync::Contact;
-use twinsite_busy_poll::BusyPoll;
+use twinsite_busy_poll::{BusyPoll, Relayed};
 use twinsite_formats::InForce;
 use twinsite_identity::{Credential, Role};
 use twinsite_net::{Compression, Environment, Network, Options, Port, Revocations, clock};
@@ -247,6 +248,14 @@ impl Environment<Node> for NodeEnvironment {
         if !self.ops.is_empty() {
             self.engine.perform(self.ops.drain(..));
         }
+    }
+
+    fn relayed(&mut self, relayed: Relayed) {
+        self.busy_poll.relayed(relayed);
+    }
+
+    fn alarm(&self) -> Option<Duration> {
+        self.busy_poll.alarm()
     }
 
     fn should_busy_poll(&mut self) -> bool {
