@@ -358,7 +358,8 @@ fn a_client_whose_payload_flows_keeps_its_room_after_another_was_slow() {
     run(async {
         let room = Arc::new(Semaphore::new(1));
         let holder = Rc::new(Holder { room: Some(room.clone()), ..Holder::default() });
-        let budgets = twinsite_nbd::Budgets::from(Limits { read_ahead_bytes: 0, ..Limits::default() });
+        let budgets =
+            twinsite_nbd::Budgets::from(Limits { read_ahead_bytes: 0, ..Limits::default() });
         let connect = || Client::raw(holder.clone(), budgets.clone(), 1 << 20).open(false);
         tokio::task::spawn_local(trickle(connect().await, 1));
         settle().await;

@@ -47,7 +47,14 @@ pub(super) struct AdmissionStamp {
 impl InflightLimit {
     pub(super) fn new(is_overtaken: bool) -> InflightLimit {
         let (limit, target_delay) = (INITIAL_LIMIT, TARGET_DELAY);
-        InflightLimit { held: 0, completed: 0, limit, target_delay, is_overtaken, flood_limit: None }
+        InflightLimit {
+            held: 0,
+            completed: 0,
+            limit,
+            target_delay,
+            is_overtaken,
+            flood_limit: None,
+        }
     }
 
     pub(super) fn has_room(&self) -> bool {

@@ -90,7 +90,11 @@ struct FlowState {
 impl FlowState {
     fn new(key: &FlowKey) -> FlowState {
         let (queue_timeout, aging) = Default::default();
-        FlowState { inflight_limit: InflightLimit::new(key.writes && key.class == Class::Bulk), queue_timeout, aging }
+        FlowState {
+            inflight_limit: InflightLimit::new(key.writes && key.class == Class::Bulk),
+            queue_timeout,
+            aging,
+        }
     }
 
     fn has_room(&self, now: Instant, request: Request) -> bool {

@@ -147,7 +147,8 @@ fn a_stalled_group_delays_only_itself_and_its_waiters_go_in_order() {
     // The in-flight limit then does not apply.
     let huge = admission.try_now(10, (1 << 40, true)).unwrap();
     admission.finish(huge);
-    let [mut running, _second] = [10, 10].map(|volume| admission.try_now(volume, LARGE_WRITE).unwrap());
+    let [mut running, _second] =
+        [10, 10].map(|volume| admission.try_now(volume, LARGE_WRITE).unwrap());
     for (connection, volume) in [(0, 10), (1, 10), (2, 11)] {
         assert!(admission.ask_aged(connection, volume, LARGE_WRITE, 0, NEVER).is_none());
     }
