@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::backlog::Backlog;
+use super::inbound_queue::InboundQueue;
 use super::local_reads::DatedChecks;
 use crate::pace::PathPace;
 use crate::types::time::{Instant, LEASE};
@@ -46,6 +47,13 @@ pub(super) struct Connection {
     /// How many messages the peer had sent by its last heartbeat.
     pub(super) announced: u64,
     pub(super) backlog: Backlog,
+    /// How many of our messages the peer had received by its last heartbeat.
+    pub(super) delivered: u64,
+    /// A time, and what `sent` was then.
+    pub(super) sent_by: (Instant, u64),
+    pub(super) inbound_queue: InboundQueue,
+    /// When a heartbeat was last sent only to date the messages after it.
+    pub(super) last_dated: Instant,
     pub(super) owes_padding: bool,
     pub(super) awaits_ping: bool,
     pub(super) ping_answered: Option<Instant>,
@@ -82,6 +90,7 @@ impl Connection {
         let check = heartbeat.check_echo.min(self.checks.sent);
         self.checks.unanswered.retain(|it| *it > check);
         (self.announced, self.owes_padding) = (heartbeat.sent, heartbeat.wants_padding);
+        self.delivered = heartbeat.received;
         if heartbeat.sent > self.received {
             self.data_stalled_since.get_or_insert(now);
             self.backlog.note_announced(now, heartbeat.sent);

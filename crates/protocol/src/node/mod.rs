@@ -101,8 +101,9 @@ impl Node {
     /// A report of many takes several calls, of which only the last returns it.
     pub fn take_changes(&mut self, now: Instant) -> Option<Changes<ReplicaStatus>> {
         let begun = self.report.take();
-        let mut report = begun.unwrap_or_else(|| Report::of(std::mem::take(&mut self.changed)));
-        for group in report.next_step() {
+        let mut report =
+            begun.unwrap_or_else(|| Report::of(now, std::mem::take(&mut self.changed)));
+        for group in report.next_step(now) {
             let status = self.status_of(now, group);
             // These statuses can change with nothing but the passing of time.
             let restless = |it: &ReplicaStatus| {
@@ -307,6 +308,8 @@ impl Node {
         let clock =
             |witness: &_| self.shared.connections.estimate_peer_clock(now, Peer::Witness(*witness));
         self.shared.resync.sync_clock(now, self.shared.witnesses.iter().find_map(clock));
+        let is_delivered = |time| self.shared.connections.is_delivered(now, time);
+        self.shared.writes.bulk.tick(now, self.shared.resync.next_drain(now), is_delivered);
         for _ in 0..TIMERS_PER_TICK {
             let Some(group) = self.shared.timers.pop_due(now) else { break };
             self.wake(now, group);
