@@ -51,8 +51,43 @@ one shard's part of a snapshot, and would have to know about locks. What a snaps
 - A layer with pins but no chunk was not set aside when staging began again, so a snapshot was pinned twice, the second time too high. It failed 13 of 4,600 seeds.
 - Two planted bugs in the hold passed 400 seeds each: on a quick network no write fits between two shards' entries. The simulator now delays the word to take, while hosts write.
 
+Two failures were mistakes in the checks, and only their author has judged the corrections.
+- The simulator ordered a deletion after the run had converged, and looked 0.2 s later, before the sequencer had heard. It now waits for as long as convergence may take.
+- The audit took zeros for old data if the trim was sent while `snapshot create` ran. The saved record passes now that such a trim counts.
+
+`IdFromOrder` is the rarest planted bug, at 3 of 1,100 seeds.
+
+## Backup
+A dirty bitmap is the union of the layers between two pins, so it needs no state of its own and survives whatever the snapshots do. The command is an ordinary client of it.
+
+| Option (all but the last only reasoned about) | Why not |
+|---|---|
+| Run `qemu-img` | It cannot resume, checksums nothing, and must be installed. |
+| qcow2 with large clusters and subclusters | A scattered change makes a sparse file 32 times its size, which not every copy keeps sparse. |
+| **qcow2 with clusters of 4 KiB, appended in order (chosen)** | The clusters grow above 8 TiB. A trim costs 0.2% of its length. |
+
+Appending makes the file's length and an offset all that a resumption needs. The base is a snapshot with a random name, so a copied folder or a promotion can only cost a full copy.
+
+## Measured
+One lab with four lanes, a development build, on a shared machine with a load of 60. A group of 1,000 volumes got 2,400 writes and 800 reads a second of 4 KiB from fio, on eight of them.
+A group without snapshots got the same. Each phase ran once, for 10 to 22 s. The figures are of writes, as p99 / maximum in ms.
+
+| Phase | With snapshots | The other group |
+|---|---|---|
+| Before any | 13.4 / 58 | 13.7 / 57 |
+| 24 are taken, in 0.2 s each | 12.5 / 23 | 12.8 / 29 |
+| 24 exist | 13.0 / 32 | 13.2 / 32 |
+| The oldest is replaced, eight times | 12.4 / 39 | 12.8 / 28 |
+
+That bounds the hold, and says little about `peak`, or about reads whose index does not fit in memory. Neither was measured.
+
+## Weak spots
+- Each snapshot or deletion ends a resync's attempt, and with it the slowing of hosts that lets it converge. That matters only with one every few seconds.
+- A block that only a snapshot has is not salvaged from a copy that is out.
+
 ## Not built, and how it would fit
-- **Backup and restore.** A client of the dirty bitmaps. It should name its base by the snapshot's id.
+- **Metrics** of snapshots. `rules/snapshots.rs` has the figures.
+- **Backup** cannot drop old points, which needs two images merged, and copies one volume at a time. A restore does not resume.
 - **Rollback and clones** need a stack that branches: an image whose parent is a snapshot in another chain. The pinned layer must then outlive its snapshot, and `moves_to` must learn trees.
   Rollback could instead copy the blocks that `Query::Written` lists, under a fence, with no new structure.
 - **Undelete** is the manager's alone: keep the volume in the layout for a day, under no name.

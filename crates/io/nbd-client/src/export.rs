@@ -15,7 +15,7 @@ use crate::{Connection, Gateway, NEEDS_TLS};
 const MALFORMED: &str = "the gateway's reply is malformed";
 
 /// The most bytes that one request maps.
-const MAP_MAX: u64 = 1 << 31;
+const MAP_MAX: u64 = (1 << 32) - (1 << 20);
 
 pub struct Export {
     connection: Connection,

@@ -89,6 +89,49 @@ fn postgresql_recovers_at_the_other_site_and_from_a_promoted_image() {
     database.wait_for_work();
 }
 
+#[test]
+fn postgresql_recovers_from_a_snapshot_and_from_an_incremental_backup() {
+    const VOLUMES: [&str; 2] = ["data", "wal"];
+    let lab = Lab::up("--nodes-per-site 2");
+    let for_each_volume = |command: &str| {
+        VOLUMES.map(|volume| lab.admin(&format!("volume {command} {volume}")).succeeds())
+    };
+    lab.admin("group create db --prefer a --shards 2").succeeds();
+    for_each_volume("create --group db --size 1GiB");
+    let backup =
+        |verb| lab.report(&format!("backup {verb} kept --group db --gateway {}", lab.gateway("b")));
+
+    let database = Database::create(&lab, "a");
+    let bench = database.bench(1);
+    backup("update");
+    database.wait_for_work();
+    let before = database.receipts();
+    assert_eq!(backup("update")["copied_whole"], serde_json::json!([]));
+    lab.admin("snapshot create s --group db").succeeds();
+    let after = database.receipts();
+    database.wait_for_work();
+    drop((database, bench));
+    let expect_recovery = || {
+        let kept = Database::recover(&lab, "b").receipts();
+        expect_all(&before, &kept);
+        expect_all(&kept, &after);
+    };
+
+    for volume in VOLUMES {
+        lab.run("nbdcopy", &format!("{}@s {volume}.raw", lab.uri("b", volume))).succeeds();
+    }
+    for_each_volume("delete --force");
+    for_each_volume("create --group db --size 1GiB");
+    for volume in VOLUMES {
+        lab.run("nbdcopy", &format!("{volume}.raw {}", lab.uri("b", volume))).succeeds();
+    }
+    expect_recovery();
+
+    for_each_volume("delete --force");
+    backup("restore");
+    expect_recovery();
+}
+
 /// Enough that copying in place would have spoilt the old image, and so slowly that it cannot end.
 fn resync_part_of_the_way(lab: &Lab) {
     lab.admin("resync pause").succeeds();
