@@ -95,6 +95,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [given-up-extents](given-up-extents.md): where an ex-survivor's writes go after a promotion.
 
 ## Connections and trust
+- [joining](joining.md): a token that is a credential, and addresses that no catalog holds.
 - [mutual-tls](mutual-tls.md): what a certificate says, and what TLS costs a write.
 - [rotating-credentials](rotating-credentials.md): a new authority without a restart.
 - [three-way-handshake](three-way-handshake.md): why an old hello cannot replace a live connection.

@@ -29,6 +29,12 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Found a deployment on this machine, in the third site, and print a token for the others.
+    Init(twinsite_join::init::Args),
+    /// Join this machine to a deployment, or renew its certificates.
+    Join(twinsite_join::join::Args),
+    /// Print a new token, on the machine that founded the deployment.
+    Token(twinsite_join::init::TokenArgs),
     /// Run a storage node, or manage the nodes.
     Node(NodeArgs),
     /// Run a gateway, which serves volumes over NBD.
@@ -137,6 +143,9 @@ fn run(cli: Cli) -> anyhow::Result<()> {
         Command::Claim(args) => twinsite_claim::run(&args, cli.target.is_named()),
         Command::LibvirtHook(args) => twinsite_claim::libvirt::run(&args),
         Command::Console(args) => twinsite_manager::relay::run(cli.target.client()?, &args),
+        Command::Init(args) => twinsite_join::init::run(&args),
+        Command::Join(args) => twinsite_join::join::run(&args),
+        Command::Token(args) => twinsite_join::init::token(&args),
         Command::Certificates(args) => twinsite_identity::command::run(&args),
         Command::Link(args) => twinsite_link::run(args),
         Command::Lab(args) => twinsite_lab::run(args),

@@ -1,12 +1,12 @@
-//! The cluster's certificate authority. Its key should not be kept on any of the cluster's
-//! machines.
+//! The cluster's certificate authority. Its key is kept off the cluster's machines, or else by the
+//! manager, so that machines can [join](crate::joining).
 
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
-    Issuer, KeyPair, KeyUsagePurpose, SanType,
+    Issuer, KeyPair, KeyUsagePurpose, PublicKeyData, SanType,
 };
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
@@ -15,14 +15,14 @@ use crate::credential::Pem;
 use crate::tls::SERVER_NAME;
 use crate::{Credential, Error, Identity, identity, secret};
 
-const CERTIFICATE_START: &str = "-----BEGIN CERTIFICATE";
+pub(crate) const CERTIFICATE_START: &str = "-----BEGIN CERTIFICATE";
 const YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
 
 /// A certificate authority, which issues credentials.
 pub struct Authority {
     issuer: Issuer<'static, KeyPair>,
     /// Its own certificate, and during a rotation that of the other authority too.
-    trusted: String,
+    pub(crate) trusted: String,
     /// Its key as certified by its predecessor, that one's likewise, and so on, or nothing. Holders
     /// show these with their own certificates, so that an etcd which still trusts only an earlier
     /// authority accepts them.
@@ -56,6 +56,11 @@ impl Authority {
         if !path.try_exists().map_err(|error| Error::from(error).in_file(path))? {
             secret::write(path, &generate_pem()?)?;
         }
+        Authority::load(path)
+    }
+
+    /// During a rotation it trusts the other authority too.
+    pub fn load(path: &Path) -> Result<Authority, Error> {
         let mut authority = Authority::open(path)?;
         for other in [Authority::next(path), Authority::old(path)] {
             if other.exists() {
@@ -130,7 +135,18 @@ impl Authority {
         Credential::parse(&self.sign(identity, terms)?.joined())
     }
 
-    fn sign(&self, identity: &Identity, terms: &Terms) -> Result<Pem, Error> {
+    pub(crate) fn sign(&self, identity: &Identity, terms: &Terms) -> Result<Pem, Error> {
+        let key = KeyPair::generate()?;
+        let certificate = self.sign_key(&key, identity, terms)?;
+        Ok(Pem { key: key.serialize_pem(), certificate, authority: self.trusted.clone() })
+    }
+
+    pub(crate) fn sign_key(
+        &self,
+        key: &impl PublicKeyData,
+        identity: &Identity,
+        terms: &Terms,
+    ) -> Result<String, Error> {
         let mut params = CertificateParams::default();
         if identity.role().serves() {
             params =
@@ -144,9 +160,7 @@ impl Authority {
         params.use_authority_key_identifier_extension = true;
         // The authority's own end, two thousand years off, is also the latest that can be asked for.
         params.not_after = terms.expires.min(params.not_after.into()).into();
-        let key = KeyPair::generate()?;
-        let certificate = params.signed_by(&key, &self.issuer)?.pem() + &self.cross_certificates;
-        Ok(Pem { key: key.serialize_pem(), certificate, authority: self.trusted.clone() })
+        Ok(params.signed_by(key, &self.issuer)?.pem() + &self.cross_certificates)
     }
 }
 

@@ -151,7 +151,7 @@ fn issued_in(dir: &Path) -> Vec<(Identity, Terms)> {
     dir.read_dir().into_iter().flatten().flatten().filter_map(|it| holder(it.path())).collect()
 }
 
-fn addresses_in(certificate: &CertificateDer) -> Option<Vec<String>> {
+pub(crate) fn addresses_in(certificate: &CertificateDer) -> Option<Vec<String>> {
     let certificate = identity::parse(certificate).ok()?;
     let names = &certificate.subject_alternative_name().ok()??.value.general_names;
     let address = |name: &GeneralName| match *name {

@@ -36,6 +36,12 @@ pub enum Error {
          admin, viewer or host, where SITE is a or b"
     )]
     BadRole(String),
+    #[error("that is not a whole token; `twinsite token` prints one on the manager's machine")]
+    BadToken,
+    #[error("the token has expired; `twinsite token` prints another on the manager's machine")]
+    TokenExpired,
+    #[error("the certificate is not from this deployment's present authority")]
+    OtherAuthority,
     #[error("cannot make a certificate: {0}")]
     Issue(#[from] rcgen::Error),
 }

@@ -38,6 +38,8 @@ pub enum Role {
     Viewer,
     /// An NBD client.
     Host,
+    /// The holder of a token, who may only ask for the certificates of nodes and gateways.
+    Joiner,
 }
 
 impl Identity {
@@ -87,7 +89,12 @@ impl Role {
             Role::Node(_, id) => Some(Peer::Node(id)),
             Role::Gateway(_, id) => Some(Peer::Gateway(id)),
             Role::Witness(id) => Some(Peer::Witness(id)),
-            Role::Manager | Role::Catalog | Role::Admin | Role::Viewer | Role::Host => None,
+            Role::Manager
+            | Role::Catalog
+            | Role::Admin
+            | Role::Viewer
+            | Role::Host
+            | Role::Joiner => None,
         }
     }
 
@@ -100,7 +107,7 @@ impl Role {
 
     /// Whether it accepts connections.
     pub(crate) fn serves(self) -> bool {
-        !matches!(self, Role::Admin | Role::Viewer | Role::Host)
+        !matches!(self, Role::Admin | Role::Viewer | Role::Host | Role::Joiner)
     }
 
     pub(crate) fn uri(self) -> String {
@@ -125,6 +132,7 @@ impl fmt::Display for Role {
             Role::Admin => f.write_str("admin"),
             Role::Viewer => f.write_str("viewer"),
             Role::Host => f.write_str("host"),
+            Role::Joiner => f.write_str("joiner"),
         }
     }
 }
@@ -147,6 +155,7 @@ impl FromStr for Role {
                 ["admin"] => Role::Admin,
                 ["viewer"] => Role::Viewer,
                 ["host"] => Role::Host,
+                ["joiner"] => Role::Joiner,
                 _ => return None,
             })
         };

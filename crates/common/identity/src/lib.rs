@@ -11,6 +11,7 @@ mod credential;
 mod error;
 mod group_key;
 mod identity;
+pub mod joining;
 mod renewal;
 mod rotation;
 pub mod secret;

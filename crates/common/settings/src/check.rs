@@ -6,12 +6,15 @@ use std::path::PathBuf;
 
 use crate::{
     EtcdSettings, GatewaySettings, LANES_MAX, ManagerSettings, NbdAddress, NodeEntry, NodeSettings,
-    WitnessSettings,
+    Peers, WitnessEntry, WitnessSettings,
 };
 
 /// Settings that can be validated.
 pub trait Check {
     fn check(&self) -> Result<(), Problem>;
+
+    /// Adds the nodes that only the `peers_file` lists, if there is one.
+    fn add_cached_nodes(&mut self) {}
 }
 
 /// Why settings are invalid.
@@ -42,20 +45,25 @@ pub enum Problem {
 }
 
 impl Check for NodeSettings {
+    fn add_cached_nodes(&mut self) {
+        self.peers_file.iter().for_each(|file| Peers::load(file).add_to(&mut self.nodes));
+    }
+
     fn check(&self) -> Result<(), Problem> {
         split("listen", &self.listen)?;
         managers(&self.manager)?;
         nodes(&self.nodes)?;
         lanes(self.lanes)?;
         self.site().ok_or(Problem::Unlisted(self.id.number()))?;
-        self.witnesses.first().ok_or(Problem::NoWitness)?;
-        unique("witnesses", "id", self.witnesses.iter().map(|witness| witness.id.0))?;
-        unique("witnesses", "address", self.witnesses.iter().map(|witness| &witness.address))?;
-        self.witnesses.iter().try_for_each(|witness| dialled("address", &witness.address))
+        witnesses(&self.witnesses)
     }
 }
 
 impl Check for GatewaySettings {
+    fn add_cached_nodes(&mut self) {
+        self.peers_file.iter().for_each(|file| Peers::load(file).add_to(&mut self.nodes));
+    }
+
     fn check(&self) -> Result<(), Problem> {
         if self.id != self.id.process() {
             return Err(Problem::LargeId(self.id.0));
@@ -88,9 +96,25 @@ impl Check for ManagerSettings {
         if let Some(local) = self.local.as_ref().filter(|it| !it.listen.ip().is_loopback()) {
             return Err(Problem::LocalExposed(local.listen));
         }
+        self.joining
+            .iter()
+            .try_for_each(|it| managers(&it.manager).and(witnesses(&it.witnesses)))?;
         self.etcd.iter().try_for_each(etcd)?;
         nodes(&self.nodes)
     }
+}
+
+impl Check for NodeEntry {
+    fn check(&self) -> Result<(), Problem> {
+        nodes(std::slice::from_ref(self))
+    }
+}
+
+fn witnesses(witnesses: &[WitnessEntry]) -> Result<(), Problem> {
+    witnesses.first().ok_or(Problem::NoWitness)?;
+    unique("witnesses", "id", witnesses.iter().map(|witness| witness.id.0))?;
+    unique("witnesses", "address", witnesses.iter().map(|witness| &witness.address))?;
+    witnesses.iter().try_for_each(|witness| dialled("address", &witness.address))
 }
 
 fn etcd(etcd: &EtcdSettings) -> Result<(), Problem> {

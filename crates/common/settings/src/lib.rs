@@ -7,12 +7,15 @@
 
 mod check;
 mod faults;
+mod peers;
 
 use std::net::SocketAddr;
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
 pub use check::{Check, Problem};
 pub use faults::{Cuts, DiskFaults};
+pub use peers::Peers;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::ids::{GatewayId, NodeId, Site, WitnessId};
@@ -69,6 +72,10 @@ pub struct NodeSettings {
     pub disk_faults_file: Option<PathBuf>,
     /// Names a file of [`Cuts`]. It is off for the same reason, and likewise only for a lab.
     pub cuts_file: Option<PathBuf>,
+    /// Where the other nodes' addresses are cached. With it the process gets those from the manager,
+    /// announces its own, and renews its certificate, so that nobody edits `nodes`. It is off because
+    /// it needs a manager with `joining`. `twinsite join` turns it on. See `journal/joining.md`.
+    pub peers_file: Option<PathBuf>,
     pub nodes: Vec<NodeEntry>,
     pub witnesses: Vec<WitnessEntry>,
 }
@@ -132,6 +139,8 @@ pub struct GatewaySettings {
     pub save_in_background: Option<bool>,
     /// Only for a lab, as [for a node](NodeSettings::cuts_file).
     pub cuts_file: Option<PathBuf>,
+    /// Off unless the gateway has joined, as [for a node](NodeSettings::peers_file).
+    pub peers_file: Option<PathBuf>,
     pub nodes: Vec<NodeEntry>,
 }
 
@@ -188,6 +197,9 @@ pub struct WitnessSettings {
     pub manager: String,
     /// Off unless it is given, as [for a node](NodeSettings::metrics).
     pub metrics: Option<SocketAddr>,
+    /// Has the manager renew the certificate. It is off because it needs a manager with `joining`.
+    /// `twinsite init` turns it on. See `journal/joining.md`.
+    pub renew: Option<bool>,
 }
 
 /// The configuration file of `twinsite manager`.
@@ -212,7 +224,25 @@ pub struct ManagerSettings {
     /// needs an etcd cluster. Turn it on if `status` and `group promote` must outlive the manager's
     /// site. See `journal/catalog-on-etcd.md`.
     pub etcd: Option<EtcdSettings>,
+    /// Lets machines join with a token, and renews their certificates, so that each takes one command.
+    /// It is off because whoever controls the manager's machine can then pass for anybody.
+    /// `twinsite init` turns it on. See `journal/joining.md`.
+    pub joining: Option<Joining>,
     pub nodes: Vec<NodeEntry>,
+}
+
+/// What a manager needs in order to let machines join.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Joining {
+    /// The file `authority.key`.
+    pub authority: PathBuf,
+    /// The `manager` of a process that joins. Tokens name the first address.
+    pub manager: String,
+    /// The `witnesses` of a node that joins.
+    pub witnesses: Vec<WitnessEntry>,
+    /// How long a certificate lasts. It is renewed after a twelfth of that. A year if not given.
+    pub certificate_seconds: Option<NonZeroU32>,
 }
 
 /// How a manager reaches the etcd cluster that holds the catalog.
@@ -244,7 +274,7 @@ pub struct LocalApi {
 }
 
 /// One node of the cluster, as a configuration file lists it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeEntry {
     pub id: NodeId,
@@ -277,8 +307,9 @@ pub enum LoadError {
 }
 
 pub fn load<T: Check + DeserializeOwned>(path: &Path) -> Result<T, LoadError> {
-    let settings: T = parse(path)?;
+    let mut settings: T = parse(path)?;
     settings.check().map_err(|reason| LoadError::Check { path: path.into(), reason })?;
+    settings.add_cached_nodes();
     Ok(settings)
 }
 

@@ -8,6 +8,7 @@
 pub mod admin;
 pub mod advice;
 mod export_name;
+pub mod joining;
 mod leader;
 mod name;
 pub mod sync;

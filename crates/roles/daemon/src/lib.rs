@@ -10,6 +10,7 @@
 mod checksummed;
 mod format_12;
 pub mod gateway;
+mod joined;
 mod mailbox;
 mod monitor;
 pub mod node;

@@ -392,6 +392,8 @@ pub(crate) enum Error {
 
     #[error("{0}")]
     Upgrade(String),
+    #[error("{0}")]
+    Joining(String),
     #[error("nothing was restored: another {kind} is now called {name}; delete it and try again")]
     NameTaken { kind: &'static str, name: Name },
     #[error(

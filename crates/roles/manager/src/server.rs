@@ -124,7 +124,8 @@ fn start_leader(
     tasks.spawn_on(mover::run(manager.clone(), repair_after), runtime);
     tasks.spawn_on(preference::keep_following_writers(manager.clone()), runtime);
     let captures = CaptureCache::new(manager.clone());
-    let routes = http::router(manager.clone(), captures.clone());
+    let routes = http::router(manager.clone(), captures.clone())
+        .merge(http::joining::routes(&manager, settings.joining.clone()));
     let local_routes = http::local_router(manager.clone(), captures.clone());
     let stepped_down = watch::Sender::new(());
     Ok(Leader { manager, captures, routes, local_routes, stepped_down, _tasks: tasks })

@@ -15,6 +15,7 @@ mod fences;
 mod guests;
 mod harness;
 mod idle_sockets;
+mod joining;
 mod lab_commands;
 mod lanes;
 mod late_writes;

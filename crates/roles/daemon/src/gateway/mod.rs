@@ -91,6 +91,9 @@ async fn serve(
         removals::load_with(&settings.dir, &credential, move |save| saver.run(save))?;
     let manager =
         Contact { address, credential: credential.clone(), metrics_cell, removals, in_force };
+    if let Some(file) = &settings.peers_file {
+        crate::joined::keep_current(&manager, &settings.credential, Some(file), None)?;
+    }
     let (volumes, _manager) = Volumes::follow(&settings, &manager)?;
     let listener = listen::listen(&settings).await?;
     let records = settings

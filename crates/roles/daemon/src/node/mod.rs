@@ -112,6 +112,10 @@ async fn serve(
     };
     storages.into_iter().try_for_each(|storage| lanes.start(storage))?;
     tracing::info!(lanes = lanes.running.len(), "the node is up");
+    if let NodeSettings { id, credential, peers_file: Some(file), nodes, .. } = &lanes.settings {
+        let own = nodes.iter().find(|it| it.id == *id);
+        crate::joined::keep_current(&lanes.manager, credential, Some(file), own)?;
+    }
     let _manager = follow_manager(lanes, space);
     Err(failures.recv().await.expect("the lanes live as long as the exchange with the manager"))
 }

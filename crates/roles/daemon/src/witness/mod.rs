@@ -48,6 +48,9 @@ async fn serve(settings: WitnessSettings, in_force: InForce) -> anyhow::Result<I
     let (removals, revocations) = removals::load(&settings.dir, &credential)?;
     let manager =
         Contact { address, credential: credential.clone(), metrics_cell, removals, in_force };
+    if settings.renew == Some(true) {
+        crate::joined::keep_current(&manager, &settings.credential, None, None)?;
+    }
     let (mut store, known) = Store::open(&settings.dir)
         .with_context(|| format!("cannot read the group records in {}", settings.dir.display()))?;
     let network = Network::start(Options {

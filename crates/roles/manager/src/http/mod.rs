@@ -4,6 +4,7 @@ mod admin;
 mod auth;
 mod console;
 mod dispatch;
+pub(crate) mod joining;
 mod openapi;
 mod plain;
 mod sync;
@@ -117,6 +118,7 @@ fn status_of(error: &Error) -> StatusCode {
         | NameAtGateway(_)
         | NamesUnknown
         | Upgrade(_)
+        | Joining(_)
         | NameLost(_)
         | NamesUnheard(_)
         | Shrink { .. }

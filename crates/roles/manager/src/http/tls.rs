@@ -15,7 +15,7 @@ use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tower_service::Service;
 use twinsite_handshakes::{Handshakes, Slot};
@@ -35,6 +35,9 @@ const BODIES_MAX: usize = 2;
 
 /// How often a connection's certificate is checked against the authorities that are trusted now.
 const TRUST_CHECK_PERIOD: Duration = Duration::from_secs(1);
+
+/// A token is checked only in the handshake, so its connection must not outlast it by long.
+const JOINER_TIME_MAX: Duration = Duration::from_secs(60);
 
 struct Server {
     credential: Credential,
@@ -79,6 +82,7 @@ impl Server {
         drop(slot);
         let mut certificate = self.credential.peer_certificate(stream.get_ref().1);
         let identity = Identity::of_peer(stream.get_ref().1).map_err(io::Error::other)?;
+        let closes_at = (identity.role() == Role::Joiner).then(|| Instant::now() + JOINER_TIME_MAX);
         let (caller, slot) = self.admit(identity);
         let service = service_fn(|mut request: Request<_>| {
             request.extensions_mut().insert(ConnectInfo(caller.clone()));
@@ -90,6 +94,9 @@ impl Server {
         let distrusted = async {
             loop {
                 sleep(TRUST_CHECK_PERIOD).await;
+                if closes_at.is_some_and(|at| at < Instant::now()) {
+                    return io::Error::other("a token's connection has lasted too long");
+                }
                 if !certificate.is_trusted() {
                     return io::Error::other("its certificate is from an old authority");
                 }

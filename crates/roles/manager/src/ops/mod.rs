@@ -11,6 +11,7 @@ pub(crate) mod host_sets;
 pub(crate) mod hosts;
 pub(crate) mod import;
 pub(crate) mod inspect;
+pub(crate) mod joining;
 pub(crate) mod limits;
 mod lost_volumes;
 pub(crate) mod maintenance;

@@ -80,6 +80,7 @@ impl Deployment {
             credential,
             local: None,
             etcd: None,
+            joining: None,
             nodes: (0..2 * nodes_per_site).map(node).collect(),
         };
         let manager = Server::start(settings.clone(), COMMAND_TIMEOUT).unwrap();

@@ -45,6 +45,7 @@ impl Configs<'_> {
 
     fn node(&self, member: &Member, id: NodeId) -> NodeSettings {
         NodeSettings {
+            peers_file: None,
             id,
             dir: self.folder.disk(member),
             credential: self.folder.credential(&member.name),
@@ -65,6 +66,7 @@ impl Configs<'_> {
 
     fn gateway(&self, member: &Member, id: GatewayId) -> GatewaySettings {
         GatewaySettings {
+            peers_file: None,
             id,
             site: member.place.and_then(Place::data_site).expect("gateways are in data sites"),
             dir: self.folder.disk(member),
@@ -88,6 +90,7 @@ impl Configs<'_> {
 
     fn witness(&self, member: &Member, id: WitnessId) -> WitnessSettings {
         WitnessSettings {
+            renew: None,
             id,
             dir: self.folder.disk(member),
             credential: self.folder.credential(&member.name),
@@ -99,6 +102,7 @@ impl Configs<'_> {
 
     fn manager(&self, member: &Member) -> ManagerSettings {
         ManagerSettings {
+            joining: None,
             dir: self.folder.disk(member),
             credential: self.folder.credential(&member.name),
             listen: member.address.to_string(),

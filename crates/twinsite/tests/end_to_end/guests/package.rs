@@ -9,6 +9,7 @@ use crate::harness::{Expect, Lab, TWINSITE, eventually};
 const SCRIPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/package");
 const DEPLOYING: &str = include_str!("../../../../../docs/deploying.md");
 const ATTACHING: &str = include_str!("../../../../../docs/attaching.md");
+const JOINING: &str = include_str!("../../../../../docs/joining.md");
 
 const HOOK: &str = "/etc/libvirt/hooks/qemu.d/twinsite";
 
@@ -47,6 +48,7 @@ fn the_package_deploys_as_documented_and_its_units_have_no_privileges() {
         deploy(guest);
         UNITS.iter().for_each(|unit| expect_confined(guest, &format!("twinsite-{unit}.service")));
         write_and_read_through_a_crash(guest);
+        start_again_with_a_token(guest);
     });
 
     guest.run("dpkg --purge twinsite; test -n \"$(ls /var/lib/twinsite/node-1)\"");
@@ -89,6 +91,29 @@ fn deploy(guest: &mut Guest) {
     for command in ["group create", "volume create", "volume attach"] {
         follow(guest, DEPLOYING, command);
     }
+}
+
+/// The confined processes must be able to replace their own files, even after root has renewed them.
+fn start_again_with_a_token(guest: &mut Guest) {
+    guest.run(
+        "systemctl stop 'twinsite-*'; rm -r /etc/twinsite/* /var/lib/twinsite/* /run/twinsite/*",
+    );
+    // The guest's disk has no room for a journal of the default size.
+    guest.run("mkdir /var/lib/twinsite/node-1; touch /var/lib/twinsite/node-1/wait");
+    follow(guest, JOINING, "twinsite init");
+    let admin = "twinsite --api w.example:7400 --credential /var/lib/twinsite/pki/admin.pem";
+    guest.run(&format!("until {admin} status; do sleep 1; done"));
+    follow(guest, &JOINING.replace("$TOKEN", "$(twinsite token)"), "twinsite join --site a");
+    guest.run("sed -i '1i journal_bytes = 16777216' /etc/twinsite/node-1.toml");
+    guest.run("rm /var/lib/twinsite/node-1/wait; twinsite join $(twinsite token)");
+    let owner = guest.run("stat -c %U /var/lib/twinsite/gateway.identity/credential.pem");
+    assert_eq!(owner, "twinsite-gateway");
+    guest.run(
+        "rm /var/lib/twinsite/gateway.identity/peers.toml; systemctl restart twinsite-gateway",
+    );
+    eventually("the gateway has cached the node's address", || {
+        guest.run("cat /var/lib/twinsite/gateway.identity/peers.toml").contains("a1.example:7402")
+    });
 }
 
 /// Its output, whether or not it succeeds.

@@ -1,6 +1,7 @@
 //! A blocking client of the admin API. Given several managers, it sends each request to the leader.
 
 mod calls;
+mod joining;
 
 use std::path::Path;
 use std::time::{Duration, Instant};

@@ -1,0 +1,153 @@
+//! `twinsite join`.
+
+use anyhow::{Context, bail, ensure};
+use serde_json::json;
+use twinsite_api::Name;
+use twinsite_api::admin::{Access, Client};
+use twinsite_api::joining::{Enrol, Enrolled};
+use twinsite_identity::joining::{Parts, Token};
+use twinsite_identity::{Identity, Role, secret};
+use twinsite_protocol::types::ids::Site;
+use twinsite_settings::{GatewaySettings, NodeEntry, NodeSettings, Peers};
+
+use crate::machine::{Machine, address, listener, make_folder_for, settings_text, write_secret};
+
+const NODES_MAX: i64 = 64;
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// From `twinsite init` or `twinsite token`.
+    #[arg(env = "TWINSITE_TOKEN", hide_env_values = true)]
+    token: String,
+    #[arg(long, value_name = "a|b")]
+    site: Option<Site>,
+    /// How many nodes the machine has in all: one for each disk, mounted at /var/lib/twinsite/node-1 and so on.
+    #[arg(long, value_name = "N", requires_all = ["site", "address"])]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=NODES_MAX))]
+    nodes: Option<u16>,
+    /// Run a gateway, as every hypervisor does.
+    #[arg(long, requires = "site")]
+    gateway: bool,
+    /// The host name or IP address at which the other machines reach this one.
+    #[arg(long, value_name = "HOST")]
+    address: Option<String>,
+    /// The first node's port. Each further one takes the next.
+    #[arg(long, default_value_t = 7402, value_parser = clap::value_parser!(u16).range(1..65536 - NODES_MAX))]
+    port: u16,
+    /// The gateway's name. The nodes are NAME-node-1 and so on. [default: the machine's host name]
+    #[arg(long)]
+    name: Option<Name>,
+    /// A site's copies are kept in different racks.
+    #[arg(long)]
+    rack: Option<Name>,
+    #[command(flatten)]
+    machine: Machine,
+}
+
+/// The files of a process that has been certified.
+struct Newcomer {
+    process: String,
+    holder: Identity,
+    credential: String,
+    settings: String,
+    entry: Option<NodeEntry>,
+}
+
+/// Renews the processes that the machine has, and adds those that it lacks.
+pub fn run(args: &Args) -> anyhow::Result<()> {
+    let (Token { manager, credential }, machine) = (args.token.parse()?, &args.machine);
+    let manager = Client::new(&manager, Access::Credential(credential));
+    let nodes =
+        (0..args.nodes.unwrap_or(0)).map(|it| (format!("node-{}", it + 1), Some(args.port + it)));
+    let wanted = Vec::from_iter(nodes.chain(args.gateway.then(|| ("gateway".to_owned(), None))));
+    let present = machine.joined();
+    ensure!(
+        wanted.len() + present.len() > 0,
+        "say what this machine runs, with --nodes N or --gateway"
+    );
+    for process in &present {
+        let holder =
+            renew(machine, &manager, process).with_context(|| format!("cannot renew {process}"))?;
+        println!("Renewed the certificate of {}.", holder.name());
+        let sites = holder.role().site().zip(args.site);
+        ensure!(
+            sites.is_none_or(|(old, new)| old == new),
+            "{holder} on this machine is in the other site"
+        );
+    }
+
+    let lacking = wanted.into_iter().filter(|(process, _)| !machine.settings(process).exists());
+    let newcomers = lacking.map(|(process, port)| enrol(args, &manager, process, port));
+    let newcomers = newcomers.collect::<anyhow::Result<Vec<_>>>()?;
+    // A node shares the machine's cores with the others that it knows of when it first starts.
+    let peers = Peers { nodes: newcomers.iter().filter_map(|it| it.entry.clone()).collect() };
+    for Newcomer { process, holder, credential, settings, .. } in newcomers {
+        write_secret(&machine.credential(&process), &credential)?;
+        write_secret(&machine.own_file(&process, "peers.toml"), &peers.text())?;
+        machine.write_settings(&process, &settings)?;
+        println!("{} has joined.", holder.name());
+    }
+    machine.start(&machine.joined())
+}
+
+fn renew(machine: &Machine, manager: &Client, process: &str) -> anyhow::Result<Identity> {
+    let path = machine.credential(process);
+    let parts = Parts::split(&secret::read(&path)?)?;
+    let (file, holder) = parts.with(&manager.renew(parts.certificates.clone())?)?;
+    write_secret(&path, &file).map(|()| holder)
+}
+
+/// Only a node has a port.
+fn enrol(
+    args: &Args,
+    manager: &Client,
+    process: String,
+    port: Option<u16>,
+) -> anyhow::Result<Newcomer> {
+    let (machine, site) = (&args.machine, args.site.expect("the flags for a process require it"));
+    let host = args.name.clone().map_or_else(host_name, Ok)?;
+    let name = if port.is_some() { format!("{host}-{process}").parse()? } else { host.clone() };
+    let (parts, public_key) = Parts::generate()?;
+    let request =
+        Enrol { name, site, is_node: port.is_some(), public_key, address: args.address.clone() };
+    let Enrolled { certificates, manager, witnesses } = manager.enrol(&request)?;
+    let (credential, holder) = parts.with(&certificates)?;
+
+    let mut fields = json!({
+        "dir": machine.dir(&process),
+        "credential": machine.credential(&process),
+        "peers_file": machine.own_file(&process, "peers.toml"),
+        "manager": manager,
+        "nodes": [],
+    });
+    let (settings, entry) = match (holder.role(), args.address.as_ref().zip(port)) {
+        (Role::Node(site, id), Some((at, port))) => {
+            let entry = NodeEntry {
+                id,
+                name: holder.name().into(),
+                site,
+                address: address(at, port),
+                rack: args.rack.as_ref().map(Name::to_string),
+                host: Some(host.to_string()),
+            };
+            (fields["id"], fields["listen"]) = (json!(id), json!(listener(at, port)));
+            (fields["nodes"], fields["witnesses"]) = (json!([entry]), json!(witnesses));
+            let text = settings_text::<NodeSettings>(fields);
+            (text.context("--address takes a host name or an IP address")?, Some(entry))
+        }
+        (Role::Gateway(site, id), None) => {
+            make_folder_for(&machine.socket(), 0o755)?;
+            (fields["id"], fields["site"]) = (json!(id), json!(site));
+            fields["nbd_socket"] = json!(machine.socket());
+            (settings_text::<GatewaySettings>(fields)?, None)
+        }
+        _ => bail!("the manager has certified {holder} for {process}"),
+    };
+    Ok(Newcomer { process, holder, credential, settings, entry })
+}
+
+fn host_name() -> anyhow::Result<Name> {
+    let name = std::fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default();
+    let short = name.trim().split('.').next().unwrap_or_default();
+    short.parse().context("the machine's host name will not do; give --name")
+}
