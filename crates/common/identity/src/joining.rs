@@ -66,11 +66,10 @@ impl Parts {
         }
     }
 
-    /// The file with other certificates, if those fit the key, and whom they name.
-    pub fn with(&self, certificates: &str) -> Result<(String, Identity), Error> {
+    /// The file with other certificates, if those fit the key, and its credential.
+    pub fn with(&self, certificates: &str) -> Result<(String, Credential), Error> {
         let file = self.key.clone() + certificates;
-        let holder = Credential::parse(&file)?.identity().clone();
-        Ok((file, holder))
+        Credential::parse(&file).map(|credential| (file, credential))
     }
 }
 
@@ -163,7 +162,7 @@ mod tests {
         let renews = |authority: Authority| {
             [Issuers::Signing, Issuers::Trusted].map(|issuers| {
                 let renewed = authority.renew(&old, issuers, Terms::default().expires);
-                renewed.is_ok_and(|(new, _)| parts.with(&new).unwrap().1 == holder)
+                renewed.is_ok_and(|(new, _)| *parts.with(&new).unwrap().1.identity() == holder)
             })
         };
         assert_eq!(renews(first), [true, true]);

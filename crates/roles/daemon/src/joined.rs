@@ -8,7 +8,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use twinsite_api::admin::{Access, Client};
 use twinsite_api::joining::{AskPeers, PeerNews};
 use twinsite_api::sync::Contact;
@@ -86,7 +86,12 @@ impl Upkeep {
 
     fn renew(&self) -> anyhow::Result<()> {
         let parts = Parts::split(&secret::read(&self.credential_file)?)?;
-        let (file, _) = parts.with(&self.manager.renew(parts.certificates.clone())?)?;
+        let (file, renewed) = parts.with(&self.manager.renew(parts.certificates.clone())?)?;
+        ensure!(
+            renewed.expires() >= self.credential.expires()
+                || renewed.authorities() != self.credential.authorities(),
+            "the new one would end sooner, so this machine's clock or the manager's is wrong"
+        );
         Ok(secret::write(&self.credential_file, &file)?)
     }
 }

@@ -93,8 +93,8 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 fn renew(machine: &Machine, manager: &Client, process: &str) -> anyhow::Result<Identity> {
     let path = machine.credential(process);
     let parts = Parts::split(&secret::read(&path)?)?;
-    let (file, holder) = parts.with(&manager.renew(parts.certificates.clone())?)?;
-    write_secret(&path, &file).map(|()| holder)
+    let (file, renewed) = parts.with(&manager.renew(parts.certificates.clone())?)?;
+    write_secret(&path, &file).map(|()| renewed.identity().clone())
 }
 
 /// Only a node has a port.
@@ -111,7 +111,8 @@ fn enrol(
     let request =
         Enrol { name, site, is_node: port.is_some(), public_key, address: args.address.clone() };
     let Enrolled { certificates, manager, witnesses } = manager.enrol(&request)?;
-    let (credential, holder) = parts.with(&certificates)?;
+    let (credential, parsed) = parts.with(&certificates)?;
+    let holder = parsed.identity().clone();
 
     let mut fields = json!({
         "dir": machine.dir(&process),

@@ -112,7 +112,9 @@ fn start_again_with_a_token(guest: &mut Guest) {
         "rm /var/lib/twinsite/gateway.identity/peers.toml; systemctl restart twinsite-gateway",
     );
     eventually("the gateway has cached the node's address", || {
-        guest.run("cat /var/lib/twinsite/gateway.identity/peers.toml").contains("a1.example:7402")
+        guest
+            .run("cat /var/lib/twinsite/gateway.identity/peers.toml || true")
+            .contains("a1.example:7402")
     });
 }
 
