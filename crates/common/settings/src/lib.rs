@@ -8,6 +8,7 @@
 mod check;
 mod faults;
 mod peers;
+mod size;
 
 use std::net::SocketAddr;
 use std::num::NonZeroU32;
@@ -18,6 +19,7 @@ pub use faults::{Cuts, DiskFaults};
 pub use peers::Peers;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+pub use size::parse_size;
 use twinsite_protocol::types::ids::{GatewayId, NodeId, Site, WitnessId};
 
 /// The most lanes in a process.
@@ -38,17 +40,22 @@ pub fn is_in_memory(dir: &Path) -> bool {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeSettings {
+    /// The number in its certificate.
     pub id: NodeId,
+    /// The folder for all that it stores.
     pub dir: PathBuf,
+    /// Its file from `twinsite certificates`.
     pub credential: PathBuf,
+    /// Where it takes connections, as `HOST:PORT`.
     pub listen: String,
+    /// The manager's `HOST:PORT`, or several with commas between them.
     pub manager: String,
     /// Serves metrics and health, for alerts and health checks. It is off because it answers
     /// anybody who can connect, so turn it on where the monitoring has a network that you trust.
     /// The gain was not measured. An idle node with 12,000 groups took 0.7 to 1.4% of a core, and
     /// 1.4% when it was scraped every second. See `journal/counting-on-the-write-path.md`.
     pub metrics: Option<SocketAddr>,
-    /// The size of all the lanes' journals together.
+    /// The size of all the lanes' journals together. It is 512 MiB if not given.
     pub journal_bytes: Option<u64>,
     /// How many lanes to run, if not as many as suit the cores and the disk. A node always runs
     /// those that its folder has.
@@ -76,7 +83,9 @@ pub struct NodeSettings {
     /// announces its own, and renews its certificate, so that nobody edits `nodes`. It is off because
     /// it needs a manager with `joining`. `twinsite join` turns it on. See `journal/joining.md`.
     pub peers_file: Option<PathBuf>,
+    /// Every node of both sites. With a `peers_file`, only a node's own entry is needed.
     pub nodes: Vec<NodeEntry>,
+    /// Every witness.
     pub witnesses: Vec<WitnessEntry>,
 }
 
@@ -91,9 +100,13 @@ impl NodeSettings {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct GatewaySettings {
+    /// The number in its certificate.
     pub id: GatewayId,
+    /// `a` or `b`.
     pub site: Site,
+    /// The folder for all that it stores.
     pub dir: PathBuf,
+    /// Its file from `twinsite certificates`.
     pub credential: PathBuf,
     /// An address, or the absolute path of a Unix socket.
     pub nbd: Option<String>,
@@ -107,6 +120,7 @@ pub struct GatewaySettings {
     /// at that port could do.
     #[serde(default)]
     pub nbd_beyond_loopback: bool,
+    /// One of `offered`, `beyond-loopback` and `required`.
     /// Requiring TLS keeps out every client without a host's certificate, a detached host among
     /// them. By default it is required only beyond loopback, so that guests on the gateway's own
     /// machine need no certificate. Require it of all if you do not trust that machine's users.
@@ -118,6 +132,7 @@ pub struct GatewaySettings {
     /// only in a lab. See `journal/bugs/L9-detached-host-writes-on.md`.
     #[serde(default)]
     pub serve_unattached: bool,
+    /// The manager's `HOST:PORT`, or several with commas between them.
     pub manager: String,
     /// Off unless it is given, as [for a node](NodeSettings::metrics).
     pub metrics: Option<SocketAddr>,
@@ -141,6 +156,7 @@ pub struct GatewaySettings {
     pub cuts_file: Option<PathBuf>,
     /// Off unless the gateway has joined, as [for a node](NodeSettings::peers_file).
     pub peers_file: Option<PathBuf>,
+    /// Every node of both sites. With a `peers_file`, only a node's own entry is needed.
     pub nodes: Vec<NodeEntry>,
 }
 
@@ -190,10 +206,15 @@ impl GatewaySettings {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct WitnessSettings {
+    /// The number in its certificate.
     pub id: WitnessId,
+    /// The folder for all that it stores.
     pub dir: PathBuf,
+    /// Its file from `twinsite certificates`.
     pub credential: PathBuf,
+    /// Where it takes connections, as `HOST:PORT`.
     pub listen: String,
+    /// The manager's `HOST:PORT`, or several with commas between them.
     pub manager: String,
     /// Off unless it is given, as [for a node](NodeSettings::metrics).
     pub metrics: Option<SocketAddr>,
@@ -206,7 +227,9 @@ pub struct WitnessSettings {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ManagerSettings {
+    /// The folder for all that it stores.
     pub dir: PathBuf,
+    /// Its file from `twinsite certificates`.
     pub credential: PathBuf,
     /// Serves the API to operators and to the other roles.
     pub listen: String,
@@ -228,6 +251,7 @@ pub struct ManagerSettings {
     /// It is off because whoever controls the manager's machine can then pass for anybody.
     /// `twinsite init` turns it on. See `journal/joining.md`.
     pub joining: Option<Joining>,
+    /// Every node of both sites, but for those that join.
     pub nodes: Vec<NodeEntry>,
 }
 
@@ -264,6 +288,7 @@ pub struct EtcdSettings {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct LocalApi {
+    /// Where it takes connections, as `HOST:PORT`.
     pub listen: SocketAddr,
     /// Holds what an admin's requests must show.
     pub token_file: PathBuf,
@@ -277,9 +302,13 @@ pub struct LocalApi {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeEntry {
+    /// The number in its certificate.
     pub id: NodeId,
+    /// The name in its certificate.
     pub name: String,
+    /// `a` or `b`.
     pub site: Site,
+    /// Its `HOST:PORT`, as the process that reads this file reaches it.
     pub address: String,
     /// The manager keeps a site's copies in different racks. Other roles ignore it.
     pub rack: Option<String>,
@@ -291,7 +320,9 @@ pub struct NodeEntry {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct WitnessEntry {
+    /// The number in its certificate.
     pub id: WitnessId,
+    /// Its `HOST:PORT`, as the process that reads this file reaches it.
     pub address: String,
 }
 
@@ -314,7 +345,12 @@ pub fn load<T: Check + DeserializeOwned>(path: &Path) -> Result<T, LoadError> {
 }
 
 pub fn parse<T: DeserializeOwned>(path: &Path) -> Result<T, LoadError> {
-    let text = std::fs::read_to_string(path)
+    let decode = |bytes: Vec<u8>| match encoding_rs::UTF_8.decode(&bytes) {
+        (text, _, false) => Ok(text.into_owned()),
+        _ => Err(std::io::Error::other("it is not Unicode; save it as UTF-8")),
+    };
+    let text = std::fs::read(path)
+        .and_then(decode)
         .map_err(|reason| LoadError::Read { path: path.into(), reason })?;
     toml::from_str(&text)
         .map_err(|reason| LoadError::Parse { path: path.into(), reason: Box::new(reason) })

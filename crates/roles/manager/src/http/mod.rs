@@ -7,6 +7,7 @@ mod dispatch;
 pub(crate) mod joining;
 mod openapi;
 mod plain;
+mod strict;
 mod sync;
 mod tls;
 mod versions;
