@@ -55,7 +55,11 @@ fn row(field: &Field) -> String {
     let kind = match types.last().unwrap().as_str() {
         _ if types.iter().any(|it| it == "Vec") => "list",
         "bool" => "boolean",
-        inner if inner.starts_with('u') || inner.starts_with("NonZero") || inner.ends_with("Id") => "number",
+        inner
+            if inner.starts_with('u') || inner.starts_with("NonZero") || inner.ends_with("Id") =>
+        {
+            "number"
+        }
         inner if SECTIONS.iter().any(|(name, _)| *name == inner) => "table",
         _ => "string",
     };

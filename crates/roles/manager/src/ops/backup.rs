@@ -16,7 +16,6 @@ use twinsite_protocol::types::fence::FencePolicy;
 use twinsite_protocol::types::ids::{GroupId, NodeId, ShardIndex};
 use twinsite_protocol::types::layout::Placement;
 use twinsite_protocol::types::status::ReplicaState;
-use twinsite_protocol::types::version::Version;
 use twox_hash::XxHash3_64;
 
 use super::record;
@@ -24,7 +23,7 @@ use super::resync::CAP_MIN;
 use crate::catalog::{Edit, Fork, Group, LastKnown, Node, Record, Volume, upgrade};
 use crate::error::Error;
 use crate::manager::Manager;
-use crate::rules::{fences, unlisted};
+use crate::rules::{fences, unlisted, versions};
 use crate::state::{REPORT_TTL, State};
 
 const FORMAT: u32 = 6;
@@ -333,17 +332,7 @@ fn plan(
             | Record::Event(..)
             | Record::Disregarded(..)
             | Record::Roster(_) => {}
-            // A lost catalog learns its version from the nodes, unless too few of them are heard.
-            Record::Version(version) if state.versions.recorded.is_none() => {
-                let known = Version::FIRST..=state.versions.in_force.versions().newest;
-                if !known.contains(&version) {
-                    return Err(refusal(format!(
-                        "this build does not know its version, {version}"
-                    )));
-                }
-                edits.push(Edit::Put(Record::Version(version)));
-            }
-            Record::Version(version) => state.versions.require(version, "that backup")?,
+            Record::Version(version) => edits.extend(versions::restore(state, version)?),
             Record::Gateways(mut gateways) => {
                 gateways.extend(state.saved_gateways.clone());
                 edits.push(Edit::Put(Record::Gateways(gateways)));

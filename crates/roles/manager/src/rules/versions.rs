@@ -132,6 +132,21 @@ pub(crate) fn finalize(
     Ok(([Record::Version(newest), Record::Roster(roster)].map(Edit::Put).into(), Some(newest)))
 }
 
+/// A backup proves that its version has been in force, whatever the catalog now says.
+pub(crate) fn restore(state: &State, version: Version) -> Result<Option<Edit>, Error> {
+    if state.versions.recorded >= Some(version) {
+        return Ok(None);
+    }
+    let mut heard = processes(state, Moment::ZERO);
+    heard.retain(|it| it.reachable);
+    match obstacle(&heard, version) {
+        None => Ok(Some(Edit::Put(Record::Version(version)))),
+        Some(why) => Err(Error::Upgrade(format!(
+            "nothing was restored: the backup needs version {version}, and {why}"
+        ))),
+    }
+}
+
 /// Keeps the roster, and gives a version to a catalog that is new or has forgotten it.
 pub(crate) fn edits(state: &State) -> impl Iterator<Item = Edit> {
     let roster = Some(roster(state)).filter(|it| *it != state.versions.roster);
@@ -143,7 +158,7 @@ pub(crate) fn edits(state: &State) -> impl Iterator<Item = Edit> {
 ///
 /// That is the latest with which two nodes or witnesses have marked their folders, so that one stolen
 /// credential changes nothing. If no folder has a mark, the deployment is new or comes from 0.3, and
-/// there is nothing to go back to.
+/// there is nothing to go back to. A lone mark counts only where there is no other evidence.
 fn evident(state: &State) -> Option<Version> {
     let KnownVersions { in_force, recorded, calls, .. } = &state.versions;
     if *recorded == Some(in_force.versions().newest) {
@@ -160,6 +175,7 @@ fn evident(state: &State) -> Option<Version> {
         known_to(&processes(state, Moment::ZERO)).filter(|it| *it >= Version::FIRST).min()?;
     let marked = match marks[..] {
         [] if in_force.known().is_none() => common,
+        [only] if in_force.known().is_none() => only,
         [.., second, _] => second,
         _ => Version::FIRST,
     };

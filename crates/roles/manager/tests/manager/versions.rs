@@ -83,3 +83,31 @@ fn a_lost_catalog_neither_finalises_an_upgrade_nor_forgets_one() {
     lab.lose_catalog(COMMAND_TIMEOUT);
     eventually(NEW, || lab.in_force());
 }
+
+#[test]
+fn the_one_disk_that_survives_with_no_catalog_brings_back_the_version() {
+    let mut lab = Deployment::in_mid_upgrade();
+    lab.upgrade_the_last();
+    lab.finalize(&[]).unwrap();
+    lab.witness = None;
+    lab.nodes.remove(&B0);
+    lab.lose_catalog(COMMAND_TIMEOUT);
+    lab.builds.remove(&Peer::Node(B0));
+    lab.start_node(B0);
+    eventually(NEW, || lab.in_force());
+}
+
+#[test]
+fn a_backup_brings_back_its_version_unless_an_older_build_runs() {
+    let finalised = Deployment::new(1);
+    eventually(NEW, || finalised.in_force());
+    let backup = finalised.client.back_up_catalog().unwrap();
+    let mut lab = Deployment::in_mid_upgrade();
+    assert_refused(
+        lab.client.restore_catalog(backup.clone()),
+        "an older build still runs on b-node-0",
+    );
+    lab.upgrade_the_last();
+    lab.client.restore_catalog(backup).unwrap();
+    assert_eq!(lab.in_force(), NEW);
+}
