@@ -111,6 +111,7 @@ fn every_promise_holds() {
         "file Truncated",
         "file DroppedWrite",
         "file MisplacedWrite",
+        "net Receiving",
     ] {
         assert!(summary.reach.seeds(state) > 0, "no seed reached {state}\n{}", summary.reach);
     }

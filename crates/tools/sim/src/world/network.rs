@@ -369,7 +369,8 @@ impl World {
         }
         let len = u128::from(payload(packet.message.as_ref()));
         let bytes = (len * (self.now - began).as_nanos() / (packet.due - began).as_nanos()) as u64;
-        (bytes >= LONG_MESSAGE).then_some(bytes)
+        // Few simulated messages are long, so any counts, except where that would favour a slow path.
+        (bytes >= path.trickle().map_or(1, |_| LONG_MESSAGE)).then_some(bytes)
     }
 
     fn receive(&mut self, route: Route, channel: Channel, packet: Packet) {
