@@ -36,3 +36,18 @@ From the second profile. Nothing in it is large, so the 19 µs of the prototype 
 | Encoding, the event loop, and the timing of turns | 14% |
 
 Within the state machine the largest item, at 4%, was cache misses in a view's map of recent writes. That map no longer keeps an order. The gain was not measured by itself.
+
+## Against the library, on one machine
+The example `connection_cost` has both ends on one thread, and gives their CPU time for each 4 KiB message. The three builds ran in turn, five times, in the dev profile on a busy machine.
+Figures are the median and the range, in µs.
+
+| Messages to an acknowledgement | 1 | 8 | 64 |
+|---|---|---|---|
+| rustls's record layer with ring (`da38e704`) | 20.8 (19.3 to 21.6) | 5.62 (5.15 to 5.96) | 5.51 (4.89 to 6.27) |
+| Ours with ring, in place | 18.4 (18.0 to 19.2) | 4.50 (4.48 to 5.00) | 3.46 (3.40 to 3.84) |
+| **Ours with AWS-LC, from one buffer to the next** | 18.7 (17.4 to 19.1) | 4.37 (4.25 to 4.50) | 3.20 (3.06 to 3.23) |
+
+A write and its share of the reads make 2.25 such trips, so the library would cost 3 to 5 µs a write. **Our framing stays.** It now ends a connection after 32 records in a row without data, changes of key included.
+
+AWS-LC uses AVX-512 where ring uses AVX2, and seals into another buffer, so the copy before sealing and its half page are gone. In the lanes, TLS took 29% less.
+The price is a second library of cryptography, which takes two minutes of CPU to build. Handshakes and certificates still use ring, and the library's record layer was not measured with AWS-LC.

@@ -25,4 +25,4 @@ Latencies are p50/p99/p99.9 in ms, with the floor's in brackets. The last figure
 
 ## Owed
 A review of the TLS records that are opened in place found that a few bytes from a stranger aborted the process, which is fixed. It also found that the whole turn was not shown to be faster for them.
-They should go back to the library unless a comparison on one machine shows a gain.
+A [comparison on one machine](records-in-place.md) has since shown a gain.
