@@ -167,8 +167,8 @@ mod tests {
 
     #[test]
     fn replies_that_take_about_as_long_are_found_by_a_short_poll() {
-        assert_eq!(await_replies(&[1700, 1750, 1720]), (3, 460));
-        assert_eq!(await_replies(&[1700, 1700, 1700, 4000]), (3, 720));
+        assert_eq!(await_replies(&[1700, 1750, 1720]), (3, 520));
+        assert_eq!(await_replies(&[1700, 1700, 1700, 4000]), (3, 900));
     }
 
     #[test]

@@ -5,10 +5,10 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 /// Polling begins this long before the reply is expected, since a thread takes nearly that to wake.
-const LEAD: Duration = Duration::from_micros(130);
+const LEAD: Duration = Duration::from_micros(150);
 
 /// Waits count as the same if they differ by less, and polling lasts that long beyond the shortest.
-const SPREAD: Duration = Duration::from_micros(200);
+const SPREAD: Duration = Duration::from_micros(300);
 
 /// Beside a longer wait, a wake-up does not matter.
 const WAIT_MAX: Duration = Duration::from_millis(5);
