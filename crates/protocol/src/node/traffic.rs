@@ -1,23 +1,23 @@
 //! Counts the gateways' requests for each volume, at the cost of one hash lookup for each.
 
-use indexmap::map::Entry;
+use std::collections::hash_map::Entry;
 
 use super::DurableState;
 use crate::types::ids::{GroupId, VolumeId};
 use crate::types::time::Instant;
 use crate::types::traffic::{RequestCounts, TrafficSample};
-use crate::util::tables::Map;
+use crate::util::tables::UnorderedMap;
 use crate::wire::message::Request;
 
 pub(super) struct TrafficCounter {
     since: Instant,
     /// Only volumes that the node holds get an entry, which bounds the table.
-    counts: Map<(GroupId, VolumeId), RequestCounts>,
+    counts: UnorderedMap<(GroupId, VolumeId), RequestCounts>,
 }
 
 impl TrafficCounter {
     pub(super) fn new(now: Instant) -> TrafficCounter {
-        TrafficCounter { since: now, counts: Map::default() }
+        TrafficCounter { since: now, counts: UnorderedMap::default() }
     }
 
     pub(super) fn count(&mut self, state: &DurableState, group: GroupId, request: &Request) {
@@ -44,7 +44,7 @@ impl TrafficCounter {
     }
 
     pub(super) fn take(&mut self, now: Instant) -> TrafficSample {
-        let volumes = self.counts.drain(..).map(|((group, volume), it)| (group, volume, it));
+        let volumes = self.counts.drain().map(|((group, volume), it)| (group, volume, it));
         let span = now.since(std::mem::replace(&mut self.since, now));
         TrafficSample { span, volumes: volumes.collect() }
     }

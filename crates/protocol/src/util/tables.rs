@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 pub type Map<K, V> = IndexMap<K, V, FxBuildHasher>;
 pub type Set<T> = IndexSet<T, FxBuildHasher>;
 
+/// A map with no useful order, in which a lookup misses the cache once less.
+pub type UnorderedMap<K, V> = rustc_hash::FxHashMap<K, V>;
+
 /// A vector that is stored inline unless it has more than `N` items.
 pub type SmallVec<T, const N: usize = 2> = smallvec::SmallVec<[T; N]>;
 

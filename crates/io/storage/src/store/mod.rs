@@ -62,7 +62,7 @@ use std::sync::{Arc, Weak};
 use twinsite_protocol::types::extent::{BLOCK, Content, Piece};
 use twinsite_protocol::types::store::{Change, ImageId, Query};
 use twinsite_protocol::types::summed::Summed;
-use twinsite_protocol::util::tables::Map;
+use twinsite_protocol::util::tables::{Map, UnorderedMap};
 
 pub(crate) use self::allocator::Space;
 pub(crate) use self::edit::NewRoot;
@@ -88,7 +88,7 @@ use crate::parts::FiledParts;
 pub struct Store {
     stacks: Arc<Stacks>,
     /// The top layers of the volumes that have been written since `stacks` last changed.
-    tops: Map<ImageId, LayerId>,
+    tops: UnorderedMap<ImageId, LayerId>,
     /// The generation that receives new changes.
     active: Generation,
     /// The number of changes since the last checkpoint began.
@@ -137,7 +137,7 @@ impl Store {
     pub(crate) fn restore(root: Root, space: Space, chain: Option<Chain>) -> Store {
         Store {
             stacks: root.stacks.clone(),
-            tops: Map::default(),
+            tops: UnorderedMap::default(),
             active: Generation::default(),
             unsaved: 0,
             unsaved_drop: false,

@@ -7,6 +7,7 @@
 //! See `journal/bugs/L13-failed-write-lands-late.md`.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use crate::log::Write;
 use crate::mutants::{self, Mutant};
@@ -18,6 +19,9 @@ use crate::util::queue_map::QueueMap;
 
 /// The most blocks that one view remembers. The gateway of a write with an older mark is asked.
 const BLOCKS_MAX: usize = 1 << 17;
+
+/// Old writes are forgotten this often, so that each visit to their memory takes several.
+const FORGET_PERIOD: Duration = Duration::from_millis(20);
 
 /// A write of more blocks, which can only be of zeros, is remembered as one of its [`WHOLE_VOLUME`].
 const WRITE_BLOCKS_MAX: u64 = 64;
@@ -74,6 +78,7 @@ pub(super) struct RecentWrites {
     whole_volumes: usize,
     /// Nothing is known of the writes up to this one.
     forgotten: Logged,
+    next_forgetting: Instant,
 }
 
 fn blocks_of(extent: Extent) -> (Range<u64>, bool) {
@@ -89,6 +94,7 @@ impl RecentWrites {
             blocks: QueueMap::default(),
             whole_volumes: 0,
             forgotten: Logged { at, index },
+            next_forgetting: at,
         }
     }
 
@@ -133,6 +139,15 @@ impl RecentWrites {
 
     /// Forgets what only expired writes could ask about. Returns when it would have forgotten the rest.
     pub(super) fn forget_old(&mut self, now: Instant) -> Option<Instant> {
+        if now >= self.next_forgetting || self.blocks.len() > BLOCKS_MAX {
+            self.next_forgetting = now + FORGET_PERIOD;
+            self.forget(now);
+        }
+        let last = self.blocks.iter().next_back()?.1.last;
+        Some(self.next_forgetting.max(last.at + REQUEST_LIFE))
+    }
+
+    fn forget(&mut self, now: Instant) {
         while let Some((&(_, block), &Writers { last, .. })) = self.blocks.front()
             && (now.since(last.at) >= REQUEST_LIFE || self.blocks.len() > BLOCKS_MAX)
         {
@@ -140,7 +155,6 @@ impl RecentWrites {
             self.whole_volumes -= usize::from(block == WHOLE_VOLUME);
             self.forgotten = last;
         }
-        self.blocks.iter().next_back().map(|(_, it)| it.last.at + REQUEST_LIFE)
     }
 }
 
