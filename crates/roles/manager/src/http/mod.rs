@@ -99,6 +99,7 @@ fn status_of(error: &Error) -> StatusCode {
         | NoSuchProcess(_)
         | NoSuchGateway(_)
         | NoSuchSeat { .. }
+        | NoSuchSnapshot { .. }
         | NoSuchHostSet(_)
         | NotInHostSet { .. }
         | UnheardHost(_)
@@ -132,6 +133,10 @@ fn status_of(error: &Error) -> StatusCode {
         | WrongSite { .. }
         | NowhereToGo { .. }
         | VolumeInUse { .. }
+        | SnapshotExists { .. }
+        | NothingToSnapshot(_)
+        | TooManySnapshots(_)
+        | SnapshotUnderWay { .. }
         | NodeNotEmpty { .. }
         | NodeKeepsDiverged { .. }
         | NodeKeepsUnsaved { .. }
@@ -177,6 +182,7 @@ fn status_of(error: &Error) -> StatusCode {
         | ResumeUnheard(_)
         | PreferencePending { .. }
         | NotCompared { .. }
+        | SnapshotNotTaken { .. }
         | NotInSync { .. } => StatusCode::SERVICE_UNAVAILABLE,
         DivergedUnreadable { .. } | Catalog(_) => StatusCode::INTERNAL_SERVER_ERROR,
     }
