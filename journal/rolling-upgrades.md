@@ -21,6 +21,7 @@ The mark is an empty file. The folder's own marker was the first idea, but its n
 ## What was surprising
 - An acceptor of 0.3 closes the connection without a word, as a process that has died does. Naming a protocol in TLS, which 0.3 ignores, tells them apart.
 - An empty catalog cannot tell a new deployment from a lost catalog in mid-upgrade, and must not finalise the second. The folders' marks decide.
+- Asking for two marks was too strict. With one surviving disk the manager fell back to 17, and refused the deployment's own backup.
 - The manager knew its nodes and gateways, but forgot witnesses at a restart and never knew the other managers. So the catalog has a roster.
 
 A stolen node's credential can make its partners log the next version early, if their build knows it. They then refuse older builds. That was accepted, since it is possible only during an upgrade.
@@ -40,4 +41,4 @@ Version 18 adds an entry, a message and a variant of the log's state, none of wh
 
 A real 0.3 (`7fd818fd`) made three groups with 144 MiB of random data, wrote more during a cut, and lost power at one site. `9205fac7` then read the same bytes at both sites, with either catalog.
 
-In the simulator both builds are the same code. It checks that no message or record needs more than is in force, and that every log switches, even if one site never hears the manager. It does not run the hello, the marks or the manager.
+In the simulator both builds are the same code. It checks that no message or record needs more than is in force, and that every log switches, even if one site never hears the manager. It does not run the hello, the marks or the manager. With `--upgrade`, none of 3,000 seeds failed, nor of 500 with `--lanes 8`.

@@ -20,6 +20,8 @@ NEW, OLD = BIN, os.path.abspath(sys.argv[2])
 BLOCK, BLOCKS = 4096, 1024
 # Seconds. It only turns a hang into a failure.
 PATIENCE = 120
+# The version that switches them on.
+SNAPSHOTS = 18
 OUTDATED = "the deployment has been upgraded to version"
 
 
@@ -162,7 +164,11 @@ def calm() -> str:
     lab.restart(lab.names(), OLD)
     lab.restart(lab.names()[::-1], NEW)
     lab.await_readiness()
+    snapshot = ("snapshot", "create", "first", "--group", "a")
+    if lab.old_version < SNAPSHOTS:
+        assert f"version {SNAPSHOTS} is needed" in lab.ts(*snapshot, check=False).stderr, "a snapshot was not refused"
     lab.ts("upgrade", "finalize")
+    lab.ts(*snapshot)
     return lab.finish()
 
 
