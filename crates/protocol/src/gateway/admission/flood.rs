@@ -29,6 +29,10 @@ const BURST_FACTOR: u64 = 4;
 const FLOOD_AT: f64 = 1.5;
 const TARGET: f64 = 1.25;
 
+/// A path whose stages stall needs a queue to stay busy. So this many times the round's jitter is added to
+/// both, which is its mean latency less its shortest.
+const JITTERS: f64 = 1.0;
+
 /// What each flood may queue beyond the target, which makes their shares equal. It is a probe's limit too.
 const STEP: u64 = 32 << 10;
 
@@ -91,6 +95,8 @@ struct Round {
     bytes: u64,
     /// Of the requests that were also admitted since then.
     quickest: Option<Sample>,
+    count: u32,
+    total: Duration,
     was_full: bool,
 }
 
@@ -118,8 +124,9 @@ impl FloodLimit {
         self.base = self.base.min(sample.took.saturating_sub(sample.peer_wait));
         let (admitted, round) = (now.before(sample.took), &mut self.round);
         round.bytes += if now >= round.began { sample.bytes } else { 0 };
-        if admitted >= round.began && round.quickest.is_none_or(|it| sample.took < it.took) {
-            round.quickest = Some(sample);
+        if admitted >= round.began {
+            round.quickest = round.quickest.filter(|it| it.took <= sample.took).or(Some(sample));
+            (round.count, round.total) = (round.count + 1, round.total + sample.took);
         }
         match (self.phase, self.round.quickest) {
             (Phase::Probing { .. }, _) if admitted < self.round.began => {}
@@ -151,15 +158,17 @@ impl FloodLimit {
     }
 
     fn end_round(&mut self, now: Instant, quickest: Sample) -> bool {
-        let Round { began, bytes, was_full, .. } = self.round;
+        let Round { began, bytes, count, total, was_full, .. } = self.round;
         let usual = (bytes as f64 * quickest.took.div_duration_f64(now.since(began))) as u64;
-        let stretch = quickest.took.div_duration_f64(self.base + quickest.peer_wait).max(1.0);
-        let on_target = |bytes: u64| (bytes as f64 * TARGET / stretch) as u64 + STEP;
+        let (base, jitter) = (self.base + quickest.peer_wait, total / count - quickest.took);
+        let allowed = |times: f64| base.mul_f64(times) + jitter.mul_f64(JITTERS);
+        let fit = allowed(TARGET).div_duration_f64(quickest.took).min(FLOOD_AT);
+        let on_target = |bytes: u64| (bytes as f64 * fit) as u64 + STEP;
         let (phase, limit) = match self.phase {
             Phase::Flooding { .. } if was_full => {
                 (Phase::Flooding { calm_rounds: 0 }, on_target(self.limit))
             }
-            _ if usual >= HEAVY && stretch >= FLOOD_AT => {
+            _ if usual >= HEAVY && quickest.took > allowed(FLOOD_AT) => {
                 (Phase::Flooding { calm_rounds: 0 }, on_target(usual))
             }
             Phase::Flooding { calm_rounds: rounds @ ..CALM_ROUNDS } => {
