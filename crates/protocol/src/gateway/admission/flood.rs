@@ -27,11 +27,11 @@ const BURST_MIN: u64 = 4 * HEAVY;
 const BURST_FACTOR: u64 = 4;
 
 const FLOOD_AT: f64 = 1.5;
-const TARGET: f64 = 1.25;
+const TARGET: f64 = 1.1;
 
-/// A path whose stages stall needs a queue to stay busy. So this many times the round's jitter is added to
+/// A path whose stages stall needs a queue to stay busy. So this share of the round's jitter is added to
 /// both, which is its mean latency less its shortest.
-const JITTERS: f64 = 1.0;
+const JITTERS: f64 = 0.45;
 
 /// What each flood may queue beyond the target, which makes their shares equal. It is a probe's limit too.
 const STEP: u64 = 32 << 10;
