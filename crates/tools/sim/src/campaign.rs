@@ -36,6 +36,8 @@ pub struct Options {
     pub record_at_sibling: bool,
     /// The gateways' setting of that name. No gateway's clock then stands still.
     pub local_reads: bool,
+    /// Whether every volume and group has a limit that bursts of requests exceed.
+    pub limits: bool,
     /// It has an effect only in a build with debug assertions.
     pub bug: Option<Mutant>,
 }

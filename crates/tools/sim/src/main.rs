@@ -64,6 +64,11 @@ struct Arguments {
     // That setting says what it gains. It is off here because it is off there.
     #[arg(long)]
     local_reads: bool,
+    /// Give every volume and group a limit that bursts of requests exceed.
+    // It is off because a new volume has none. Turn it on after a change to admission. See
+    // `journal/floods-and-limits.md`.
+    #[arg(long)]
+    limits: bool,
     /// Plant a deliberate bug, such as AckBeforeSync.
     #[arg(long, value_parser = parse_bug)]
     bug: Option<Mutant>,
@@ -88,6 +93,7 @@ fn main() -> ExitCode {
         strict,
         record_at_sibling,
         local_reads,
+        limits,
         bug,
         ..
     } = arguments;
@@ -100,6 +106,7 @@ fn main() -> ExitCode {
         strict,
         record_at_sibling,
         local_reads,
+        limits,
         bug,
     };
     let (text, passed) = match arguments.seed {

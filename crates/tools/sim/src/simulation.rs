@@ -67,6 +67,7 @@ impl Simulation {
         world.witnesses_await_recall = scenario.recalls;
         world.records_at_siblings = options.record_at_sibling;
         world.has_local_reads = options.local_reads;
+        world.has_limits = options.limits;
         if options.upgrade {
             world.begin_upgrade(scenario.storm.end);
         }

@@ -29,9 +29,8 @@ const BURST_FACTOR: u64 = 4;
 const FLOOD_AT: f64 = 1.5;
 const TARGET: f64 = 1.1;
 
-/// A path whose stages stall needs a queue to stay busy. So this share of the round's jitter is added to
-/// both, which is its mean latency less its shortest.
-const JITTERS: f64 = 0.45;
+/// A path whose stages stall needs a queue to stay busy. So this share of the jitter is added to both.
+const JITTERS: f64 = 0.3;
 
 /// What each flood may queue beyond the target, which makes their shares equal. It is a probe's limit too.
 const STEP: u64 = 32 << 10;
@@ -84,6 +83,8 @@ pub(super) struct FloodLimit {
     phase: Phase,
     /// It leaves out the peer wait.
     base: Duration,
+    /// A moving average of the rounds' mean latencies less their shortest.
+    jitter: Duration,
     probed_at: Option<Instant>,
     round: Round,
 }
@@ -106,6 +107,7 @@ impl FloodLimit {
             limit: BURST_MIN,
             phase: Phase::Watched,
             base: Duration::MAX,
+            jitter: Duration::ZERO,
             probed_at: None,
             round: Round { began: now, ..Round::default() },
         }
@@ -160,7 +162,9 @@ impl FloodLimit {
     fn end_round(&mut self, now: Instant, quickest: Sample) -> bool {
         let Round { began, bytes, count, total, was_full, .. } = self.round;
         let usual = (bytes as f64 * quickest.took.div_duration_f64(now.since(began))) as u64;
-        let (base, jitter) = (self.base + quickest.peer_wait, total / count - quickest.took);
+        // The cap keeps one long stall from counting for many rounds.
+        self.jitter = (3 * self.jitter + (total / count - quickest.took).min(2 * quickest.took)) / 4;
+        let (base, jitter) = (self.base + quickest.peer_wait, self.jitter);
         let allowed = |times: f64| base.mul_f64(times) + jitter.mul_f64(JITTERS);
         let fit = allowed(TARGET).div_duration_f64(quickest.took).min(FLOOD_AT);
         let on_target = |bytes: u64| (bytes as f64 * fit) as u64 + STEP;

@@ -1,7 +1,9 @@
 //! A stand-in for the manager, and for the operator's everyday orders.
 
+use std::num::NonZeroU64;
 use std::collections::BTreeSet;
 
+use twinsite_protocol::types::limit::{IoLimit, VolumeLimits};
 use twinsite_protocol::gateway::{GatewayInput, VolumeAddress};
 use twinsite_protocol::node::NodeInput;
 use twinsite_protocol::types::extent::{BLOCK, SECTOR};
@@ -379,6 +381,14 @@ fn direct(world: &mut World, evidence: &Evidence, gateway: GatewayId) {
             [&layout.placements[..], &layout.vacating].concat(),
         );
         world.tell(Peer::Gateway(gateway), Input::Gateway(placements));
+    }
+    if world.has_limits {
+        let limits = VolumeLimits {
+            own: IoLimit { requests_per_second: NonZeroU64::new(100), bytes_per_second: None },
+            group: IoLimit { requests_per_second: None, bytes_per_second: NonZeroU64::new(32 << 20) },
+        };
+        let limited = evidence.history.live_volumes().map(|it| (it.address, limits)).collect();
+        world.tell(Peer::Gateway(gateway), Input::Gateway(GatewayInput::Limits(limited)));
     }
 }
 

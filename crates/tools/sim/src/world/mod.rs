@@ -55,6 +55,7 @@ pub(crate) struct World {
     pub(crate) witnesses_await_recall: bool,
     pub(crate) records_at_siblings: bool,
     pub(crate) has_local_reads: bool,
+    pub(crate) has_limits: bool,
     /// What the witnesses' wall clocks showed when the run began, had they always been as now.
     pub(crate) wall_origin: WallTime,
     agenda: Agenda<Happening>,
@@ -168,6 +169,7 @@ impl World {
             witnesses_await_recall: false,
             records_at_siblings: false,
             has_local_reads: false,
+            has_limits: false,
             wall_origin: WallTime(1 << 40),
             agenda: Agenda::default(),
             network: network::Network::new(topology, medium),
