@@ -15,7 +15,7 @@ The driver now says at each tick how much of a long message has arrived, and tho
 
 **Test.** `a_member_whose_status_waits_behind_its_data_is_not_removed` and `one_long_message_is_no_stall_while_its_bytes_keep_coming`. On real processes, seven restarts in three runs then caused no arbitration.
 
-**What remains.** The group still waits for the tail to cross the link, which took about 6 s. In the two runs that restarted both nodes of site a, 9 and 11 reads failed meanwhile. `rolling_restart_on_a_full_link` stays as the test of that.
-The cure is a shorter tail, since the bulk window's least rate is 42 Mb/s.
+**The tail.** The group then still waited about 6 s for the tail to cross the link, and up to 11 reads failed, because the bulk window's least rate was 42 Mb/s. That is now bounded by what the link has lately carried.
+In one run each, the slowest read over three restarts fell from 5.5 to 0.8 s. `a_rolling_restart_on_a_full_link_fails_no_read` is the test.
 
 A data channel that stalls just as the members change is now noticed after 3 s, where it was 1.

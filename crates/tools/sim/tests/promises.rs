@@ -198,6 +198,12 @@ fn blocks_that_both_sites_rewrite_keep_their_order() {
 }
 
 #[test]
+fn a_write_that_a_limit_has_held_up_never_lands_late() {
+    let summary = sweep(0..SEEDS / 12, Options { limits: true, ..only(Family::Failovers) }, 20);
+    assert_eq!(summary.failed(), 0, "{summary}");
+}
+
+#[test]
 fn local_reads_are_fresh_while_the_gateways_clocks_run() {
     let options = |family| Options { local_reads: true, ..only(family) };
     for family in [Family::Mixed, Family::StoppedClocks, Family::CrossedShards] {

@@ -165,7 +165,15 @@ impl PriorConnection {
         turn: &mut Turn<'_>,
         connections: &mut Vec<PriorConnection>,
     ) -> Poll<()> {
-        connections.retain_mut(PriorConnection::remains);
+        // The newest usually go last. To look at them all would make a line of connections cost its square.
+        let mut remaining = 0;
+        for place in (0..connections.len()).rev() {
+            match connections[place].remains() {
+                true if remaining == POLL_INTERVALS_MAX => break,
+                true => remaining += 1,
+                false => _ = connections.remove(place),
+            }
+        }
         // A client that takes no replies would hold the others up for ever. Only the last is
         // asked, because that takes a system call.
         while connections.pop_if(|prior| prior.takes_no_replies()).is_some() {}
