@@ -4,8 +4,8 @@
 //! the journals. So whatever a flow has queued there, every other group waits behind.
 //!
 //! A flow is watched only while it has [`HEAVY`] in flight. Its **base** is its shortest latency. It is
-//! a **flood** once even the quickest answer of a round takes [`FLOOD_AT`] times that, which neither a
-//! burst nor noise causes. After each round its limit is then scaled towards [`TARGET`] times the base.
+//! a **flood** once even its quickest answers have taken [`FLOOD_AT`] times that for [`FLOOD_AFTER`], which
+//! neither a burst nor noise causes. After each round its limit is then scaled towards [`TARGET`] times the base.
 //!
 //! The queue may be somebody else's, or the path may have become slower. So a flood measures its base
 //! anew in a **probe**, for which it sends almost nothing. Hence it gives way only for the delay that
@@ -27,6 +27,7 @@ const BURST_MIN: u64 = 4 * HEAVY;
 const BURST_FACTOR: u64 = 4;
 
 const FLOOD_AT: f64 = 1.5;
+const FLOOD_AFTER: Duration = Duration::from_millis(250);
 const TARGET: f64 = 1.1;
 
 /// A path whose stages stall needs a queue to stay busy. So this share of the jitter is added to both.
@@ -73,6 +74,7 @@ pub(super) struct Sample {
 #[derive(Clone, Copy)]
 enum Phase {
     Watched,
+    Queueing { since: Instant },
     Probing { bytes_left: u64 },
     Flooding { calm_rounds: u8 },
 }
@@ -173,7 +175,11 @@ impl FloodLimit {
                 (Phase::Flooding { calm_rounds: 0 }, on_target(self.limit))
             }
             _ if usual >= HEAVY && quickest.took > allowed(FLOOD_AT) => {
-                (Phase::Flooding { calm_rounds: 0 }, on_target(usual))
+                match self.phase {
+                    Phase::Watched => (Phase::Queueing { since: now }, self.limit),
+                    Phase::Queueing { since } if now.since(since) < FLOOD_AFTER => (self.phase, self.limit),
+                    _ => (Phase::Flooding { calm_rounds: 0 }, on_target(usual)),
+                }
             }
             Phase::Flooding { calm_rounds: rounds @ ..CALM_ROUNDS } => {
                 (Phase::Flooding { calm_rounds: rounds + 1 }, self.limit)
