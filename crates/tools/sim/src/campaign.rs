@@ -38,6 +38,8 @@ pub struct Options {
     pub local_reads: bool,
     /// Whether every volume and group has a limit that bursts of requests exceed.
     pub limits: bool,
+    /// Whether the operator takes and deletes snapshots.
+    pub snapshots: bool,
     /// It has an effect only in a build with debug assertions.
     pub bug: Option<Mutant>,
 }

@@ -69,6 +69,11 @@ struct Arguments {
     // `journal/floods-and-limits.md`.
     #[arg(long)]
     limits: bool,
+    /// Have the operator take and delete snapshots.
+    // This adds P11 to any scenario. It is off so that groups without snapshots are simulated too.
+    // Turn it on after a change to the store, resync or the scrub. See `journal/snapshots.md`.
+    #[arg(long)]
+    snapshots: bool,
     /// Plant a deliberate bug, such as AckBeforeSync.
     #[arg(long, value_parser = parse_bug)]
     bug: Option<Mutant>,
@@ -94,6 +99,7 @@ fn main() -> ExitCode {
         record_at_sibling,
         local_reads,
         limits,
+        snapshots,
         bug,
         ..
     } = arguments;
@@ -107,6 +113,7 @@ fn main() -> ExitCode {
         record_at_sibling,
         local_reads,
         limits,
+        snapshots,
         bug,
     };
     let (text, passed) = match arguments.seed {
