@@ -28,6 +28,7 @@ pub use error::ConnectionError;
 pub use process::Process;
 pub use server::{Client, Limits, accept};
 pub use socket::Listener;
+pub use socket::send_promptly;
 pub use tls::Tls;
 pub use transmission::{Budgets, Key, Table, Ticket};
 

@@ -1,6 +1,7 @@
 //! TCP and Unix sockets behind one interface.
 
 use std::io;
+use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -67,8 +68,20 @@ impl From<TcpListener> for Listener {
     }
 }
 
+/// Makes either end of a TCP connection send at once. Within one machine BBR would hold data back for
+/// milliseconds, and there is no congestion to avoid.
+pub fn send_promptly(stream: &impl AsFd) -> io::Result<()> {
+    sockopt::set_tcp_nodelay(stream, true)?;
+    let peer = rustix::net::getpeername(stream)?.and_then(|it| SocketAddr::try_from(it).ok());
+    if peer.is_some_and(|it| it.ip().to_canonical().is_loopback()) {
+        // The administrator may have forbidden it.
+        _ = sockopt::set_tcp_congestion(stream, "reno");
+    }
+    Ok(())
+}
+
 fn tune(stream: &TcpStream) -> io::Result<()> {
-    stream.set_nodelay(true)?;
+    send_promptly(stream)?;
     sockopt::set_tcp_keepidle(stream, KEEPALIVE)?;
     sockopt::set_tcp_keepintvl(stream, KEEPALIVE)?;
     Ok(sockopt::set_socket_keepalive(stream, true)?)

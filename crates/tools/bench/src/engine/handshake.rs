@@ -38,7 +38,7 @@ fn connect(address: &str) -> std::io::Result<Socket> {
         return Ok(UnixStream::connect(address)?.into());
     }
     let stream = TcpStream::connect(address)?;
-    stream.set_nodelay(true)?;
+    twinsite_nbd::send_promptly(&stream)?;
     Ok(stream.into())
 }
 
