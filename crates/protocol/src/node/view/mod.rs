@@ -22,6 +22,7 @@ mod order;
 mod reads;
 mod repair;
 mod service;
+mod snapshot;
 mod verify;
 mod version;
 mod writes;
@@ -35,13 +36,14 @@ pub(super) use self::reads::{ClientQuery, answer_caller};
 pub(super) use self::repair::Damage;
 use self::repair::Repairer;
 use self::service::Service;
+use self::snapshot::Taking;
 use self::verify::Verifier;
 use self::writes::Author;
 use super::durable_state::Step;
 use super::peers::PeerReplicas;
 use super::replica::Purpose;
 use super::shared::Cx;
-use crate::log::{Entry, Quorum, Tail, Write};
+use crate::log::{Entry, Quorum, Tail};
 use crate::mutants::{self, Mutant};
 use crate::types::class::Class;
 use crate::types::extent_set::ExtentSet;
@@ -87,6 +89,8 @@ pub(super) struct OpenView {
     /// order sent.
     forwarded: VecDeque<(Serial, Author, Entry)>,
     last_serial: Serial,
+    /// The last bulk write that another member has admitted.
+    last_foreign_bulk: Index,
     /// Whether [`OpenView::follow_layout`] has run for the current layout.
     follows_layout: bool,
     order: Order<Author>,
@@ -98,6 +102,7 @@ pub(super) struct OpenView {
     /// shows has been tried.
     unsent_digests: Option<(Index, Digests)>,
     verifier: Verifier,
+    taking: Option<Box<Taking>>,
 }
 
 impl OpenView {
@@ -139,6 +144,7 @@ impl OpenView {
             unsynced: VecDeque::from([(lsn, cx.durable.log.end().index)]),
             forwarded: VecDeque::new(),
             last_serial: Serial(0),
+            last_foreign_bulk: Index(0),
             follows_layout: false,
             order: Order::new(cx.now, cx.durable.log.end().index, sequencer == me.node),
             service: Service::new(cx),
@@ -147,6 +153,7 @@ impl OpenView {
             repairer: Repairer::default(),
             unsent_digests: None,
             verifier: Verifier::resume(&cx.durable.log),
+            taking: None,
         })
     }
 
@@ -197,7 +204,13 @@ impl OpenView {
     ) -> Index {
         let (index, mut place) = (cx.durable.log.end().index.next(), &None);
         if let Entry::Write(write) = &entry {
-            note_foreground_write(cx, write);
+            if !cx.durable.at_risk.is_exposed() {
+                cx.shared.resync.on_foreground_write(cx.now);
+            }
+            if Class::of(write.piece.payload()) == Class::Bulk && matches!(entered, Entered::At(_))
+            {
+                self.last_foreign_bulk = index;
+            }
             self.order.note_logged(cx.now, index, write, entered);
             place = &write.place;
         }
@@ -229,7 +242,11 @@ impl OpenView {
         }
         match message {
             ViewMessage::Forward(forward) if self.downstream.contains(&from) => {
-                self.handle_forward(cx, from, forward)
+                if !self.is_held() {
+                    self.handle_forward(cx, from, forward)
+                } else if self.defer(from, forward) > FORWARDED_MAX {
+                    return Err(OutOfStep);
+                }
             }
             ViewMessage::Numbered(serial, index, place) if index == next => {
                 self.handle_verdict(cx, serial, Ok(place))?
@@ -276,6 +293,12 @@ impl OpenView {
         let durable = std::iter::from_fn(|| self.unsynced.pop_front_if(|(lsn, _)| synced(*lsn)));
         let newly_durable = durable.last().map(|(_, index)| index);
         if let Some(durable) = newly_durable {
+            // The others' bulk windows need to know how long the acknowledgement queues.
+            if self.durable.is_some_and(|before| before < self.last_foreign_bulk) {
+                for node in &self.others {
+                    cx.shared.connections.date_next_message(cx.now, Peer::Node(*node));
+                }
+            }
             self.service.note_synced(cx.now, self.durable.replace(durable), durable);
         }
         let ours = self.durable?;
@@ -284,6 +307,7 @@ impl OpenView {
         let everywhere = theirs().try_fold(ours, |least, it| Some(least.min(it?.durable)));
         let committed_elsewhere = theirs().flatten().map(|it| it.committed.min(ours)).max();
         self.established |= everywhere.is_some();
+        self.service.note_inbound_delay(cx, &self.others);
         self.service.release(cx, everywhere.unwrap_or_default());
         let mut limit =
             everywhere.map(|it| it.min(recorded)).max(committed_elsewhere).unwrap_or_default();
@@ -313,20 +337,23 @@ impl OpenView {
         for (position, entry) in cx.durable.log.unapplied().take_while(|(at, _)| at.index <= limit)
         {
             self.repairer.exclude_written(entry);
-            if let Entry::Compare { volume, from } = *entry
-                && position.view == self.id
-            {
-                comparison = Some((position.index, volume, from));
-                break;
-            }
+            comparison = Some(match *entry {
+                _ if position.view != self.id => continue,
+                Entry::Compare { volume, from } => (position.index, volume, None, from),
+                Entry::CompareLayer { image, parent, from } => {
+                    (position.index, image, Some(parent), from)
+                }
+                _ => continue,
+            });
+            break;
         }
         let was_wanted = cx.durable.rescrub == Rescrub::Wanted;
         cx.record(Step::Commit(comparison.map_or(limit, |(index, ..)| index)));
         self.follows_layout &= was_wanted || cx.durable.rescrub != Rescrub::Wanted;
         self.service.note_verdicts(&cx.durable.verdicts);
-        if let Some((index, volume, from)) = comparison {
+        if let Some((index, volume, parent, from)) = comparison {
             let purpose = Purpose::View(self.id, ViewQuery::Compare(index, volume, from));
-            cx.query(verify::digest_query(cx, volume, from), purpose);
+            cx.query(verify::digest_query(cx, volume, parent, from), purpose);
         }
     }
 
@@ -397,6 +424,8 @@ impl OpenView {
             .chain(given_up.iter().copied())
             .filter(|volume| !log.is_deleted(**volume));
         let deletions = to_delete.map(|volume| Entry::Delete { volume: *volume });
+        let snapshots = layout.snapshots.deleted.iter().filter(|order| log.has_snapshot(**order));
+        let deletions = deletions.chain(snapshots.copied().map(Entry::DeleteSnapshot));
         // Fences come first, so that a volume that is created exclusive is never shared.
         for entry in fences.chain(resizes).chain(deletions).collect::<Vec<_>>() {
             self.append(cx, entry);
@@ -424,15 +453,5 @@ impl OpenView {
             }
             _ => unreachable!("the answer does not match the query"),
         }
-    }
-}
-
-/// Tells the bulk window and the resync throttles that a foreground write competes with them.
-fn note_foreground_write(cx: &mut Cx, write: &Write) {
-    if Class::of(write.piece.payload()) == Class::Small {
-        cx.shared.writes.bulk.on_foreground_write(cx.now);
-    }
-    if !cx.durable.at_risk.is_exposed() {
-        cx.shared.resync.on_foreground_write(cx.now);
     }
 }

@@ -287,7 +287,8 @@ impl OpenView {
         let Some(at) = self.repairer.in_progress.iter().position(is_answered) else { return 0 };
         let mut job = self.repairer.take_answered(cx.now, at);
         cx.durable.log.unapplied().for_each(|(_, entry)| job.exclude(entry));
-        let exists = cx.durable.log.volumes().contains_key(&job.volume);
+        let exists =
+            cx.durable.log.has_image(job.volume) && !cx.durable.log.is_deleting(job.volume);
         let wanted =
             |piece: &Piece| Vec::from_iter(job.extents.iter().filter_map(|it| piece.clip(*it)));
         let (lost, good): (Vec<_>, Vec<_>) =
@@ -339,7 +340,7 @@ mod tests {
             first: true,
             place: None,
         };
-        repairer.exclude_written(&Entry::Write(write));
+        repairer.exclude_written(&Entry::Write(write.into()));
 
         let before = Extent { offset: 0, len: SECTOR };
         let after = Extent { offset: 2 * SECTOR, len: BLOCK - 2 * SECTOR };

@@ -17,6 +17,14 @@ pub const ADDITIONS: &[Addition] = &[
     (Version(18), "Entry", "Version"),
     (Version(18), "LogVersion", "Raised"),
     (Version(18), "ViewMessage", "Version"),
+    (Version::SNAPSHOTS, "Entry", "Snapshot"),
+    (Version::SNAPSHOTS, "Entry", "DeleteSnapshot"),
+    (Version::SNAPSHOTS, "Entry", "CompareLayer"),
+    (Version::SNAPSHOTS, "DirtyLogStep", "CompareLevel"),
+    (Version::SNAPSHOTS, "StagingStep", "Follow"),
+    (Version::SNAPSHOTS, "GroupMessage", "Snapshot"),
+    (Version::SNAPSHOTS, "Request", "MapWritten"),
+    (Version::SNAPSHOTS, "GatewayOrder", "Snapshots"),
 ];
 
 pub type Addition = (Version, &'static str, &'static str);

@@ -13,17 +13,18 @@ use twinsite_api::admin::*;
 
 use super::auth::Acting;
 use super::openapi::{described_routes, document};
+use super::strict::Strict;
 use crate::error::Error;
 use crate::manager::{Manager, joined};
 use crate::ops::backup::{self, Backup};
 use crate::ops::{
-    adoption, bulk, diverged, groups, host_sets, hosts, import, inspect, maintenance, nodes,
-    recovery, resync, traffic, upgrade, verify, volumes,
+    adoption, bulk, diverged, groups, host_sets, hosts, import, inspect, limits, maintenance,
+    nodes, recovery, resync, snapshots, traffic, upgrade, verify, volumes,
 };
 
 // Handlers receive the extractors' rejections, so that those get the same JSON body as other
 // errors.
-type Body<T> = Result<Json<T>, JsonRejection>;
+type Body<T> = Result<Strict<T>, Error>;
 type NamePath = Result<Path<Name>, PathRejection>;
 type TwoNamePath = Result<Path<(Name, Name)>, PathRejection>;
 type Filter = Result<Query<GroupFilter>, QueryRejection>;
@@ -59,12 +60,17 @@ pub(super) fn routes_that_need_reports() -> ApiRouter<Manager> {
         post_with "/groups/{group}/diverged/exported" note_exported: "Pass back a listing once all of it has been read and stored",
         delete_with "/groups/{group}/diverged/unsaved" give_up_unsaved: "Give up the sectors that nodes cannot read to save them",
         post_with "/diverged/read" read_diverged: "Read diverged data, as `group diverged --export` does",
+        get_with "/snapshots" list_snapshots: "List the snapshots, the oldest of each group first",
+        post_with "/groups/{group}/snapshots" create_snapshot: "Take every volume of a group at one instant",
+        delete_with "/groups/{group}/snapshots/{snapshot}" delete_snapshot: "Delete a snapshot",
         get_with "/losses" losses: "What a promotion would give up, for each group that does not serve",
         post_with "/bulk/promote" promote_groups: "Promote many groups, and leave alone those that serve",
         post_with "/bulk/resume" resume_groups: "Let a held site's hosts back into many groups",
         post_with "/bulk/switchover" switch_over: "Make a site the preferred one of many groups, if they are in sync",
         post_with "/bulk/set-groups" set_groups: "Change many groups",
         post_with "/bulk/set-volumes" set_volumes: "Change who may write many volumes",
+        post_with "/bulk/limit-groups" limit_groups: "Limit the requests and bytes a second of groups",
+        post_with "/bulk/limit-volumes" limit_volumes: "Limit the requests and bytes a second of volumes",
         get_with "/host-sets" list_host_sets: "List the sets of hosts",
         post_with "/host-sets/{set}" change_host_set: "Change a set's hosts, or the groups that are attached to it",
         delete_with "/host-sets/{set}" delete_host_set: "Delete a set that has no hosts or no groups",
@@ -218,6 +224,26 @@ async fn set_group(
     run_detached(resync::set_group(manager, name?.0, body?.0)).await
 }
 
+async fn list_snapshots(
+    State(manager): State<Manager>,
+    filter: Filter,
+) -> Answer<Vec<SnapshotView>> {
+    snapshots::list(&manager.state(), filter?.group.as_ref()).map(Json)
+}
+
+async fn create_snapshot(
+    Acting(manager): Acting,
+    group: NamePath,
+    body: Body<CreateSnapshot>,
+) -> Answer<SnapshotView> {
+    run_detached(snapshots::create(manager, group?.0, body?.0.name)).await
+}
+
+async fn delete_snapshot(Acting(manager): Acting, names: TwoNamePath) -> Answer<()> {
+    let Path((group, name)) = names?;
+    run_detached(snapshots::delete(manager, group, name)).await
+}
+
 async fn losses(State(manager): State<Manager>) -> Json<Vec<GroupLoss>> {
     Json(bulk::losses(&manager.state()))
 }
@@ -232,6 +258,14 @@ async fn resume_groups(Acting(manager): Acting, body: Body<Bulk<ResumeSite>>) ->
 
 async fn set_groups(Acting(manager): Acting, body: Body<Bulk<SetGroup>>) -> Answer<Outcomes> {
     run_detached(bulk::set_groups(manager, body?.0)).await
+}
+
+async fn limit_groups(Acting(manager): Acting, body: Body<Bulk<SetLimit>>) -> Answer<Outcomes> {
+    run_detached(limits::of_groups(manager, body?.0)).await
+}
+
+async fn limit_volumes(Acting(manager): Acting, body: Body<Bulk<SetLimit>>) -> Answer<Outcomes> {
+    run_detached(limits::of_volumes(manager, body?.0)).await
 }
 
 async fn set_volumes(Acting(manager): Acting, body: Body<Bulk<SetVolume>>) -> Answer<Outcomes> {

@@ -9,7 +9,8 @@ use twinsite_protocol::types::outcome::Failure;
 use twinsite_protocol::types::status::ReplicaStatus;
 use twinsite_protocol::types::time::{TICK, WallTime};
 use twinsite_protocol::wire::message::{
-    Channel, Concern, GroupMessage, Message, Question, Refusal, Reply, ResyncMessage, ViewMessage,
+    Channel, Concern, GroupMessage, Message, Question, Refusal, Reply, ResyncMessage,
+    SnapshotMessage, ViewMessage,
 };
 use twinsite_protocol::witness::{UnsureGroup, WitnessInput};
 use twinsite_protocol::{Effect, Event};
@@ -249,7 +250,21 @@ impl World {
             }
             Peer::Gateway(_) => {}
         }
+        self.report_long_messages(peer);
         self.deliver(peer, Event::Tick);
+    }
+
+    /// These events belong to the batch of the tick that follows them.
+    fn report_long_messages(&mut self, to: Peer) {
+        for from in self.topology.peers() {
+            if let Some(bytes) = self.partly_arrived(Route { from, to })
+                && let process = &mut self.processes[self.topology.index(to)]
+                && let Some(program) = &mut process.program
+            {
+                program.handle(process.clock.read(self.now), Event::Receiving(from, bytes));
+                self.coverage.count(Mark::new("net", "Receiving"));
+            }
+        }
     }
 
     pub(super) fn deliver(&mut self, peer: Peer, event: Event<Input>) {
@@ -328,6 +343,11 @@ impl World {
                 if message.channel() == Channel::Data {
                     trace!(self, "send", "{}>{} {message:?}", Name(from), Name(to));
                     self.notices.push_back(Notice::Did(from, Mark::of("message", &message)));
+                }
+                if let Message::Group(_, GroupMessage::Snapshot(.., SnapshotMessage::Held)) =
+                    message
+                {
+                    self.notices.push_back(Notice::Held(Route { from, to }));
                 }
                 if let Message::Group(group, GroupMessage::Announcement(announcement)) = &message
                     && let Some(grant) = &announcement.proposal

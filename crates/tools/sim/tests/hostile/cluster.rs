@@ -62,6 +62,7 @@ pub(crate) fn layout(address: VolumeAddress, placements: Vec<Placement>) -> Layo
         volumes: Vec::new(),
         deleted_volumes: Vec::new(),
         given_up_volumes: Vec::new(),
+        snapshots: Default::default(),
         fences: Vec::new(),
         verify: 0,
         scrub_period: Duration::from_secs(2),
@@ -318,7 +319,7 @@ impl Cluster {
                 self.nodes[index(peer)].perform(now, outputs);
             }
             Peer::Witness(_) => {
-                self.witness.take_changes();
+                self.witness.take_changes(self.now);
                 let polled = poll(&mut self.witness, now);
                 for output in self.carry_out(peer, polled) {
                     if let WitnessOutput::Save(save, group, change) = output {

@@ -106,12 +106,14 @@ impl Fixture {
             Command::Describe | Command::Date => {
                 Ok(Outcome::Described(self.log.describe(volume).unwrap()))
             }
-            Command::Read(_, token) | Command::Map(_, token) => {
+            Command::Read(_, token) | Command::Map(_, token) | Command::MapWritten(_, token, _) => {
                 self.log.check_read(volume, token).map(|()| Outcome::Read(Vec::new()))
             }
             Command::Write(piece, token) => {
                 let (piece, first, place) = (piece.into(), true, None);
-                self.apply(Entry::Write(Write { origin, volume, token, piece, first, place }))
+                self.apply(Entry::Write(
+                    Write { origin, volume, token, piece, first, place }.into(),
+                ))
             }
             Command::Change(change) => {
                 self.changes.push((*change).clone());

@@ -41,7 +41,8 @@ impl Hosts {
 }
 
 impl NbdBackend {
-    pub(super) fn serve(&self, handle: ExportHandle, client: Client) {
+    pub(super) fn serve(&self, mut handle: ExportHandle, client: Client) {
+        handle.bitmaps = translate::bitmaps(&client);
         self.hosts.borrow_mut().table.insert(client, |key| {
             handle.connection.key.get_or_init(|| key);
             handle
@@ -168,7 +169,11 @@ impl nbd::Backend for Events<'_> {
         self.tell(
             now,
             handle,
-            HostEvent::Sent(tag, translate::request(command), now.since(arrived)),
+            HostEvent::Sent(
+                tag,
+                translate::request(command, handle.bitmaps.as_deref()),
+                now.since(arrived),
+            ),
         );
     }
 

@@ -1,0 +1,68 @@
+//! The names of a group's snapshots.
+
+use serde::{Deserialize, Serialize};
+
+use crate::types::ids::{VolumeId, newtype};
+
+/// The most snapshots that a shard holds. A read may have to search a layer for each.
+pub const SNAPSHOTS_MAX: usize = 64;
+
+newtype! {
+    /// One order of the manager to take a snapshot. Drawn at random and never reused.
+    SnapshotOrder(u64)
+}
+
+newtype! {
+    /// One instant of a group. A node draws it for each try, so it never names two different contents,
+    /// even if an old layout has an order carried out again after a promotion.
+    SnapshotId(u64)
+}
+
+impl SnapshotId {
+    /// The snapshot in which `volume` has this image.
+    pub fn of(image: VolumeId, volume: VolumeId) -> SnapshotId {
+        SnapshotId(image.0 ^ volume.0)
+    }
+
+    /// The id by which reads, repairs and resyncs name the volume as it is in this snapshot.
+    pub fn image_of(self, volume: VolumeId) -> VolumeId {
+        VolumeId(volume.0 ^ self.0)
+    }
+
+    /// The reverse of [`image_of`](SnapshotId::image_of).
+    pub fn volume_of(self, image: VolumeId) -> VolumeId {
+        self.image_of(image)
+    }
+}
+
+/// What a shard logs to take a snapshot. Shards that have logged the same mark have the same instant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SnapshotMark {
+    pub order: SnapshotOrder,
+    pub id: SnapshotId,
+}
+
+/// Asks a map of an image to say which blocks have been written since each of some older images of the
+/// same volume. A block that has been repaired, or given up by a promotion, may count as written too.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Bitmaps {
+    /// At most [`Bitmaps::MAX`].
+    pub since: Vec<VolumeId>,
+    /// Whether it must find the holes among the other blocks too, which takes the whole index.
+    pub has_all_holes: bool,
+}
+
+impl Bitmaps {
+    pub const MAX: usize = u8::BITS as usize;
+
+    pub fn since(older: VolumeId) -> Bitmaps {
+        Bitmaps { since: vec![older], has_all_holes: false }
+    }
+}
+
+/// What the manager wants of a group's snapshots. One that it does not mention stays.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotOrders {
+    pub take: Option<SnapshotOrder>,
+    pub deleted: Vec<SnapshotOrder>,
+}
