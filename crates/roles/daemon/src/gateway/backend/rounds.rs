@@ -6,8 +6,11 @@ use std::time::Duration;
 
 use twinsite_protocol::types::time::Instant;
 
-/// The least time between two rounds of a busy lane's sockets that bring requests.
-const PERIOD: Duration = Duration::from_micros(100);
+/// The least time between two rounds of a busy lane's sockets that bring requests. It grows with the
+/// requests that are running, so a node that falls behind gets fewer and larger batches.
+const PERIOD_MIN: Duration = Duration::from_micros(100);
+const PERIOD_MAX: Duration = Duration::from_micros(250);
+const PERIOD_FOR_EACH: Duration = Duration::from_nanos(2500);
 
 /// A lane with so many requests running gets about two in each period.
 const BUSY_DEPTH: usize = 32;
@@ -26,7 +29,8 @@ impl Rounds {
 
     /// The round that `began` then has brought requests, and has left none unread.
     pub(super) fn end(&mut self, began: Instant, running: usize) {
-        self.next = (running >= BUSY_DEPTH).then(|| began + PERIOD);
+        let period = (PERIOD_FOR_EACH * running as u32).clamp(PERIOD_MIN, PERIOD_MAX);
+        self.next = (running >= BUSY_DEPTH).then(|| began + period);
     }
 
     /// When a round that has been put off is due. Nothing wakes the lane for it.
@@ -43,4 +47,13 @@ fn only_a_busy_lane_puts_a_round_off_and_only_once() {
     rounds.end(Instant(1), BUSY_DEPTH);
     assert!(!rounds.begin(Instant(100)) && rounds.due() == Some(Instant(101)));
     assert!(rounds.begin(Instant(101)) && rounds.due().is_none());
+}
+
+#[test]
+fn the_period_grows_with_the_backlog_up_to_a_limit() {
+    for (running, period) in [(40, 100), (80, 200), (100_000, 250)] {
+        let mut rounds = Rounds::default();
+        rounds.end(Instant(0), running);
+        assert_eq!(rounds.due(), Some(Instant(period)));
+    }
 }
