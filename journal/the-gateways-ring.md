@@ -28,7 +28,7 @@ So a ring is replayed in order, and only its last two halves count: the unused e
 One dependency, two unsafe calls, and 4 MiB for each lane that writes. A point has one copy for up to a second, where the table has two.
 The gain on a disk was not measured, because no quiet one was to be had. In the prototype, such an append took 0.5 µs a write in memory, and added 0.6 ms at p50 on a disk.
 
-The tests that inject faults through `pwrite` cannot reach io_uring, so their disk has no room for a ring. The ring's faults are tested on a scripted device, and io_uring on a full pipe.
+The ring's faults are tested on a scripted device, and [in real processes](one-disk-path.md).
 
 ## The switch for not waiting
 On one shared virtual disk the stage `save` took 1.4 ms at the median and 4.9 at p99 ([how-many-lanes](how-many-lanes.md)). With `save_in_background` a save ends at once, and the lane folds its points into the table, with a pause of 0.1 s after each.
