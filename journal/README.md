@@ -60,6 +60,9 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [index-pages-twice](index-pages-twice.md): a second copy of every page, and what it costs.
 - [batched-index](batched-index.md): entries wait in memory and in spills, and how snapshots fit the format.
 - [direct-store](direct-store.md): the store without the page cache, and what that costs reads.
+- [steady-checkpoints](steady-checkpoints.md): spreading a checkpoint's writes, and what the tail on one disk really is.
+- [large-writes-once](large-writes-once.md): **An attempt that did not ship.** Writing large payloads straight into the store.
+- [aged-and-large](aged-and-large.md): an aged store and one of 50 TB, in a whole lab.
 - [one-disk-path](one-disk-path.md): one way to queue I/O, which the fault tests reach; whose folder it is; scrubbing the maps.
 - [formats](formats.md): pinning the formats, and opening what 0.3 stored.
 - [rolling-upgrades](rolling-upgrades.md): one version for everything, and a test that needs no old build.

@@ -18,6 +18,9 @@ const BURST_MAX: f64 = (4 << 20) as f64;
 /// does not catch up after a delay just when the journal does.
 const CHANGE_MAX: f64 = 1.05;
 
+/// The factor once the journal is about to wait.
+const URGENT_GROWTH: f64 = 1.5;
+
 /// The journal's speed is averaged over about this long.
 const MEMORY: Duration = Duration::from_millis(100);
 
@@ -50,18 +53,17 @@ impl<'a> Pace<'a> {
             (self.room.saturating_sub(room), (-passed / MEMORY.as_secs_f64()).exp());
         self.recent = (kept * self.recent.0 + taken as f64, kept * self.recent.1 + passed);
         let took = now.saturating_duration_since(self.began);
-        let allowed = match self.backpressure.even_rate() {
-            _ if self.backpressure.is_urgent() => Duration::ZERO,
-            None => took,
+        let (change, pause) = match self.backpressure.even_rate() {
+            _ if self.backpressure.is_urgent() => (URGENT_GROWTH, Duration::ZERO),
+            None => (1.0, Duration::ZERO),
             Some(rate) => {
                 let speed = (rate * self.recent.0 / self.recent.1).max(SPEED_MIN);
-                Duration::from_secs_f64(self.burst / speed)
+                let allowed = self.burst / speed;
+                let change = (took.as_secs_f64() / allowed).clamp(1.0 / CHANGE_MAX, CHANGE_MAX);
+                (change, Duration::from_secs_f64(allowed).saturating_sub(took))
             }
         };
-        let change = took.as_secs_f64() / allowed.as_secs_f64().max(f64::MIN_POSITIVE);
-        self.burst *= change.clamp(1.0 / CHANGE_MAX, CHANGE_MAX);
-        self.burst = self.burst.clamp(BURST_MIN, BURST_MAX);
-        let pause = allowed.saturating_sub(took);
+        self.burst = (self.burst * change).clamp(BURST_MIN, BURST_MAX);
         (self.ended, self.room, self.began) = (now, room, now + pause);
         pause
     }
@@ -187,5 +189,16 @@ mod tests {
             let (used, longest) = save(latency);
             assert!((0.6..0.75).contains(&used) && longest < 300e3, "{used}, {longest}");
         }
+    }
+
+    #[test]
+    fn a_journal_that_must_wait_soon_gets_the_longest_bursts() {
+        let (backpressure, now) = (CheckpointBackpressure::default(), Instant::now());
+        backpressure.set_room(ROOM as u64);
+        backpressure.start(100_000_000);
+        let mut pace = Pace::new(&backpressure, now);
+        backpressure.set_room(ROOM as u64 / 2);
+        assert!((0..11).all(|_| pace.end_burst(now).is_zero()));
+        assert_eq!(pace.burst, BURST_MAX);
     }
 }
