@@ -92,6 +92,7 @@ impl Checkpoint {
             Some(written) => written,
             None => self.frozen.save(disk, self.point.geometry().buffered_entries())?,
         };
+let began = std::time::Instant::now();
         self.losses.extend(&new_root.losses);
         let root = &*self.new_root.insert(new_root).root;
         let map = self.frozen.map_of(root);
@@ -117,6 +118,7 @@ impl Checkpoint {
         write_copy(disk, 0, &encoded)?;
         write_copy(disk, 1, &encoded)?;
         Superblock::record_completed(disk, &point)?;
+crate::engine::trace("T", began, 0);
         filed.remove_unused_files(disk)?;
         Chain::remove_all_but(disk, chain)
     }

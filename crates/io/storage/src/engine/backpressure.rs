@@ -23,6 +23,7 @@ const ROOM_MIN: u64 = 4 << 20;
 pub(super) struct Pressure(f64);
 
 impl Pressure {
+ pub(super) fn urgency(self) -> f64 { ((self.0 - 0.75) / 0.25).clamp(0.0, 1.0) }
     /// Above this, the checkpoint writes as fast as it can.
     const HIGH: Pressure = Pressure(0.9);
     /// At this level the journal waits for the checkpoint to make progress.
@@ -48,7 +49,8 @@ impl CheckpointBackpressure {
     }
 
     /// The pressure on the checkpoint, which lasts until it has ended.
-    fn lag(&self) -> Pressure {
+    pub(super) fn is_ahead(&self) -> bool { self.written.load(Relaxed) < self.total.load(Relaxed) && self.pressure() < Pressure(0.45) }
+    pub(super) fn lag(&self) -> Pressure {
         let [room, at_start, total, written] =
             [&self.room, &self.room_at_start, &self.total, &self.written]
                 .map(|bytes| bytes.load(Relaxed) as f64);

@@ -135,7 +135,11 @@ impl Checkpointer {
             std::thread::sleep(Duration::from_millis(1));
         }
         let mut checkpoint = Checkpoint::new(point, frozen, encoded);
-        checkpoint.save(&mut PacedWriter::new(&mut context.disk, &context.backpressure))?;
+let began = Instant::now();
+if super::knob("X_OLD", 0.0) > 0.0 {        checkpoint.save(&mut super::old_paced::PacedWriter::new(&mut context.disk, &context.backpressure))?;
+} else {        checkpoint.save(&mut PacedWriter::new(&mut context.disk, &context.backpressure))?;
+}
+super::trace("C", began, context.backpressure.written());
         let written = context.backpressure.written() as f64 / data_bytes.max(1.0);
         *overhead = (written - 1.0).clamp(0.0, OVERHEAD_MAX);
         context.backpressure.finish();

@@ -149,7 +149,7 @@ fn run(
         writer.seal_if_idle();
         match writer.may_write(&context) {
             true => writer.write_batch(&mut context)?,
-            false => std::thread::sleep(HOLD_BACK),
+            false => { super::trace("H", Instant::now(), 0); std::thread::sleep(HOLD_BACK) }
         }
         wait = match writer.has_batch() {
             true => Duration::ZERO,
@@ -190,11 +190,13 @@ impl JournalWriter {
         let batch = self.unwritten.take().or_else(|| self.journal.next_batch());
         let Some(batch) = batch else { return Ok(()) };
         let disk = &mut context.disk;
+let began = Instant::now();
         if let Err(error) = batch.write(disk).and_then(|()| batch.sync(disk)) {
             self.unwritten = Some(batch);
             return Err(error);
         }
         self.seal_at = Instant::now() + IDLE;
+super::trace("J", began, 0);
         let durable = self.journal.synced(batch);
         if std::mem::replace(&mut self.reported, durable) < durable {
             context.deliver(NodeInput::Synced(durable));

@@ -16,6 +16,7 @@ mod backpressure;
 mod ballast;
 mod checkpointer;
 mod journal_writer;
+mod old_paced;
 mod paced_writer;
 mod readers;
 mod threads;
@@ -155,7 +156,7 @@ impl Engine {
         }
 
         // In memory the node writes its journal itself, and must not wait for new pages.
-        if !threads.context().disk.is_in_memory() {
+        if !threads.context().disk.is_in_memory() && knob("X_PLACE", 1.0) > 0.0 {
             journal.place_large_writes();
         }
         let (to_points, points) = channel();
@@ -186,4 +187,13 @@ impl Drop for Engine {
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("no holder of the lock panics")
+}
+
+fn knob(name: &str, default: f64) -> f64 { std::env::var(name).map_or(default, |it| it.parse().unwrap()) }
+pub(crate) fn trace(what: &str, began: std::time::Instant, n: u64) {
+    use std::io::Write;
+    static FILE: std::sync::LazyLock<Option<std::fs::File>> = std::sync::LazyLock::new(|| std::fs::File::options().append(true).create(true).open(std::env::var("X_TRACE").ok()?).ok());
+    if let Some(mut file) = FILE.as_ref() {
+        _ = file.write_all(format!("{what} {} {} {n}\n", std::time::UNIX_EPOCH.elapsed().unwrap().as_micros(), began.elapsed().as_micros()).as_bytes());
+    }
 }

@@ -49,6 +49,7 @@ impl<'a> Pace<'a> {
         let (taken, kept) = (self.room.saturating_sub(room), (-passed / MEMORY.as_secs_f64()).exp());
         self.recent = (kept * self.recent.0 + taken as f64, kept * self.recent.1 + passed);
         let took = now.saturating_duration_since(self.began);
+super::trace("B", self.began, self.burst as u64);
         let allowed = match self.backpressure.even_rate() {
             _ if self.backpressure.is_urgent() => Duration::ZERO,
             None => took,
