@@ -244,6 +244,7 @@ impl Connection {
             HostRequest::Read(extent) => Command::Read(extent, token),
             HostRequest::Write(piece) => Command::Write(piece, token),
             HostRequest::Map(extent) => Command::Map(extent, token),
+            HostRequest::MapWritten(extent, bitmaps) => Command::MapWritten(extent, token, bitmaps),
         };
         self.writes += usize::from(demand.writes);
         // The wait for an operator's limit does not count.
