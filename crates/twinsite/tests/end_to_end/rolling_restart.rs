@@ -54,7 +54,8 @@ fn a_rolling_restart_on_a_full_link_fails_no_read() {
     let lab = Lab::up("--nodes-per-site 2 --bandwidth 20Mbit --compress false");
     lab.admin("group create g --prefer a --copies-per-site 2").succeeds();
     lab.admin("volume create v --group g --size 128MiB").succeeds();
-    let ([mut writer, mut reader], data) = ([(); 2].map(|()| lab.connect("a", "v")), noise(1, 12 * MIB));
+    let ([mut writer, mut reader], data) =
+        ([(); 2].map(|()| lab.connect("a", "v")), noise(1, 12 * MIB));
     // These are more than the link carries, so they may fail. The thread ends with the lab.
     thread::spawn(move || (0..8).for_each(|_| _ = writer.write(0, &data)));
     let (before, end) = (lab.bytes_from_a_to_b(), Instant::now() + Duration::from_secs(30));

@@ -165,7 +165,8 @@ impl FloodLimit {
         let Round { began, bytes, count, total, was_full, .. } = self.round;
         let usual = (bytes as f64 * quickest.took.div_duration_f64(now.since(began))) as u64;
         // The cap keeps one long stall from counting for many rounds.
-        self.jitter = (3 * self.jitter + (total / count - quickest.took).min(2 * quickest.took)) / 4;
+        self.jitter =
+            (3 * self.jitter + (total / count - quickest.took).min(2 * quickest.took)) / 4;
         let (base, jitter) = (self.base + quickest.peer_wait, self.jitter);
         let allowed = |times: f64| base.mul_f64(times) + jitter.mul_f64(JITTERS);
         let fit = allowed(TARGET).div_duration_f64(quickest.took).min(FLOOD_AT);
@@ -174,13 +175,13 @@ impl FloodLimit {
             Phase::Flooding { .. } if was_full => {
                 (Phase::Flooding { calm_rounds: 0 }, on_target(self.limit))
             }
-            _ if usual >= HEAVY && quickest.took > allowed(FLOOD_AT) => {
-                match self.phase {
-                    Phase::Watched => (Phase::Queueing { since: now }, self.limit),
-                    Phase::Queueing { since } if now.since(since) < FLOOD_AFTER => (self.phase, self.limit),
-                    _ => (Phase::Flooding { calm_rounds: 0 }, on_target(usual)),
+            _ if usual >= HEAVY && quickest.took > allowed(FLOOD_AT) => match self.phase {
+                Phase::Watched => (Phase::Queueing { since: now }, self.limit),
+                Phase::Queueing { since } if now.since(since) < FLOOD_AFTER => {
+                    (self.phase, self.limit)
                 }
-            }
+                _ => (Phase::Flooding { calm_rounds: 0 }, on_target(usual)),
+            },
             Phase::Flooding { calm_rounds: rounds @ ..CALM_ROUNDS } => {
                 (Phase::Flooding { calm_rounds: rounds + 1 }, self.limit)
             }

@@ -1,9 +1,8 @@
 //! A stand-in for the manager, and for the operator's everyday orders.
 
-use std::num::NonZeroU64;
 use std::collections::BTreeSet;
+use std::num::NonZeroU64;
 
-use twinsite_protocol::types::limit::{IoLimit, VolumeLimits};
 use twinsite_protocol::gateway::{GatewayInput, VolumeAddress};
 use twinsite_protocol::node::NodeInput;
 use twinsite_protocol::types::extent::{BLOCK, SECTOR};
@@ -12,6 +11,7 @@ use twinsite_protocol::types::ids::{
     GatewayId, GroupId, NodeId, Peer, ShardIndex, VolumeId, WitnessId,
 };
 use twinsite_protocol::types::layout::{Layout, Placement, Resume, ResyncLimit, VolumeSpec};
+use twinsite_protocol::types::limit::{IoLimit, VolumeLimits};
 use twinsite_protocol::types::status::ReplicaStatus;
 use twinsite_protocol::witness::{Recollection, WitnessInput};
 
@@ -411,7 +411,10 @@ fn direct(world: &mut World, evidence: &Evidence, gateway: GatewayId) {
     if world.has_limits {
         let limits = VolumeLimits {
             own: IoLimit { requests_per_second: NonZeroU64::new(100), bytes_per_second: None },
-            group: IoLimit { requests_per_second: None, bytes_per_second: NonZeroU64::new(32 << 20) },
+            group: IoLimit {
+                requests_per_second: None,
+                bytes_per_second: NonZeroU64::new(32 << 20),
+            },
         };
         let limited = evidence.history.live_volumes().map(|it| (it.address, limits)).collect();
         world.tell(Peer::Gateway(gateway), Input::Gateway(GatewayInput::Limits(limited)));

@@ -87,7 +87,8 @@ fn a_busy_flow_whose_bursts_pass_is_never_held_back() {
 #[test]
 fn a_burst_beyond_the_queues_pace_is_no_flood() {
     // 30,000 a second, and four times that for 20 ms in every 500.
-    let bursts = |_, now: u64| (now + 3 * (now / 500_000 * 20_000 + (now % 500_000).min(20_000))) / 33;
+    let bursts =
+        |_, now: u64| (now + 3 * (now / 500_000 * 20_000 + (now % 500_000).min(20_000))) / 33;
     let outcome = share(1, |_| 1700, bursts);
     assert!(outcome.held_back < 0.078, "{outcome:?}");
 }
