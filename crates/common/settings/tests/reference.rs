@@ -5,13 +5,14 @@ use syn::{Attribute, Expr, ExprLit, Field, GenericArgument, Item, Lit, Meta, Pat
 const PAGE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../docs/settings.md");
 const HEAD: &str = "# Settings\n\nEach process reads one TOML file, and refuses a setting that it does not \
     know. [Deploying](deploying.md) has examples. This page is generated from the code.\n";
-const SECTIONS: [(&str, &str); 8] = [
+const SECTIONS: [(&str, &str); 9] = [
     ("NodeSettings", "Node"),
     ("GatewaySettings", "Gateway"),
     ("WitnessSettings", "Witness"),
     ("ManagerSettings", "Manager"),
     ("LocalApi", "The manager's `local`"),
     ("EtcdSettings", "The manager's `etcd`"),
+    ("Joining", "The manager's `joining`"),
     ("NodeEntry", "Each of `nodes`"),
     ("WitnessEntry", "Each of `witnesses`"),
 ];
@@ -54,7 +55,11 @@ fn row(field: &Field) -> String {
     let kind = match types.last().unwrap().as_str() {
         _ if types.iter().any(|it| it == "Vec") => "list",
         "bool" => "boolean",
-        inner if inner.starts_with('u') || inner.ends_with("Id") => "number",
+        inner
+            if inner.starts_with('u') || inner.starts_with("NonZero") || inner.ends_with("Id") =>
+        {
+            "number"
+        }
         inner if SECTIONS.iter().any(|(name, _)| *name == inner) => "table",
         _ => "string",
     };

@@ -129,6 +129,7 @@ fn every_promise_holds() {
         "file Truncated",
         "file DroppedWrite",
         "file MisplacedWrite",
+        "net Receiving",
     ] {
         assert!(summary.reach.seeds(state) > 0, "no seed reached {state}\n{}", summary.reach);
     }
@@ -213,6 +214,12 @@ fn blocks_that_both_sites_rewrite_keep_their_order() {
     for state in ["write Beneath", "write Overtaken", "write Uncovered", "write CoverDenied"] {
         assert!(summary.reach.seeds(state) > 0, "no seed reached {state}\n{}", summary.reach);
     }
+}
+
+#[test]
+fn a_write_that_a_limit_has_held_up_never_lands_late() {
+    let summary = sweep(0..SEEDS / 12, Options { limits: true, ..only(Family::Failovers) }, 20);
+    assert_eq!(summary.failed(), 0, "{summary}");
 }
 
 #[test]

@@ -4,8 +4,8 @@
 //! the journals. So whatever a flow has queued there, every other group waits behind.
 //!
 //! A flow is watched only while it has [`HEAVY`] in flight. Its **base** is its shortest latency. It is
-//! a **flood** once even the quickest answer of a round takes [`FLOOD_AT`] times that, which neither a
-//! burst nor noise causes. After each round its limit is then scaled towards [`TARGET`] times the base.
+//! a **flood** once even its quickest answers have taken [`FLOOD_AT`] times that for [`FLOOD_AFTER`], which
+//! neither a burst nor noise causes. After each round its limit is then scaled towards [`TARGET`] times the base.
 //!
 //! The queue may be somebody else's, or the path may have become slower. So a flood measures its base
 //! anew in a **probe**, for which it sends almost nothing. Hence it gives way only for the delay that
@@ -27,7 +27,11 @@ const BURST_MIN: u64 = 4 * HEAVY;
 const BURST_FACTOR: u64 = 4;
 
 const FLOOD_AT: f64 = 1.5;
-const TARGET: f64 = 1.25;
+const FLOOD_AFTER: Duration = Duration::from_millis(250);
+const TARGET: f64 = 1.1;
+
+/// A path whose stages stall needs a queue to stay busy. So this share of the jitter is added to both.
+const JITTERS: f64 = 0.3;
 
 /// What each flood may queue beyond the target, which makes their shares equal. It is a probe's limit too.
 const STEP: u64 = 32 << 10;
@@ -70,6 +74,7 @@ pub(super) struct Sample {
 #[derive(Clone, Copy)]
 enum Phase {
     Watched,
+    Queueing { since: Instant },
     Probing { bytes_left: u64 },
     Flooding { calm_rounds: u8 },
 }
@@ -80,6 +85,8 @@ pub(super) struct FloodLimit {
     phase: Phase,
     /// It leaves out the peer wait.
     base: Duration,
+    /// A moving average of the rounds' mean latencies less their shortest.
+    jitter: Duration,
     probed_at: Option<Instant>,
     round: Round,
 }
@@ -91,6 +98,8 @@ struct Round {
     bytes: u64,
     /// Of the requests that were also admitted since then.
     quickest: Option<Sample>,
+    count: u32,
+    total: Duration,
     was_full: bool,
 }
 
@@ -100,6 +109,7 @@ impl FloodLimit {
             limit: BURST_MIN,
             phase: Phase::Watched,
             base: Duration::MAX,
+            jitter: Duration::ZERO,
             probed_at: None,
             round: Round { began: now, ..Round::default() },
         }
@@ -118,8 +128,9 @@ impl FloodLimit {
         self.base = self.base.min(sample.took.saturating_sub(sample.peer_wait));
         let (admitted, round) = (now.before(sample.took), &mut self.round);
         round.bytes += if now >= round.began { sample.bytes } else { 0 };
-        if admitted >= round.began && round.quickest.is_none_or(|it| sample.took < it.took) {
-            round.quickest = Some(sample);
+        if admitted >= round.began {
+            round.quickest = round.quickest.filter(|it| it.took <= sample.took).or(Some(sample));
+            (round.count, round.total) = (round.count + 1, round.total + sample.took);
         }
         match (self.phase, self.round.quickest) {
             (Phase::Probing { .. }, _) if admitted < self.round.began => {}
@@ -151,17 +162,26 @@ impl FloodLimit {
     }
 
     fn end_round(&mut self, now: Instant, quickest: Sample) -> bool {
-        let Round { began, bytes, was_full, .. } = self.round;
+        let Round { began, bytes, count, total, was_full, .. } = self.round;
         let usual = (bytes as f64 * quickest.took.div_duration_f64(now.since(began))) as u64;
-        let stretch = quickest.took.div_duration_f64(self.base + quickest.peer_wait).max(1.0);
-        let on_target = |bytes: u64| (bytes as f64 * TARGET / stretch) as u64 + STEP;
+        // The cap keeps one long stall from counting for many rounds.
+        self.jitter =
+            (3 * self.jitter + (total / count - quickest.took).min(2 * quickest.took)) / 4;
+        let (base, jitter) = (self.base + quickest.peer_wait, self.jitter);
+        let allowed = |times: f64| base.mul_f64(times) + jitter.mul_f64(JITTERS);
+        let fit = allowed(TARGET).div_duration_f64(quickest.took).min(FLOOD_AT);
+        let on_target = |bytes: u64| (bytes as f64 * fit) as u64 + STEP;
         let (phase, limit) = match self.phase {
             Phase::Flooding { .. } if was_full => {
                 (Phase::Flooding { calm_rounds: 0 }, on_target(self.limit))
             }
-            _ if usual >= HEAVY && stretch >= FLOOD_AT => {
-                (Phase::Flooding { calm_rounds: 0 }, on_target(usual))
-            }
+            _ if usual >= HEAVY && quickest.took > allowed(FLOOD_AT) => match self.phase {
+                Phase::Watched => (Phase::Queueing { since: now }, self.limit),
+                Phase::Queueing { since } if now.since(since) < FLOOD_AFTER => {
+                    (self.phase, self.limit)
+                }
+                _ => (Phase::Flooding { calm_rounds: 0 }, on_target(usual)),
+            },
             Phase::Flooding { calm_rounds: rounds @ ..CALM_ROUNDS } => {
                 (Phase::Flooding { calm_rounds: rounds + 1 }, self.limit)
             }
