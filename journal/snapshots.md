@@ -86,7 +86,6 @@ That bounds the hold, and says little about `peak`, or about reads whose index d
 - A block that only a snapshot has is not salvaged from a copy that is out.
 
 ## Not built, and how it would fit
-- **Metrics** of snapshots. `rules/snapshots.rs` has the figures.
 - **Backup** cannot drop old points, which needs two images merged, and copies one volume at a time. A restore does not resume.
 - **Rollback and clones** need a stack that branches: an image whose parent is a snapshot in another chain. The pinned layer must then outlive its snapshot, and `moves_to` must learn trees.
   Rollback could instead copy the blocks that `Query::Written` lists, under a fence, with no new structure.

@@ -160,6 +160,17 @@ fn metrics_count_what_happened_and_name_no_group_or_volume() {
 }
 
 #[test]
+fn metrics_count_snapshots_and_their_space() {
+    let lab = Lab::with_volume("4MiB");
+    for name in ["old", "new"] {
+        lab.fill("a", "v", 0, 4 * MIB);
+        lab.admin(&format!("snapshot create {name} --group g")).succeeds();
+    }
+    lab.wait_for_metric("manager-0", "twinsite_snapshots", 2);
+    lab.wait_for_metric("manager-0", "twinsite_snapshot_bytes", 2 * 4 * MIB);
+}
+
+#[test]
 fn a_node_whose_disk_has_hung_is_alive_but_not_ready() {
     let lab = Lab::with_volume("1GiB");
     for process in lab.watched() {

@@ -54,6 +54,9 @@ pub(crate) struct Totals {
     pub without_witness: usize,
     pub volumes: usize,
     pub size_bytes: u64,
+    pub snapshots: usize,
+    /// In all copies together.
+    pub snapshot_bytes: u64,
     pub scrubbed_bytes: u64,
     /// The lag of the group whose scrub is furthest behind.
     pub scrub_lag_seconds: u64,
@@ -104,6 +107,11 @@ impl StatusCapture {
         let state = manager.state();
         let (mut status, metrics) = (inspect::status(&state), inspect::metrics(&state));
         let nodes = nodes::list(&state).nodes;
+        let mut totals = Totals {
+            snapshots: state.wanted.groups().map(|group| group.kept_snapshots().count()).sum(),
+            snapshot_bytes: state.usage.of_all_snapshots(),
+            ..Totals::default()
+        };
         let events = digest::of(state.history.events().rev());
         let mut capacity = capacity::of(&state);
         drop(state);
@@ -119,7 +127,6 @@ impl StatusCapture {
             Reverse((group.state, !group.warnings.is_empty(), group.at_risk.is_some()))
         };
         status.groups.sort_by(|one, other| (rank(one), &one.name).cmp(&(rank(other), &other.name)));
-        let mut totals = Totals::default();
         totals.states.extend(STATES.map(|state| (state, 0)));
         status.groups.iter().for_each(|group| totals.add(group));
         totals.resync.seconds_left = seconds_left(&totals.resync, &status.groups);

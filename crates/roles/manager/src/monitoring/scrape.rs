@@ -35,6 +35,9 @@ fn groups(page: &mut Page, totals: &Totals) {
         .set(&[], totals.without_witness as f64);
     page.gauge("volumes", "How many there are.").set(&[], totals.volumes as f64);
     page.gauge("provisioned_bytes", "The sizes of all volumes.").set(&[], totals.size_bytes as f64);
+    page.gauge("snapshots", "How many there are.").set(&[], totals.snapshots as f64);
+    page.gauge("snapshot_bytes", "An estimate of what only snapshots hold, in all copies.")
+        .set(&[], totals.snapshot_bytes as f64);
     page.gauge(
         "scrubbed_bytes",
         "How much of the volumes the scrub's current passes have covered.",

@@ -32,6 +32,10 @@ impl Usage {
         snapshots.copied().fold(0, u64::saturating_add)
     }
 
+    pub(crate) fn of_all_snapshots(&self) -> u64 {
+        self.0.values().flat_map(|it| it.snapshots.values()).copied().fold(0, u64::saturating_add)
+    }
+
     pub(crate) fn is_freeing(&self, disk: NodeId) -> bool {
         self.0.iter().any(|((node, _), sizes)| sizes.is_freeing && node.disk() == disk)
     }
