@@ -42,7 +42,7 @@ fn a_viewer_only_looks_and_an_admins_acts_are_recorded_by_name() {
         Vec::from_iter(acts.map(|event| json!([event["by"], event["message"]]))),
         [
             json!(["(token)", "created, preferring site a"]),
-            json!(["(token)", "volume v created with 1048576 bytes"]),
+            json!(["(token)", "volume v created with 1.0 MiB"]),
             json!(["alice", "volume v deleted"]),
         ]
     );
