@@ -11,6 +11,7 @@ mod maintenance;
 mod node;
 mod records;
 mod roster;
+mod snapshot;
 #[cfg(test)]
 mod tests;
 pub(crate) mod upgrade;
@@ -28,6 +29,7 @@ pub(crate) use maintenance::{Maintenance, Window};
 pub(crate) use node::Node;
 pub(crate) use roster::Roster;
 use serde::{Deserialize, Serialize};
+pub(crate) use snapshot::{Phase, Snapshot};
 use twinsite_api::Name;
 use twinsite_api::admin::{Event, LoadBalancing, ResyncControl};
 use twinsite_protocol::types::ids::{GroupId, NodeId, Site};

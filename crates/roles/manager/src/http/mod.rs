@@ -98,6 +98,7 @@ fn status_of(error: &Error) -> StatusCode {
         | NoSuchProcess(_)
         | NoSuchGateway(_)
         | NoSuchSeat { .. }
+        | NoSuchSnapshot { .. }
         | NoSuchHostSet(_)
         | NotInHostSet { .. }
         | UnheardHost(_)
@@ -130,6 +131,10 @@ fn status_of(error: &Error) -> StatusCode {
         | WrongSite { .. }
         | NowhereToGo { .. }
         | VolumeInUse { .. }
+        | SnapshotExists { .. }
+        | NothingToSnapshot(_)
+        | TooManySnapshots(_)
+        | SnapshotUnderWay { .. }
         | NodeNotEmpty { .. }
         | NodeKeepsDiverged { .. }
         | NodeKeepsUnsaved { .. }
@@ -175,6 +180,7 @@ fn status_of(error: &Error) -> StatusCode {
         | ResumeUnheard(_)
         | PreferencePending { .. }
         | NotCompared { .. }
+        | SnapshotNotTaken { .. }
         | NotInSync { .. } => StatusCode::SERVICE_UNAVAILABLE,
         DivergedUnreadable { .. } | Catalog(_) => StatusCode::INTERNAL_SERVER_ERROR,
     }
