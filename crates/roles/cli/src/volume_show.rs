@@ -2,9 +2,9 @@
 
 use serde::Serialize;
 use twinsite_api::Name;
-use twinsite_api::admin::{Client, GroupState, GroupView, VolumeTraffic, VolumeView};
+use twinsite_api::admin::{Client, GroupState, GroupView, SnapshotView, VolumeTraffic, VolumeView};
 
-use crate::output::{Format, milliseconds, sites};
+use crate::output::{Format, count, milliseconds, sites};
 use crate::text_block::{TermSize, TextBlock};
 use crate::{limit, size, volume};
 
@@ -16,6 +16,8 @@ struct Report {
     /// Null if it has had no request lately.
     traffic: Option<VolumeTraffic>,
     gateways: Vec<GatewayLatency>,
+    /// Those from before the volume was created do not have it.
+    group_snapshots: Vec<SnapshotView>,
 }
 
 /// A gateway at which the volume is open. It times the writes of all its volumes together.
@@ -38,15 +40,27 @@ pub(crate) fn run(client: &Client, name: &Name, format: Format) -> anyhow::Resul
             write_p99_seconds: metrics.and_then(|it| it.write_p99_seconds),
         }
     }));
-    let report = Report { volume, group_state: group.state, traffic, gateways };
+    let group_snapshots = client.snapshots(Some(&group.name))?;
+    let report = Report { volume, group_snapshots, group_state: group.state, traffic, gateways };
     format.print(&report, |report| describe(report, &group))
 }
 
-fn describe(Report { volume, traffic, gateways, .. }: &Report, group: &GroupView) -> String {
+fn describe(
+    Report { volume, traffic, gateways, group_snapshots, .. }: &Report,
+    group: &GroupView,
+) -> String {
     let (mut text, serving) = (TextBlock::new(TermSize::of_stdout()), sites(&group.serving_sites));
     let pending = if volume.pending { ", with a change pending" } else { "" };
     text.field("volume", [format!("{}{pending}", volume.name)]);
-    text.field("group", [format!("{}, {}; serving: {serving}", group.name, group.state)]);
+    let state = format!("{}, {}; serving: {serving}", group.name, group.state);
+    let newest = group_snapshots.last().map(|it| {
+        format!(
+            "it has {}, the newest being {}",
+            count(group_snapshots.len() as u64, "snapshot"),
+            it.name
+        )
+    });
+    text.field("group", [state].into_iter().chain(newest));
     let used = volume.used_bytes.map_or("an unknown part".to_owned(), size::show);
     text.field("size", [format!("{}, of which {used} is used", size::show(volume.size_bytes))]);
     let copies = group.copies.iter().filter(|copy| copy.shard == volume.shard);

@@ -6,6 +6,7 @@ import { bytes, plural, span, time } from "./format.js";
 import * as groups from "./groups.js";
 import * as panels from "./panels.js";
 import * as plots from "./plots.js";
+import * as snapshots from "./snapshots.js";
 import * as volumes from "./volumes.js";
 
 const PERIOD_MS = 1000;
@@ -28,7 +29,7 @@ async function refresh() {
   if (!sessionStorage.token) return askForToken(false);
   const mine = (asking = new AbortController());
   try {
-    const query = new URLSearchParams({ ...groups.query(), ...volumes.query(), ...plots.query() });
+    const query = new URLSearchParams({ ...groups.query(), ...volumes.query(), ...snapshots.query(), ...plots.query() });
     const response = await fetch(`/console/overview?${query}`, {
       headers: { authorization: `Bearer ${sessionStorage.token}` },
       signal: AbortSignal.any([mine.signal, AbortSignal.timeout(TIMEOUT_MS)]),
@@ -55,7 +56,7 @@ function render(overview) {
   byId("pulse").textContent = `Live, as of ${time(overview.now)}`;
   byId("inventory").textContent =
     [plural(totals.groups, "group"), plural(totals.volumes, "volume"), bytes(totals.size_bytes)].join(" · ");
-  for (const part of [panels, plots, groups, volumes, capacity]) part.render(overview);
+  for (const part of [panels, plots, groups, volumes, capacity, snapshots]) part.render(overview);
 }
 
 /** An old picture of health must never pass for a current one. */
@@ -88,6 +89,5 @@ byId("sign-in").addEventListener("submit", (event) => {
   refresh();
 });
 addEventListener("hashchange", takeTokenFromAddress);
-groups.onChange(refresh);
-volumes.onChange(refresh);
+for (const list of [groups, volumes, snapshots]) list.onChange(refresh);
 takeTokenFromAddress();

@@ -28,5 +28,6 @@ export function pager(prefix, noun, choices) {
     part("previous").disabled = offset === 0;
     part("next").disabled = end >= matched;
   }
-  return { chosen, choose, render, onChange: (callback) => (refresh = callback) };
+  const query = () => Object.fromEntries(Object.entries(chosen).map(([key, value]) => [prefix.replace("-", "_") + key, value]));
+  return { chosen, choose, query, render, onChange: (callback) => (refresh = callback) };
 }

@@ -5,14 +5,12 @@ import { byteRate, bytes, rate } from "./format.js";
 import { pager } from "./pager.js";
 
 const list = pager("volume-", "volume", { order: "busiest" });
-export const { onChange } = list;
+export const { onChange, query } = list;
 
 const ORDERS = { busiest: "Busiest", largest: "Most data", name: "By name" };
 const orders = Object.entries(ORDERS).map(([order, words]) => ({ order, button: html(`button.${order}`, words) }));
 show(byId("volume-orders"), orders.map(({ button }) => button));
 for (const { order, button } of orders) button.addEventListener("click", () => list.choose({ order }));
-
-export const query = () => Object.fromEntries(Object.entries(list.chosen).map(([key, value]) => [`volume_${key}`, value]));
 
 export function render({ volumes }) {
   for (const { order, button } of orders) button.setAttribute("aria-pressed", order === list.chosen.order);

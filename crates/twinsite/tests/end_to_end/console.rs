@@ -66,6 +66,9 @@ fn it_follows_a_cut_from_the_split_to_the_end_of_the_resync() {
     lab.wait_in_sync();
     page.wait_for(HEADLINE, "All is well");
     page.wait_for("#risk", "None");
+    lab.admin("snapshot create nightly --group dispatch").succeeds();
+    page.wait_for("#snapshot-rows", "nightly\tdispatch");
+    assert!(lab.admin("volume show w").succeeds().contains("the newest being nightly"));
     load.finish(&lab);
 
     assert_eq!(page.complaints(), Vec::<Value>::new());

@@ -31,7 +31,7 @@ macro_rules! file_at {
     };
 }
 
-const FILES: [(&str, &str, &str); 12] = [
+const FILES: [(&str, &str, &str); 13] = [
     ("/", "text/html; charset=utf-8", include_str!("../../console/index.html")),
     file_at!("icon.svg", "image/svg+xml"),
     file_at!("style.css", "text/css; charset=utf-8"),
@@ -43,6 +43,7 @@ const FILES: [(&str, &str, &str); 12] = [
     file_at!("pager.js", SCRIPT),
     file_at!("panels.js", SCRIPT),
     file_at!("plots.js", SCRIPT),
+    file_at!("snapshots.js", SCRIPT),
     file_at!("volumes.js", SCRIPT),
 ];
 

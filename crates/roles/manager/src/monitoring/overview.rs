@@ -4,7 +4,9 @@
 //! Only the console of the same binary reads it, so it is not part of the stable API.
 
 use serde::{Deserialize, Serialize};
-use twinsite_api::admin::{Capacity, GroupState, GroupView, MaintenanceView, ResyncControl};
+use twinsite_api::admin::{
+    Capacity, GroupState, GroupView, MaintenanceView, ResyncControl, SnapshotView,
+};
 use twinsite_protocol::types::time::WallTime;
 
 use super::capture::{StatusCapture, Totals};
@@ -12,7 +14,7 @@ use super::map::Map;
 use super::{digest, notices, volumes};
 use crate::clock;
 use crate::manager::Manager;
-use crate::state::Point;
+use crate::state::{Point, State};
 
 const PAGE: usize = 50;
 
@@ -28,6 +30,9 @@ pub(crate) struct OverviewQuery {
     volume_search: String,
     volume_order: volumes::Order,
     volume_offset: usize,
+    /// Part of the name of a snapshot, or of its group.
+    snapshot_search: String,
+    snapshot_offset: usize,
     /// The console already has the traffic history up to this time.
     pub after: WallTime,
 }
@@ -43,6 +48,7 @@ pub(crate) struct Overview<'a> {
     points: Vec<Point>,
     page: Page<&'a GroupView>,
     volumes: Page<volumes::Row>,
+    snapshots: Page<SnapshotView>,
     capacity: &'a Capacity,
     events: &'a [digest::Entry],
 }
@@ -82,6 +88,7 @@ impl<'a> Overview<'a> {
             points: state.metrics.traffic_history.after(query.after),
             page,
             volumes: volumes::page(&state, is_found, query.volume_order, query.volume_offset),
+            snapshots: snapshots(&state, query),
             capacity: &capture.capacity,
             events: &capture.events,
         }
@@ -100,4 +107,12 @@ fn groups<'a>(groups: &'a [GroupView], query: &OverviewQuery) -> Page<&'a GroupV
             && (is_found(group.name.as_str()) || group.copies.iter().any(|it| is_found(&it.node)))
     }));
     Page::of(&matches, query.offset, |group| *group)
+}
+
+fn snapshots(state: &State, query: &OverviewQuery) -> Page<SnapshotView> {
+    let is_found = search(&query.snapshot_search);
+    let mut all = crate::ops::snapshots::list(state, None).expect("no group is named");
+    all.retain(|it| is_found(it.name.as_str()) || is_found(it.group.as_str()));
+    all.sort_by(|one, other| other.created.cmp(&one.created));
+    Page::of(&all, query.snapshot_offset, Clone::clone)
 }

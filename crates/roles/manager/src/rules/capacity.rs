@@ -1,7 +1,7 @@
 //! Adds up the space of sites, nodes and groups.
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use twinsite_api::admin::{Capacity, GroupSpace, NodeSpace, SiteSpace, Space};
 use twinsite_protocol::types::ids::{NodeId, Site};
@@ -34,6 +34,9 @@ pub(crate) fn of(state: &State) -> Capacity {
 
 pub(crate) fn nodes(state: &State) -> Vec<NodeSpace> {
     let claims = claims(state);
+    let with_snapshots = state.wanted.groups().filter(|group| !group.snapshots.is_empty());
+    let keepers =
+        HashSet::<_>::from_iter(with_snapshots.flat_map(Group::holders).map(|it| it.node.disk()));
     let view = |node: &Node| {
         let disk = state.reports.disk(node.id);
         let space = Space {
@@ -42,7 +45,7 @@ pub(crate) fn nodes(state: &State) -> Vec<NodeSpace> {
             ..claims.get(&node.id).copied().unwrap_or_default()
         };
         let reporting = state.reports.hears(node.id, state.now);
-        let filling = reporting && disk.is_some() && is_filling(&space);
+        let filling = reporting && disk.is_some() && is_filling(&space, keepers.contains(&node.id));
         NodeSpace { name: node.name.clone(), site: node.site, reporting, filling, space }
     };
     state.fleet.present().map(view).collect()
@@ -86,9 +89,11 @@ fn resync_needs<'a>(
     })
 }
 
-fn is_filling(space: &Space) -> bool {
+/// Beside a snapshot, even an overwrite takes new space.
+fn is_filling(space: &Space, has_snapshots: bool) -> bool {
     let margin = (space.usable_bytes() / USABLE_PARTS).max(space.capacity_bytes / DISK_PARTS);
-    let may_grow_by = space.provisioned_bytes.saturating_sub(space.used_bytes);
+    let may_grow_by =
+        space.provisioned_bytes.saturating_sub(if has_snapshots { 0 } else { space.used_bytes });
     space.free_bytes < space.resync_bytes.max(margin.min(may_grow_by))
 }
 
@@ -98,16 +103,14 @@ fn sum(bytes: impl Iterator<Item = u64>) -> u64 {
 
 #[test]
 fn a_node_is_filling_only_if_something_could_take_what_is_left() {
-    let check = |free_bytes, used_bytes, provisioned_bytes, resync_bytes| {
+    let space = |free_bytes, used_bytes, provisioned_bytes, resync_bytes| {
         let capacity_bytes = 1000;
-        is_filling(&Space {
-            capacity_bytes,
-            free_bytes,
-            used_bytes,
-            provisioned_bytes,
-            resync_bytes,
-        })
+        Space { capacity_bytes, free_bytes, used_bytes, provisioned_bytes, resync_bytes }
     };
+    let check = |free, used, provisioned, resync| {
+        is_filling(&space(free, used, provisioned, resync), false)
+    };
+    assert!(is_filling(&space(170, 730, 700, 0), true));
     assert!(!check(200, 700, 50_000, 0));
     assert!(check(170, 730, 50_000, 0));
     assert!(!check(170, 730, 900, 0), "the volumes are nearly all written");

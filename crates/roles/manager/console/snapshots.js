@@ -1,0 +1,26 @@
+// The list of snapshots, the newest first. It is hidden while there are none.
+
+import { byId, html } from "./dom.js";
+import { bytes, time } from "./format.js";
+import { pager } from "./pager.js";
+
+const TONES = { ready: "good", creating: "idle", "given-up": "warning" };
+
+const list = pager("snapshot-", "snapshot", {});
+export const { onChange, query } = list;
+
+export function render({ snapshots }) {
+  byId("snapshots").hidden = snapshots.matched === 0 && !list.chosen.search;
+  list.render(snapshots, row);
+}
+
+function row({ name, group, created, state, used_bytes }) {
+  return html(
+    "tr",
+    html("td", name),
+    html("td.muted", group),
+    html("td", created ? time(created) : "unknown"),
+    html("td.number", bytes(used_bytes)),
+    html("td", html(`span.pill.${TONES[state]}`, state.replace("-", " "))),
+  );
+}
