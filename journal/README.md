@@ -35,6 +35,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [floods-and-storms](floods-and-storms.md): thousands of handshakes, overload, and a short window that did not ship.
 - [lanes-in-one-process](lanes-in-one-process.md): a node runs several whole state machines behind one port.
 - [gateway-lanes](gateway-lanes.md): a gateway's lanes own whole shards, and what a request costs there.
+- [the-gateways-turn](the-gateways-turn.md): what a write costs a gateway, and which lanes are the limit.
 - [the-gateways-ring](the-gateways-ring.md): the gateway's save as one direct append.
 - [using-all-cores](using-all-cores.md): **An attempt that did not ship.** Nodes and gateways on several threads.
 - [io-uring-or-epoll](io-uring-or-epoll.md): **An attempt that did not ship.** A gateway's sockets on io_uring.

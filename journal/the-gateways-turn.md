@@ -33,6 +33,7 @@ A busy machine changes the cost by half from one run to the next. So the two gat
 ## The whole system
 These ran on an idle machine of 32 cores, with 3,000 volumes, 2 s of warm-up and 3 s measured. Each row is one lab, which ran 200,000 twice and then an overload. A patch that was not kept made the constants settable.
 The first lab is left out, because the hypervisor took 2 to 3 cores from it. The floor had 1.59 / 2.34.
+This build had an early limit on floods, which could mistake the bursts of `peak` for one. That may be part of every p99 here.
 
 | Node lanes | Gateway lanes | Round, µs | Also | p50 / p99 at 200,000, ms | Most carried | The gateways' cores there |
 |---|---|---|---|---|---|---|
@@ -49,8 +50,8 @@ That rule itself was not run on the idle machine. Its cost is that a host with a
 
 ## The lab
 - **The link** took 1.6 to 2 cores at the limit. More pumps gained nothing. Moving its bytes by `splice` was not built, since copies are a small part of its profile.
-- **The generator** was late by 0.1 to 0.5 ms at p99. Its checker took about 2.6 of the 6 µs that its own code spends on a write, in cache misses on tables that all threads share. Open writes are now kept by volume,
-  so a reply touches no shared table. GENERATOR
+- **The generator** was late by 0.1 to 0.5 ms at p99. Its checker took 2.9 of the 6.7 µs that its own code spends on a write, in cache misses on tables that all threads share. Open writes are now kept by volume,
+  so a reply touches no shared table. That left 2.1 µs, in one profile each.
 - **BBR** is kept off NBD connections within one machine, at both ends, as it is off those between processes. That applies to the floor too. Its gain was not measured.
 
 ## TCP hosts
