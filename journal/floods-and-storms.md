@@ -1,6 +1,6 @@
 # Floods and storms at a gateway
 
-[One flow control](one-flow-control.md) was not redone, and there are no limits for a volume or a group. This entry has what was done about overload instead. Each figure is one run.
+This entry has what was done about overload before [floods were held back](floods-and-limits.md). Each figure is one run.
 
 ## A storm of connections
 Of 3,000 hosts that connected at once, 952 were [evicted](evicting-handshakes.md) from their handshakes.
