@@ -57,9 +57,9 @@ limit is shared by connections and not by the lengths of their queues. And the d
 Such a write still counts as a second old, so its host is checked. With `twinsite-sim --limits`, 500 seeds each of `mixed`, `failovers` and `hot-blocks` passed.
 
 ## One stall made every client slow
-`a_burst_of_large_writes_waits_in_the_sockets` was said to fail once in 30 runs, and its message was not kept. It passed 80 runs of 80. With the gateway paused for 1.5 s as the burst began, it failed: the gateway took 436 MiB, where it
+`a_burst_of_large_writes_waits_in_the_sockets` was said to fail once in 30 runs, and its message was not kept. It passed 80 runs of 80. With the gateway paused for 1.5 s as the burst began, it failed in four runs of four: the gateway took 369 to 401 MiB, where it
 usually takes 180. After [one slow payload](bugs/H7-slow-host-fails-others.md), a client that could not be read ahead had 1 ms for its own, and so all 36 were read without admission. A hurried client now earns time by what it sends.
-Seven runs with such pauses then took at most 190 MiB. **That this was the original failure is an inference.**
+Runs with such a pause then took at most 190 MiB. **That this was the original failure is an inference.**
 
 ## What remains
 - Shares are equal for each shard, gateway and kind of request. A group that floods through two gateways gets two.

@@ -15,7 +15,10 @@ The driver now says at each tick how much of a long message has arrived, and tho
 
 **Test.** `a_member_whose_status_waits_behind_its_data_is_not_removed` and `one_long_message_is_no_stall_while_its_bytes_keep_coming`. On real processes, seven restarts in three runs then caused no arbitration.
 
-**The tail.** The group then still waited about 6 s for the tail to cross the link, and up to 11 reads failed, because the bulk window's least rate was 42 Mb/s. That is now bounded by what the link has lately carried.
-In one run each, the slowest read over three restarts fell from 5.5 to 0.8 s. `a_rolling_restart_on_a_full_link_fails_no_read` is the test.
+**The tail.** The group then still waited about 6 s for the tail to cross the link, and up to 11 reads failed, because the bulk window's least rate was 42 Mb/s. It now admits extra bytes only once the link has delivered the last.
+In one run each, the slowest read over three restarts 15 s apart fell from 5.5 to 0.8 s.
+
+**What remains.** With a restart every 1.3 s for 30 s, reads still took up to 3.3 s, and in one run of six a read failed. `rolling_restart_on_a_full_link` stays as the test of that.
+The cause was not found. A node that has just started allows 512 KiB before it has measured the link, which is 0.4 s of it for two copies.
 
 A data channel that stalls just as the members change is now noticed after 3 s, where it was 1.

@@ -1,12 +1,11 @@
 //! Stopping each node cleanly in turn, under verified load at both sites.
 
 use std::path::PathBuf;
-use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use serde_json::json;
 
-use crate::harness::{Expect, Host, KIB, Lab, Load, MIB, SITES, Stalls, Way, eventually, noise};
+use crate::harness::{Expect, Host, KIB, Lab, Load, SITES, Stalls, Way, eventually};
 
 fn stop_cleanly(lab: &Lab, node: &str) {
     lab.wait_in_sync();
@@ -48,6 +47,7 @@ fn a_node_that_is_told_to_stop_hands_over_and_no_host_gets_an_error() {
     }
 }
 
+<<<<<<< ours
 /// After each change of members, the group waits until its uncommitted writes have crossed the link again.
 #[test]
 fn a_rolling_restart_on_a_full_link_fails_no_read() {
@@ -76,6 +76,8 @@ fn a_rolling_restart_on_a_full_link_fails_no_read() {
     });
 }
 
+=======
+>>>>>>> theirs
 #[test]
 fn a_rolling_restart_holds_only_hosts_whose_caches_may_be_stale() {
     let lab = Lab::up("");
