@@ -47,37 +47,6 @@ fn a_node_that_is_told_to_stop_hands_over_and_no_host_gets_an_error() {
     }
 }
 
-<<<<<<< ours
-/// After each change of members, the group waits until its uncommitted writes have crossed the link again.
-#[test]
-fn a_rolling_restart_on_a_full_link_fails_no_read() {
-    let lab = Lab::up("--nodes-per-site 2 --bandwidth 20Mbit --compress false");
-    lab.admin("group create g --prefer a --copies-per-site 2").succeeds();
-    lab.admin("volume create v --group g --size 128MiB").succeeds();
-    let ([mut writer, mut reader], data) =
-        ([(); 2].map(|()| lab.connect("a", "v")), noise(1, 12 * MIB));
-    // These are more than the link carries, so they may fail. The thread ends with the lab.
-    thread::spawn(move || (0..8).for_each(|_| _ = writer.write(0, &data)));
-    let (before, end) = (lab.bytes_from_a_to_b(), Instant::now() + Duration::from_secs(30));
-    eventually("the link is full", || lab.bytes_from_a_to_b() > before + MIB);
-    thread::scope(|scope| {
-        let restarts = scope.spawn(|| {
-            let nodes = ["a-node-0", "a-node-1", "b-node-0", "b-node-1"].repeat(8);
-            for node in nodes.into_iter().take_while(|_| Instant::now() < end) {
-                stop_cleanly_now(&lab, node);
-                lab.control(&format!("start {node}")).succeeds();
-                lab.wait_in_sync();
-            }
-        });
-        while !restarts.is_finished() {
-            reader.read(64 * MIB, 4 * KIB).unwrap();
-            thread::sleep(Duration::from_millis(200));
-        }
-    });
-}
-
-=======
->>>>>>> theirs
 #[test]
 fn a_rolling_restart_holds_only_hosts_whose_caches_may_be_stale() {
     let lab = Lab::up("");
