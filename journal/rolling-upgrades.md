@@ -39,6 +39,8 @@ Version 18 adds an entry, a message and a variant of the log's state, none of wh
 | Held back, on etcd, calm | 29,804 | 0 | 1.9 s |
 | Held back, on etcd, with faults | 19,883 | 0 | 1.8 s |
 
-A real 0.3 (`7fd818fd`) made three groups with 144 MiB of random data, wrote more during a cut, and lost power at one site. `9205fac7` then read the same bytes at both sites, with either catalog.
+Version 17 has changed since, as it may until the release, so repeating the first two runs takes a checkout of `9205fac7`.
+
+A real 0.3 (`7fd818fd`) made three groups with 144 MiB of random data, wrote more during a cut, and lost power at one site. `9205fac7` then read the same bytes at both sites, with either catalog, and so did `782d5796`.
 
 In the simulator both builds are the same code. It checks that no message or record needs more than is in force, and that every log switches, even if one site never hears the manager. It does not run the hello, the marks or the manager. With `--upgrade`, none of 3,000 seeds failed, nor of 500 with `--lanes 8`.
