@@ -19,7 +19,7 @@ export function render(overview) {
   const planned = new Set(overview.maintenance.map((it) => it.name));
   const [a, b] = overview.map.sites.map((it, index) => site(it, overview.totals.serving[index], overview.totals.groups, planned));
   show(byId("notices"), overview.notices.map(notice));
-  show(byId("sites"), a, between(overview.map), b);
+  show(byId("sites"), a, between(overview.map, planned), b);
   show(byId("risk"), html("h2", "Data at risk"), risk(overview));
   show(byId("resync"), html("h2", "Resync"), resync(overview));
   show(byId("events"), overview.events.map(event));
@@ -53,7 +53,9 @@ function process({ name, condition }, planned) {
   return html("span.pill.critical", `${name}: ${condition.replace("-", " ")}`);
 }
 
-function between({ link, sites, witnesses }) {
+function between({ link: measured, sites, witnesses }, planned) {
+  const areOut = (all) => all.length > 0 && all.every((it) => it.condition === "silent" && planned.has(it.name));
+  const link = sites.some((it) => areOut(it.nodes)) ? { ...measured, state: "idle" } : measured;
   const roundTrip = (path) => path.round_trip_seconds !== null && latency(path.round_trip_seconds);
   const tone = TONES[link.state];
   const cable = html(
@@ -66,8 +68,8 @@ function between({ link, sites, witnesses }) {
     html(`div.wire.${TONES[path.state]}`, roundTrip(path) || (path.state === "down" ? "down" : "")),
   );
   const up = witnesses.filter((it) => it.condition === "up").length;
-  const words = up === 0 ? "Silent" : witnesses.length > 1 ? `${up} of ${witnesses.length} up` : "Up";
-  const witness = html("div.card", html("h2", "Witness"), html(`div.figure.${up ? "good" : "critical"}`, words));
+  const words = areOut(witnesses) ? "Maintenance" : up === 0 ? "Silent" : witnesses.length > 1 ? `${up} of ${witnesses.length} up` : "Up";
+  const witness = html("div.card", html("h2", "Witness"), html(`div.figure.${up ? "good" : areOut(witnesses) ? "warning" : "critical"}`, words));
   return html("div.between", withAttributes(cable, { id: "link" }), toA, withAttributes(witness, { id: "witness" }), toB);
 }
 

@@ -71,6 +71,12 @@ fn it_follows_a_cut_from_the_split_to_the_end_of_the_resync() {
     assert!(lab.admin("volume show w").succeeds().contains("the newest being nightly"));
     load.finish(&lab);
 
+    lab.admin("maintenance begin b").succeeds();
+    lab.control("stop b-node-0").succeeds();
+    page.wait_for("#link", "Link unused");
+    page.wait_for("#site-b", "b-node-0: maintenance");
+    page.wait_for(HEADLINE, "Under maintenance");
+
     assert_eq!(page.complaints(), Vec::<Value>::new());
     let origins = "performance.getEntriesByType('resource').map(it => new URL(it.name).origin)";
     assert_eq!(page.evaluate(&format!("{origins}.every(it => it === location.origin)")), true);
