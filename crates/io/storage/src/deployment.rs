@@ -39,14 +39,17 @@ impl OwnFolder {
         Ok(OwnFolder { path: path.into(), unwritten })
     }
 
-    /// Marks the folder, which must have been claimed meanwhile.
-    pub fn mark(self) -> Result<(), ClaimError> {
-        let Some(text) = self.unwritten else { return Ok(()) };
+    /// Marks the folder, which must have been claimed meanwhile. That fails on a bad sector, since the
+    /// kernel reads a block before it writes part of it.
+    pub fn mark(self) {
+        let Some(text) = self.unwritten else { return };
         let (disk, text) = (&mut FileDisk::new(&self.path), format!("{:\n<LEN$}", text.repeat(2)));
-        disk.write_at(FileId::Deployment, 0, &text.as_bytes()[..LEN])
+        let marked = disk.write_at(FileId::Deployment, 0, &text.as_bytes()[..LEN])
             .and_then(|()| disk.sync(FileId::Deployment))
-            .and_then(|()| disk.sync_folder())
-            .map_err(|error| ClaimError { path: self.path, reason: error.into() })
+            .and_then(|()| disk.sync_folder());
+        if let Err(error) = marked {
+            tracing::warn!(%error, "the folder does not name its deployment; delete that file and restart");
+        }
     }
 }
 
@@ -69,7 +72,7 @@ mod tests {
     use super::*;
 
     fn open(path: &Path, names: &[&str]) -> Result<(), ClaimError> {
-        OwnFolder::check(path, &names.iter().map(|it| it.to_string()).collect())?.mark()
+        OwnFolder::check(path, &names.iter().map(|it| it.to_string()).collect()).map(OwnFolder::mark)
     }
 
     #[test]
@@ -80,6 +83,13 @@ mod tests {
         for (names, is_accepted) in steps {
             assert_eq!(open(dir.path(), names).is_ok(), is_accepted, "{names:?}");
         }
+    }
+
+    #[test]
+    fn a_file_that_can_be_neither_read_nor_written_stops_nothing() {
+        let dir = tempfile::tempdir().unwrap();
+        std::fs::create_dir(dir.path().join("deployment")).unwrap();
+        open(dir.path(), &["a"]).unwrap();
     }
 
     #[test]

@@ -75,7 +75,7 @@ impl Server {
                 None
             }
         };
-        own_folder.mark()?;
+        own_folder.mark();
         let listener = runtime.block_on(listen(&settings.listen))?;
         let address = listener.local_addr()?;
         if let Some(local) = &settings.local {

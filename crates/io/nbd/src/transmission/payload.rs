@@ -127,7 +127,8 @@ impl<V> Connection<V> {
                 Phase::Start { .. } if read >= PAYLOAD_START => {
                     Phase::Rest { until: turn.now + PAYLOAD_TIME * 3 / 4 }
                 }
-                Phase::Hurried { until, counted } if read > *counted => {
+                // Earning forgives a delay, which may be the server's. A few bytes must not do that.
+                Phase::Hurried { until, counted } if read >= *counted + PAYLOAD_START => {
                     let earned = PAYLOAD_TIME * (read - *counted) as u32 / PAYLOAD_MAX;
                     let left = (*until - turn.now + earned).min(HURRIED_TIME_MAX);
                     Phase::Hurried { until: turn.now + left, counted: read }

@@ -354,6 +354,33 @@ fn slow_payloads_do_not_add_up_while_nothing_can_be_read_ahead() {
 }
 
 #[test]
+fn slow_payloads_that_never_pause_do_not_add_up() {
+    run(async {
+        let holder =
+            Rc::new(Holder { room: Some(Arc::new(Semaphore::new(1))), ..Holder::default() });
+        let budgets = twinsite_nbd::Budgets::from(Limits::default());
+        let (mut slow, mut bytes) = (Vec::new(), Vec::new());
+        header(WRITE, 0, 1 << 20).encode(&mut bytes);
+        for _ in 0..4 {
+            let mut client = Client::raw(holder.clone(), budgets.clone(), 1 << 20).open(false).await;
+            client.put(&bytes).await;
+            slow.push(client);
+        }
+        settle().await;
+        let mut other = Client::new(holder.clone()).open(false).await;
+        other.send(header(WRITE, 0, 4096), 1).await;
+        // As on a busy lane, every turn finds a little more.
+        for _ in 0..3000 {
+            for client in &mut slow {
+                client.stream.write_all(&[1; 100]).await.unwrap();
+            }
+            tokio::time::advance(Duration::from_millis(1)).await;
+        }
+        assert!(holder.held.borrow().len() == 1, "the write waits behind slow payloads");
+    });
+}
+
+#[test]
 fn a_client_whose_payload_flows_keeps_its_room_after_another_was_slow() {
     run(async {
         let room = Arc::new(Semaphore::new(1));

@@ -8,7 +8,6 @@ const WRITE: Kind = (BLOCK, true);
 const READ: Kind = (BLOCK, false);
 const PART: Kind = (128 << 10, false);
 const LARGE: Kind = (32 << 20, false);
-const LARGE_WRITE: Kind = (32 << 20, true);
 
 const NEVER: Instant = Instant(0);
 const NOW: Instant = Instant(60_000_000);
@@ -143,19 +142,28 @@ fn a_write_that_is_set_aside_leaves_its_room_to_others_up_to_a_bound() {
 
 #[test]
 fn a_stalled_group_delays_only_itself_and_its_waiters_go_in_order() {
+    for writes in [false, true] {
+        stall_a_group((LARGE.0, writes));
+    }
+}
+
+fn stall_a_group(large: Kind) {
     let mut admission = Admission::default();
     // The in-flight limit then does not apply.
-    let huge = admission.try_now(10, (1 << 40, true)).unwrap();
+    let huge = admission.try_now(10, (1 << 40, large.1)).unwrap();
+    let without_flood_limit = &mut admission.flow_of(huge.request).inflight_limit;
+    *without_flood_limit = InflightLimit::new(true);
+    without_flood_limit.take(NOW, huge.bytes());
     admission.finish(huge);
     let [mut running, _second] =
-        [10, 10].map(|volume| admission.try_now(volume, LARGE_WRITE).unwrap());
+        [10, 10].map(|volume| admission.try_now(volume, large).unwrap());
     for (connection, volume) in [(0, 10), (1, 10), (2, 11)] {
-        assert!(admission.ask_aged(connection, volume, LARGE_WRITE, 0, NEVER).is_none());
+        assert!(admission.ask_aged(connection, volume, large, 0, NEVER).is_none());
     }
-    let of_another_group = admission.try_now(20, LARGE_WRITE).unwrap();
+    let of_another_group = admission.try_now(20, large).unwrap();
     admission.finish(of_another_group);
 
-    admission.give_up(0, 10, LARGE_WRITE);
+    admission.give_up(0, 10, large);
     for expected in [1, 2] {
         admission.finish(running);
         let Ok([(next, permit)]) = <[_; 1]>::try_from(admission.admitted()) else {

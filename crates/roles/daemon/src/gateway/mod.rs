@@ -79,7 +79,7 @@ async fn serve(
     let has_run_before = settings.dir.read_dir().is_ok_and(|mut files| files.next().is_some());
     let own_folder = OwnFolder::check(&settings.dir, &credential.deployment())?;
     let _folder = Folder::claim(&settings.dir, Owner::Gateway(settings.id))?;
-    own_folder.mark()?;
+    own_folder.mark();
     // Every file is read before any is written, in case one has an unknown format.
     let cuts = checksummed::load(&settings.dir.join(saved::CUTS), &format_12::CUTS)?;
     let (points_file, points, old_rings) = PointsFile::open(&settings.dir)?;

@@ -90,7 +90,7 @@ async fn serve(
     let engines = Engines::default();
     let (opener, for_recovery) = (engines.clone(), settings.clone());
     let storages = tokio::task::spawn_blocking(move || opener.recover(&for_recovery)).await??;
-    own_folder.mark()?;
+    own_folder.mark();
     let monitor = monitor?;
     let (address, metrics_cell) = (settings.manager.clone(), monitor.metrics_cell());
     let (space, (fail, mut failures)) = (Space::new(&settings), mpsc::channel(1));

@@ -42,7 +42,7 @@ async fn serve(settings: WitnessSettings, in_force: InForce) -> anyhow::Result<I
     let credential = Credential::load_as(&settings.credential, Role::Witness(settings.id))?;
     let own_folder = OwnFolder::check(&settings.dir, &credential.deployment())?;
     let _folder = Folder::claim(&settings.dir, Owner::Witness(settings.id))?;
-    own_folder.mark()?;
+    own_folder.mark();
     let monitor = Monitor::start(Role::Witness(settings.id), &[], settings.metrics)?;
     let (address, metrics_cell) = (settings.manager, monitor.metrics_cell());
     let (removals, revocations) = removals::load(&settings.dir, &credential)?;

@@ -29,6 +29,8 @@ struct Outcome {
     fairness: f64,
     /// The p99 of the two queues together, which is what a small write meets.
     queue: u64,
+    /// The longest that either has been.
+    longest: u64,
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -90,6 +92,7 @@ impl Model {
         let least = |figure: &dyn Fn(usize) -> f64| (0..ways.len()).map(figure).fold(9.0, f64::min);
         let at = |time: u64| queues[time as usize / 20];
         let both = |time| at(time)[0] + at((time + at(time)[0] + 1250).min(19_999_999))[1];
+        let longest = *queues[queues.len() / 2..].iter().flatten().max().unwrap();
         let mut queues = Vec::from_iter((10 * SECOND..20 * SECOND).step_by(500).map(both));
         queues.sort_unstable();
         let outcome = Outcome {
@@ -98,6 +101,7 @@ impl Model {
                 (carried[it] * self.lanes[ways[it]] as u64) as f64 / totals[ways[it]] as f64
             }),
             queue: queues[queues.len() * 99 / 100],
+            longest,
         };
         println!("{:?} at {}: {outcome:.2?}", self.lanes, self.bytes_per_us);
         outcome
@@ -107,15 +111,15 @@ impl Model {
 #[test]
 fn lanes_that_start_late_share_a_full_link_and_keep_its_queue_short() {
     let models = [link([1, 0], 1250), link([1, 0], 125), link([4, 0], 125), link([16, 0], 1250)];
-    for Outcome { used, fairness, queue } in models.map(Model::run) {
-        assert!(used > 0.95 && fairness > 0.6 && queue < 3000);
+    for Outcome { used, fairness, longest, .. } in models.map(Model::run) {
+        assert!(used > 0.95 && fairness > 0.6 && longest < 3000);
     }
 }
 
 #[test]
 fn both_directions_are_filled_however_many_lanes_each_has() {
     let models = [link([1, 1], 312), link([4, 4], 125), link([1, 4], 312), link([16, 2], 1250)];
-    for Outcome { used, fairness, queue } in models.map(Model::run) {
+    for Outcome { used, fairness, queue, .. } in models.map(Model::run) {
         assert!(used > 0.85 && fairness > 0.2 && queue < 6000);
     }
 }
@@ -146,9 +150,9 @@ fn a_disk_that_syncs_in_batches_is_not_taken_for_a_queue() {
 #[test]
 fn the_queue_is_short_again_after_noise() {
     let disk = |now| if now < 6 * SECOND { noisy(now) } else { 500 };
-    for model in [link([1, 0], 125), link([4, 0], 125), link([16, 0], 1250)] {
-        let Outcome { used, queue, .. } = Model { disk, ..model }.run();
-        assert!(used > 0.95 && queue < 3000);
+    for model in [link([1, 0], 125), link([2, 0], 125), link([4, 0], 125), link([16, 0], 1250)] {
+        let Outcome { used, longest, .. } = Model { disk, ..model }.run();
+        assert!(used > 0.95 && longest < 3000);
     }
 }
 
