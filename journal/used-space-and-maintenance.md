@@ -11,7 +11,7 @@ An operator's trial of 0.3 found that nothing named the large volume, that `stat
 
 The price is an estimate that lags by a checkpoint, and counts an overwritten block twice until its zone is merged. Sampling 16 pages of the index was 2% off even for 32 MiB, so a volume of up to 4 GiB is counted in full.
 
-A warning at a fifth of the file system was the first idea. On a development machine with 56 of 252 GB available, it would have been two points from firing for an empty node. So the fifth is of what the node itself could hold.
+A warning at a fifth of the file system was the first idea. On a development machine with 56 of 252 GB available, it would have been two points from firing for an empty node. So the fifth is of what the node itself could hold. A second threshold, at a tenth of the disk, did fire there with 25 GB free, and is now at most 1 GiB.
 
 With 12,000 volumes, each attached to 40 hosts, and about 20,000 writes a second, three runs of each listing took these times on a machine whose load was above its 32 cores:
 

@@ -32,7 +32,7 @@ use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::health::GroupHealth;
 use crate::rules::revisions;
-use crate::state::State;
+use crate::state::{REPORT_TTL, State};
 
 /// Waits for a group to serve, long enough for an arbitration to finish. Commands call this first,
 /// so that they change nothing in a group that stays unavailable.
@@ -54,6 +54,18 @@ async fn await_members(manager: &Manager, name: &Name) {
         (!matches!(group, Err(Error::MembersUnheard(_)))).then_some(())
     };
     manager.wait_until(manager.command_timeout() / 2, heard).await;
+}
+
+/// Gives a witness time to report that it is ready for the group, which may have only just been changed.
+async fn await_witness(manager: &Manager, name: &Name) {
+    let is_ready = |state: &State| {
+        state
+            .wanted
+            .find(name)
+            .is_none_or(|it| GroupHealth::of(state, it).witness_is_ready())
+            .then_some(())
+    };
+    manager.wait_until(2 * REPORT_TTL, is_ready).await;
 }
 
 /// Describes the group's health, for an error message.

@@ -6,7 +6,7 @@ use twinsite_api::Name;
 use twinsite_api::admin::{EventKind, GroupState};
 use twinsite_protocol::types::ids::Site;
 
-use super::{reason, record};
+use super::{await_witness, reason, record};
 use crate::catalog::{Edit, Group};
 use crate::error::Error;
 use crate::manager::Manager;
@@ -42,6 +42,7 @@ async fn follow_writers(manager: &Manager) -> Result<(), Error> {
 
 /// Unlike `group set --prefer`, this orders nothing that could not take effect now, and leaves `auto` on.
 pub(super) async fn switch_over(manager: &Manager, name: Name, site: Site) -> Result<(), Error> {
+    await_witness(manager, &name).await;
     let planned = name.clone();
     let plan = move |state: &State| {
         let group = state.wanted.founded_group(&planned)?;

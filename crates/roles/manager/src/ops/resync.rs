@@ -7,7 +7,7 @@ use twinsite_api::{Name, words};
 use twinsite_protocol::types::ids::NodeId;
 
 use super::preference::await_preference;
-use super::{await_members, record};
+use super::{await_members, await_witness, record};
 use crate::catalog::{Edit, Record, SCRUB_SECONDS};
 use crate::error::Error;
 use crate::manager::Manager;
@@ -65,6 +65,9 @@ pub(crate) async fn set_group(
         return Err(Error::BadScrubPeriod);
     }
     await_members(&manager, &name).await;
+    if request.copies_per_site.is_some() {
+        await_witness(&manager, &name).await;
+    }
     let planned = name.clone();
     let change = move |state: &State| {
         let mut group = revisions::next(state, state.wanted.founded_group(&planned)?)?;

@@ -13,6 +13,8 @@ use crate::state::State;
 /// file system.
 const USABLE_PARTS: u64 = 5;
 const DISK_PARTS: u64 = 10;
+/// It caps the latter, since other files may fill most of a large file system that the node barely uses.
+const DISK_MARGIN_MAX: u64 = 1 << 30;
 
 pub(crate) fn of(state: &State) -> Capacity {
     let nodes = nodes(state);
@@ -91,7 +93,8 @@ fn resync_needs<'a>(
 
 /// Beside a snapshot, even an overwrite takes new space.
 fn is_filling(space: &Space, has_snapshots: bool) -> bool {
-    let margin = (space.usable_bytes() / USABLE_PARTS).max(space.capacity_bytes / DISK_PARTS);
+    let margin = (space.usable_bytes() / USABLE_PARTS)
+        .max(DISK_MARGIN_MAX.min(space.capacity_bytes / DISK_PARTS));
     let may_grow_by =
         space.provisioned_bytes.saturating_sub(if has_snapshots { 0 } else { space.used_bytes });
     space.free_bytes < space.resync_bytes.max(margin.min(may_grow_by))
@@ -111,6 +114,8 @@ fn a_node_is_filling_only_if_something_could_take_what_is_left() {
         is_filling(&space(free, used, provisioned, resync), false)
     };
     assert!(is_filling(&space(170, 730, 700, 0), true));
+    let shared = Space { capacity_bytes: 252 << 30, ..space(10 << 30, 1 << 30, 1 << 50, 0) };
+    assert!(!is_filling(&shared, false));
     assert!(!check(200, 700, 50_000, 0));
     assert!(check(170, 730, 50_000, 0));
     assert!(!check(170, 730, 900, 0), "the volumes are nearly all written");
