@@ -66,3 +66,5 @@ Runs with such a pause then took at most 190 MiB. **That this was the original f
 - Many flows that each have under 64 requests in flight can still queue 150 ms together.
 - A write that has waited for 100 ms still has its host checked. No function of that was among the 40 costliest of a gateway that was offered four times its limit over the Unix socket.
 - Anonymous connections that all begin to write one volume still take turns. Each waiter looked at all the earlier ones at every poll, and now looks at 20. 3,000 then connected in 6 s where they took 13, but 1,853 writes failed where 2,098 had, in one run each.
+- **The cost to `peak` near its limit is not known.** At 200,000 on a quiet machine, with one lane nearly full, two runs of five had a p99 of 272 and 284 ms, half of it before the gateway sent the write. The others had 10 to 20.
+  The limit may have caused that backlog, or only have moved it. There was no run without it. The one quiet run of `scripts/bench-overload` was void, since cores were taken and its loads started late.
