@@ -1,7 +1,8 @@
-//! A TLS stream that copies no data: the cipher reads from one buffer and writes to the next.
+//! A TLS stream whose records are opened in the buffer that the kernel fills, and sealed in the one
+//! that it is given.
 //!
 //! rustls runs the handshake and derives every key. Its own buffers would copy what is received three
-//! times, and allocate for each record. See `journal/records-in-place.md`.
+//! more times, and allocate for each record. See `journal/records-in-place.md`.
 
 mod handshake;
 mod records;
@@ -29,6 +30,8 @@ const INITIAL_READ_SIZE: usize = 1 << 10;
 /// A buffer that has grown beyond this is freed once it is empty.
 const BUFFER_KEPT_MAX: usize = 4 << 20;
 
+const PAGE: usize = 4 << 10;
+
 /// One channel's stream, after its handshake. After an error it is useless.
 pub(crate) struct Socket {
     tcp: TcpStream,
@@ -36,16 +39,15 @@ pub(crate) struct Socket {
     pub(crate) certificate: PeerCertificate,
     /// Whether the peer is of a release after 0.3.
     pub(crate) answers_every_version: bool,
-    /// It holds the `unopened` records.
+    /// It holds the `opened` data that has not been consumed, and after that the `unopened` records.
     incoming: Vec<u8>,
-    unopened: Range<usize>,
-    /// It holds the `opened` data that has not been consumed.
-    plain: Vec<u8>,
     opened: Range<usize>,
+    unopened: Range<usize>,
     /// The most bytes that one read asks for. It doubles whenever a read returns that many.
     read_size: usize,
-    /// Sealed records. The kernel has taken those before `written`.
+    /// Sealed records after a `gap`. The kernel has taken those before `written`.
     outgoing: Vec<u8>,
+    gap: usize,
     written: usize,
 }
 
@@ -61,7 +63,7 @@ impl Socket {
             incoming: unopened,
             read_size: INITIAL_READ_SIZE,
             outgoing: Vec::new(),
-            plain: Vec::new(),
+            gap: 0,
             written: 0,
         }
     }
@@ -74,15 +76,12 @@ impl Socket {
 
     /// The data that has been opened, and not consumed.
     pub(crate) fn data(&self) -> &[u8] {
-        &self.plain[self.opened.clone()]
+        &self.incoming[self.opened.clone()]
     }
 
     pub(crate) fn consume(&mut self, len: usize) {
         assert!(len <= self.opened.len(), "only opened data is consumed");
         self.opened.start += len;
-        if self.opened.is_empty() && self.plain.len() > BUFFER_KEPT_MAX {
-            (self.plain, self.opened) = Default::default();
-        }
     }
 
     /// Adds the next record to the [`data`](Socket::data). Returns whether all of one had been read.
@@ -91,8 +90,11 @@ impl Socket {
         let Some(len) = first_record(&self.incoming[self.unopened.clone()])? else {
             return Ok(false);
         };
-        let room = make_room(&mut self.plain, &mut self.opened, len);
-        self.opened.end += self.keys.open(&self.incoming[at..at + len], room)?;
+        if self.opened.is_empty() {
+            self.opened = at..at;
+        }
+        let to = self.opened.end;
+        self.opened.end += self.keys.open(&mut self.incoming[to..at + len], at - to)?;
         self.unopened.start += len;
         Ok(true)
     }
@@ -103,8 +105,12 @@ impl Socket {
         cx: &mut Context<'_>,
         limit: usize,
     ) -> Poll<Result<usize, Error>> {
-        let wanted = limit.min(self.read_size);
-        let mut room = ReadBuf::new(make_room(&mut self.incoming, &mut self.unopened, wanted));
+        self.drop_consumed();
+        let (start, wanted) = (self.unopened.end, limit.min(self.read_size));
+        if self.incoming.len() < start + wanted {
+            self.incoming.resize(start + wanted, 0);
+        }
+        let mut room = ReadBuf::new(&mut self.incoming[start..start + wanted]);
         ready!(Pin::new(&mut self.tcp).poll_read(cx, &mut room))?;
         let len = room.filled().len();
         self.unopened.end += len;
@@ -112,14 +118,38 @@ impl Socket {
         Poll::Ready(if len == 0 { Err(Error::Closed) } else { Ok(len) })
     }
 
+    /// Going back to the start of the buffer keeps to memory that is in the processor's cache.
+    fn drop_consumed(&mut self) {
+        if self.opened.start > 0 {
+            self.incoming.copy_within(self.opened.clone(), 0);
+            self.opened = 0..self.opened.len();
+        }
+        if self.unopened.start > self.opened.end {
+            self.incoming.copy_within(self.unopened.clone(), self.opened.end);
+            self.unopened = self.opened.end..self.opened.end + self.unopened.len();
+        }
+        if self.unopened.end == 0 && self.incoming.len() > BUFFER_KEPT_MAX {
+            self.incoming = Vec::new();
+        }
+    }
+
     /// Queues `data` in records of its own.
     pub(crate) fn seal(&mut self, data: &[u8]) -> Result<(), Error> {
+        if self.outgoing.is_empty() && data.len() >= PAGE {
+            // Some processors copy several times slower to just after the same place in another
+            // page. Both buffers begin with a page, so only a record's header would lie between.
+            self.outgoing.reserve(data.len() + 2 * PAGE);
+            let distance = data.as_ptr().addr().wrapping_sub(self.outgoing.as_ptr().addr());
+            self.gap = distance.wrapping_add(PAGE / 2) % PAGE;
+            self.outgoing.resize(self.gap, 0);
+            self.written = self.gap;
+        }
         Ok(self.keys.seal(data, &mut self.outgoing)?)
     }
 
     /// The bytes of records that have been sealed since all were last written.
     pub(crate) fn sealed(&self) -> usize {
-        self.outgoing.len()
+        self.outgoing.len() - self.gap
     }
 
     pub(crate) fn poll_flush(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Error>> {
@@ -131,7 +161,7 @@ impl Socket {
             }
         }
         self.outgoing.clear();
-        self.written = 0;
+        (self.gap, self.written) = (0, 0);
         Poll::Ready(Ok(()))
     }
 
@@ -151,17 +181,4 @@ impl Socket {
             }
         }
     }
-}
-
-/// Moves what is `kept` to the start of `buffer`, which is in the processor's cache, and returns the
-/// `len` bytes after it.
-fn make_room<'a>(buffer: &'a mut Vec<u8>, kept: &mut Range<usize>, len: usize) -> &'a mut [u8] {
-    if kept.start > 0 {
-        buffer.copy_within(kept.clone(), 0);
-        *kept = 0..kept.len();
-    }
-    if buffer.len() < kept.end + len {
-        buffer.resize(kept.end + len, 0);
-    }
-    &mut buffer[kept.end..][..len]
 }

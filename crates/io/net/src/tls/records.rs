@@ -1,6 +1,6 @@
 //! Seals and opens the records of TLS 1.3 (RFC 8446, section 5), with keys that rustls derives.
 
-use aws_lc_rs::aead::{self, Aad, LessSafeKey, UnboundKey};
+use ring::aead::{self, Aad, LessSafeKey, UnboundKey};
 use rustls::client::ClientConnectionData;
 use rustls::crypto::cipher::{Iv, Nonce};
 use rustls::kernel::KernelConnection;
@@ -83,9 +83,10 @@ impl Keys {
         Ok(())
     }
 
-    /// Opens a whole record into `room`, which must be as long, and returns the length of its data.
-    pub(super) fn open(&mut self, record: &[u8], room: &mut [u8]) -> Result<usize, Error> {
-        let len = self.open_any(record, room)?;
+    /// Opens the record that is all of `bytes` from `at` on. Its data goes to the start of `bytes`,
+    /// and the data's length is returned.
+    pub(super) fn open(&mut self, bytes: &mut [u8], at: usize) -> Result<usize, Error> {
+        let len = self.open_any(bytes, at)?;
         self.empty_records = if len == 0 { self.empty_records + 1 } else { 0 };
         if self.empty_records > EMPTY_RECORDS_MAX {
             return Err(PeerMisbehaved::TooManyEmptyFragments.into());
@@ -93,13 +94,12 @@ impl Keys {
         Ok(len)
     }
 
-    fn open_any(&mut self, record: &[u8], room: &mut [u8]) -> Result<usize, Error> {
-        let (header, body) = record.split_at(HEADER_LEN);
-        let (sealed, tag) = body.split_last_chunk::<TAG_LEN>().ok_or(Error::DecryptError)?;
-        let (nonce, padded) = (self.opening.next_nonce(), &mut room[..sealed.len()]);
+    fn open_any(&mut self, bytes: &mut [u8], at: usize) -> Result<usize, Error> {
+        let header: [u8; HEADER_LEN] = *bytes[at..].first_chunk().expect("it is a whole record");
+        let nonce = self.opening.next_nonce();
         let opened =
-            self.opening.key.open_separate_gather(nonce, Aad::from(header), sealed, tag, padded);
-        opened.map_err(|_| Error::DecryptError)?;
+            self.opening.key.open_within(nonce, Aad::from(header), bytes, at + HEADER_LEN..);
+        let padded = &*opened.map_err(|_| Error::DecryptError)?;
         // The content is followed by its kind, and then by any number of zeros.
         let len = padded.iter().rposition(|byte| *byte != 0).unwrap_or(0);
         match (padded.get(len).filter(|_| header[0] == DATA), &padded[..len]) {
@@ -144,10 +144,16 @@ impl Key {
 
     fn seal(&mut self, kind: u8, content: &[u8], sealed: &mut Vec<u8>) -> Result<(), Error> {
         let [high, low] = ((content.len() + 1 + TAG_LEN) as u16).to_be_bytes();
-        let (header, start, nonce) = ([DATA, 3, 3, high, low], sealed.len(), self.next_nonce());
-        sealed.extend_from_slice(&header);
-        let outcome =
-            self.key.seal_out_of_place_append(nonce, Aad::from(header), content, &[kind], sealed);
-        outcome.inspect_err(|_| sealed.truncate(start)).map_err(|_| Error::EncryptError)
+        let (header, start) = ([DATA, 3, 3, high, low], sealed.len());
+        [&header[..], content, &[kind]].into_iter().for_each(|it| sealed.extend_from_slice(it));
+        let (nonce, body) = (self.next_nonce(), &mut sealed[start + HEADER_LEN..]);
+        match self.key.seal_in_place_separate_tag(nonce, Aad::from(header), body) {
+            Ok(tag) => sealed.extend_from_slice(tag.as_ref()),
+            Err(_) => {
+                sealed.truncate(start);
+                return Err(Error::EncryptError);
+            }
+        }
+        Ok(())
     }
 }

@@ -148,7 +148,7 @@ async fn a_handshake_of_misplaced_records_ends_in_an_error() {
 /// The first four bytes of data that our end takes from records with these contents, each of which
 /// includes its kind and padding.
 async fn open_all(records: &[&[u8]]) -> Result<[u8; 4], Error> {
-    use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+    use ring::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
     use rustls::ConnectionTrafficSecrets::Aes128Gcm;
 
     let credential = credential(&Authority::generate().unwrap());
