@@ -27,6 +27,8 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [slabs](slabs.md): why the data of small writes lies end to end.
 - [the-nodes-turn](the-nodes-turn.md): no hand-overs in memory, and no long step on a node's thread.
 - [who-goes-first](who-goes-first.md): with lanes, the tail was threads waiting for a core.
+- [cuts-in-a-lane](cuts-in-a-lane.md): small savings in a node's lane, whose time goes to the kernel and to misses of the cache.
+- [a-lone-write](a-lone-write.md): waking just before a reply is due.
 - [records-in-place](records-in-place.md): TLS without its own buffers, and where a lane's time goes.
 - [how-many-lanes](how-many-lanes.md): four lanes in memory, and two on a shared disk.
 - [fresh-memory](fresh-memory.md): the tail was page faults, not the disk.

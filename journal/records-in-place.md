@@ -44,10 +44,10 @@ Figures are the median and the range, in µs.
 | Messages to an acknowledgement | 1 | 8 | 64 |
 |---|---|---|---|
 | rustls's record layer with ring (`da38e704`) | 20.8 (19.3 to 21.6) | 5.62 (5.15 to 5.96) | 5.51 (4.89 to 6.27) |
-| Ours with ring, in place | 18.4 (18.0 to 19.2) | 4.50 (4.48 to 5.00) | 3.46 (3.40 to 3.84) |
-| **Ours with AWS-LC, from one buffer to the next** | 18.7 (17.4 to 19.1) | 4.37 (4.25 to 4.50) | 3.20 (3.06 to 3.23) |
+| **Ours with ring, in place** | 18.4 (18.0 to 19.2) | 4.50 (4.48 to 5.00) | 3.46 (3.40 to 3.84) |
+| Ours with AWS-LC, from one buffer to the next (`985d287e`) | 18.7 (17.4 to 19.1) | 4.37 (4.25 to 4.50) | 3.20 (3.06 to 3.23) |
 
-A write and its share of the reads make 2.25 such trips, so the library would cost 3 to 5 µs a write. **Our framing stays.** It now ends a connection after 32 records in a row without data, changes of key included.
+A write and its share of the reads make 2.25 such trips, so the library would cost 2.5 to 5 µs a write. **Our framing stays.** It now ends a connection after 32 records in a row without data, changes of key included.
 
-AWS-LC uses AVX-512 where ring uses AVX2, and seals into another buffer, so the copy before sealing and its half page are gone. In the lanes, TLS took 29% less.
-The price is a second library of cryptography, which takes two minutes of CPU to build. Handshakes and certificates still use ring, and the library's record layer was not measured with AWS-LC.
+**AWS-LC was taken, and given up.** It uses AVX-512, and seals into another buffer, which saved 2.8% of a lane's time. But it uses VAES only with AVX-512, where ring needs only AVX2.
+On a machine without AVX-512 its cipher was 14% of a full lane. Ring was not measured there; it is 7% on the machine above. The gain did not justify that risk, and a second library.

@@ -1,0 +1,19 @@
+# Waking before a reply is due
+
+**The problem.** One write in flight took 1.33 times the floor, and the target is 1.2 on one core. It wakes a sleeping lane five times: with the request at the gateway and at each node, and with the answer at the first node and at the gateway.
+
+| Option | |
+|---|---|
+| Poll throughout | That is [three cores](keeping-vigil.md) for each lane that writes may take. |
+| Learn the rhythm of a lane's gaps, and wake before each ends | It could save all five for one volume. Built, and dropped unmeasured: successive writes take different lanes, so no lane has a rhythm. |
+| **Time the last four waits for a reply, and set an alarm 0.15 ms before the shortest** | It saves two of the five, for reads too, whatever the order of the requests. |
+
+`peak` on 200 volumes with `--one-in-flight`, on an idle machine of 32 cores. One build ran with and without the alarm side by side, three times. The floor's median was 1.54 to 1.56 ms.
+
+| | Median, ms | Over the floor | Cores |
+|---|---|---|---|
+| Without | 2.05, 2.06, 2.04 | 1.32 | 0.38 |
+| With | 1.99, 2.00, 1.99 | 1.28 | 0.44 |
+
+**The target is still missed.** The gain is 60 µs, where 150 were expected. Of the 0.44 ms that remain, 0.15 are between the gateway and its node, 0.17 are at the other site and the link's ends,
+and most of the rest is between the host and the gateway. Each holds one wake-up that cannot be foreseen.
