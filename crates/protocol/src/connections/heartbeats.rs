@@ -58,7 +58,7 @@ impl Connections {
         let newly_passed = (Excluded(checks.woken), Included(checks.passed));
         self.woken.extend(self.awaiting_echo.extract_if(newly_passed, |_, _| true).map(|it| it.1));
         checks.woken = checks.passed;
-        let is_urgent = checks.take_turn() || is_urgent;
+        let is_urgent = connection.take_turn_to_check() || is_urgent;
         state.pace.note_announced(now, heartbeat.sent);
         state.peer_verdict = heartbeat.verdict;
         if now + ROUND_EARLY_MAX >= self.next_round {

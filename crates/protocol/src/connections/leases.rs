@@ -15,7 +15,6 @@
 //! the number at once. The echo shows that the lease held at some moment after the check began.
 
 use super::Connections;
-use super::peer::Connection;
 use crate::types::ids::{GroupId, Peer};
 use crate::types::time::Instant;
 use crate::wire::heartbeat::LeaseCheck;
@@ -49,12 +48,12 @@ impl Connections {
     /// check goes out with the next echo.
     pub(crate) fn send_check(&mut self, now: Instant, peer: Peer, needed: LeaseCheck) {
         let Some(state) = self.peers.get_mut(&peer) else { return };
-        let Some(Connection { checks, up: true, .. }) = &mut state.connection else { return };
-        if checks.sent >= needed {
+        let Some(connection) = state.connection.as_mut().filter(|it| it.up) else { return };
+        if connection.checks.sent >= needed {
             return;
         }
-        checks.wanted = self.last_check;
-        if checks.take_turn() {
+        connection.checks.wanted = self.last_check;
+        if connection.take_turn_to_check() {
             state.extra_heartbeat(now, peer, &mut self.outgoing);
         }
     }

@@ -15,8 +15,12 @@ use crate::wire::heartbeat::{Heartbeat, LeaseCheck, PathVerdict};
 const DATA_CHANNEL_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The most lease checks that may be unanswered on a connection. It bounds their cost, and a read that
-/// finds no room waits about this fraction of a round trip.
+/// finds no room waits for an echo.
 pub(super) const UNANSWERED_CHECKS_MAX: usize = 16;
+
+/// A longer path may have as many for each such span of its round trip, up to a limit.
+const CHECKS_SPAN: Duration = Duration::from_millis(2);
+const CHECKS_SPANS_MAX: usize = 8;
 
 /// The state of one connection to a peer.
 #[derive(Default)]
@@ -74,16 +78,17 @@ pub(super) struct Checks {
     pub(super) received: LeaseCheck,
 }
 
-impl Checks {
+impl Connection {
     /// Whether the caller must send a heartbeat now, for a check that is wanted and has room.
-    pub(super) fn take_turn(&mut self) -> bool {
-        let is_due = self.sent < self.wanted && self.unanswered.len() < UNANSWERED_CHECKS_MAX;
-        self.unanswered.extend(is_due.then_some(self.wanted));
+    pub(super) fn take_turn_to_check(&mut self) -> bool {
+        let spans = self.round_trip.unwrap_or_default().div_duration_f64(CHECKS_SPAN) as usize;
+        let (checks, most) =
+            (&mut self.checks, UNANSWERED_CHECKS_MAX * (1 + spans).min(CHECKS_SPANS_MAX));
+        let is_due = checks.sent < checks.wanted && checks.unanswered.len() < most;
+        checks.unanswered.extend(is_due.then_some(checks.wanted));
         is_due
     }
-}
 
-impl Connection {
     pub(super) fn handle_heartbeat(&mut self, now: Instant, heartbeat: Heartbeat) {
         self.peer_clock = Some((heartbeat.clock, now));
         self.checks.received = self.checks.received.max(heartbeat.check);

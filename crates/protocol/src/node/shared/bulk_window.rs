@@ -160,7 +160,12 @@ impl BulkWindow {
     }
 
     fn limit_at(&self, now: Instant) -> u64 {
-        if self.base.is_draining(now) { self.limit / 2 } else { self.limit }
+        match self.base.is_draining(now) {
+            true if self.base.is_measured() => self.limit / 2,
+            // Half of the first limit may still make a queue.
+            true => LIMIT_MIN,
+            false => self.limit,
+        }
     }
 
     fn queue(&self) -> Duration {

@@ -43,7 +43,8 @@ impl Drain {
 pub(super) struct Base {
     shortest: Duration,
     pub(super) latest: Duration,
-    /// The lower quartile of each of the last three drains, the newest first. The base is their median.
+    /// The lower quartile of each of the last three drains, the newest first. The base is their median,
+    /// or the newest if that is lower.
     drains: Option<[Duration; 3]>,
     has_common_clock: bool,
     /// The present drain, or else the next.
@@ -67,7 +68,8 @@ impl Base {
     }
 
     pub(super) fn get(&self) -> Duration {
-        let measured = self.drains.map_or(self.shortest, |mut drains| quantile(&mut drains, 2));
+        let measured =
+            self.drains.map_or(self.shortest, |mut drains| drains[0].min(quantile(&mut drains, 2)));
         match self.has_common_clock {
             true => measured.min(self.ceiling()),
             false => measured.min(self.shortest.saturating_mul(UNSURE_FACTOR_MAX)),
