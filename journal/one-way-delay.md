@@ -41,3 +41,23 @@ These are from the model, `cargo test -p twinsite-protocol --lib bulk_window -- 
 - With bulk both ways, acknowledgements come in bunches, and so does the data that they release. One lane of 16 may get 40% of an equal share. Pacing would need a timer far finer than the tick.
 - Eight lanes on 16 Mb/s, both ways, fill only half of one direction, and their queues add up to nearly a second (model).
 - Without a witness, nodes drain at different times. The base is then capped at four times the quickest write. That was modelled for one node only.
+
+## In the lab
+Writes of 1 MiB from both sites, in MiB/s from a and from b, on the quiet machine. Each figure is one run of 3 s. The old runs had 16 in flight and skewed volumes, and the new ones 32 and even volumes.
+
+| Link | Before | With this window |
+|---|---|---|
+| 1 Gb/s | 86, 85: 72% | 100, 115: 90% |
+| 2.5 Gb/s, beside a journal | 257, 201: 77%. The journal's p99 was 5.4 ms. | 243, 210: 76%. It was 8.5 ms. |
+| 10 Gb/s | 832, 331 | 789, 409 |
+| 10 Gb/s, both sites on one disk | 320 MB/s in all | 157, 145 |
+| `mixed` at a quarter scale, p99 of all writes | 8.7 to 9.8 ms | 9.1 ms, and 6.9 for journals |
+
+**So 85% is met only on 1 Gb/s, and the lab is well short of the model.** The model has no CPU time. A lane needs about 1.5 ms for each MiB that it sends or receives, so four cannot fill 10 Gb/s both ways,
+and one volume stopped at 585 MiB/s with its lane full. Time in a lane's turn or a disk's batch also grows with the window, and is taken for a queue before anything is saturated. Lanes still get unequal shares: a write's p99 is still 20 times its median.
+
+Those runs came before a last change. Half of the first 512 KiB still made a queue, so the base began too high and took seconds to fall. The first drain now goes down to two parts, and a lower base counts at once.
+On a busy machine, with one run each on 2.5 Gb/s, the old window carried 192 MiB/s with a journal's p99 of 17 ms, the new one 301 at 31 ms, and with that change 278 at 15 ms. It was not repeated on the quiet one.
+
+A target of half the base, and not a quarter, took the busy machine's disk from 195 and 232 MiB/s to 366 and 374. It also took the journal's p99 in memory from 10 and 15 ms to 19 and 35, so it was not kept.
+A target that follows the spread of a drain's samples might give both. It is untried.

@@ -148,3 +148,18 @@ fn a_busy_connection_sends_checks_with_its_data_and_each_round_repeats_them() {
         assert_eq!(sent(connections), [(channel, check)]);
     }
 }
+
+#[test]
+fn a_distant_peer_may_have_more_checks_unanswered() {
+    let (now, peer) = (Instant(10_000), Peer::Node(NodeId(1)));
+    let mut connections = Connections::new(Instant(0));
+    connections.handle::<()>(Instant(0), Event::Connected(peer));
+    connections
+        .handle::<()>(now, Event::Message(peer, Message::Heartbeat(heartbeat(Instant(0), 0))));
+    connections.outgoing.clear();
+    for _ in 0..1000 {
+        let check = connections.begin_check();
+        connections.send_check(now, peer, check);
+    }
+    assert_eq!(connections.outgoing.len(), 6 * peer::UNANSWERED_CHECKS_MAX);
+}
