@@ -88,7 +88,7 @@ impl Scheduler {
             last_mirrored_write: None,
             live_bytes: 0,
             probe_rtt: ProbeRtt::default(),
-            window: Window::new(512 << 10..=16 << 20, Duration::from_millis(25)),
+            window: Window::new(512 << 10..=16 << 20, Duration::from_millis({ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("DISK").map_or(25, |s| s.parse().unwrap())); *V })),
             quiesce_limiter: QuiesceLimiter::default(),
             queue: BTreeSet::new(),
             ranks: BTreeMap::new(),
@@ -147,7 +147,7 @@ impl Scheduler {
             self.last_held_by_cap = Some(now);
         }
         let frozen = rank == Rank::Frozen;
-        let yields = now < self.bidding_until || self.rival.is_some_and(|it| it.beats(rank, group));
+        let yields = now < self.bidding_until || ({ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("YIELD").map_or(1, |s| s.parse().unwrap())); *V }) == 1 && self.rival.is_some_and(|it| it.beats(rank, group));
         self.window.has_room_for(frozen) && (*allowed > 0 && !yields || frozen)
     }
 

@@ -271,7 +271,7 @@ impl Throttle {
     fn target(&self) -> Duration {
         let bias = (WINDOW_NEUTRAL / self.window as f64).sqrt().sqrt().clamp(0.5, 1.3);
         let (base_rtt, noise) = (self.base_rtt(), self.rtt_estimator.noise());
-        let least = if self.no_foreground { TARGET_NO_FOREGROUND + 2 * noise } else { TARGET_MIN };
+        let least = if self.no_foreground { TARGET_NO_FOREGROUND + 2 * noise } else { TARGET_MIN * ({ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("TMIN").map_or(1, |s| s.parse().unwrap())); *V }) as u32 };
         let target = least.max(base_rtt / 20).max(noise).mul_f64(bias);
         match self.round.held_back {
             Some(Urgency::BlockingWrites | Urgency::Frozen) => target.max(base_rtt / 2),

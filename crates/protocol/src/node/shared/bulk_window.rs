@@ -164,6 +164,6 @@ impl BulkWindow {
     }
 
     fn queue(&self) -> Duration {
-        QUEUE.max(self.base.get() / 4)
+        Duration::from_micros({ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("BQ").map_or(700, |s| s.parse().unwrap())); *V }).max(self.base.get() / 4)
     }
 }

@@ -158,6 +158,7 @@ impl Environment<Witness> for WitnessEnvironment {
         }
     }
 
+    fn should_busy_poll(&mut self) -> bool { ({ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("WPOLL").map_or(0, |s| s.parse().unwrap())); *V }) == 1 }
     fn end_turn(&mut self) {
         self.saver.commit();
     }

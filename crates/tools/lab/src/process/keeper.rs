@@ -76,7 +76,7 @@ fn command(
     let mut command = Command::new(binary);
     if member.role == Role::Catalog {
         // Left to itself, etcd would take settings and a proxy from the user's environment.
-        command.env_clear().envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
+        command.envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
         command.env("HTTPS_PROXY", detour::serve(folder, plan, member)?);
         command.args(["lab", "catalog", &member.name, "--dir"]).arg(folder.path());
     } else {
