@@ -18,6 +18,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [small-writes-pass-bulk](small-writes-pass-bulk.md): keeping a journal's writes fast beside large ones.
 - [bulk-on-a-noisy-path](bulk-on-a-noisy-path.md): telling a hiccup from a queue.
 - [one-way-delay](one-way-delay.md): large writes that fill the link both ways, and a base that all lanes measure together.
+- [four-tails](four-tails.md): why `database`, a survivor, the long cut and the stampede's test were slow.
 - [gateway-budget](gateway-budget.md): sharing a gateway's memory, so that one stalled group stops no other.
 - [overload-without-errors](overload-without-errors.md): three reasons why requests ran out of time in a queue.
 - [answers-in-time](answers-in-time.md): knowing how long a request has waited, when nothing in it says so.
@@ -27,6 +28,8 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [slabs](slabs.md): why the data of small writes lies end to end.
 - [the-nodes-turn](the-nodes-turn.md): no hand-overs in memory, and no long step on a node's thread.
 - [who-goes-first](who-goes-first.md): with lanes, the tail was threads waiting for a core.
+- [cuts-in-a-lane](cuts-in-a-lane.md): small savings in a node's lane, whose time goes to the kernel and to misses of the cache.
+- [a-lone-write](a-lone-write.md): waking just before a reply is due.
 - [records-in-place](records-in-place.md): TLS without its own buffers, and where a lane's time goes.
 - [how-many-lanes](how-many-lanes.md): four lanes in memory, and two on a shared disk.
 - [fresh-memory](fresh-memory.md): the tail was page faults, not the disk.
