@@ -29,3 +29,15 @@ A release build on a quiet machine, with a variable to choose the pace (`1fcd138
 **It gains about a tenth, which is less than the runs differ by, and the target of three times the floor is missed.** The guess was half wrong.
 The nodes write 1.3 GB/s to a disk that does 2.1, so checkpoints double a journal write's time however evenly they come. Their closing syncs, which take 20 ms, add nothing to that.
 What differed between a run of 12 ms and one of 20 was the gateway's save. Eight lanes keep up to four under way each, and the disk was flushing nearly all the time.
+
+## The gateway's save
+On another quiet machine, one run of 5 s each (`cbe96c74`). None of these has shipped.
+
+| | p50, p99 | The save's p99 |
+|---|---|---|
+| As it is, where the floor's p99 is 4.2 | 7.0, 18.4 and 6.9, 13.1 | 10 and 4.9 |
+| Two saves under way | 7.6, 17.1 | 11 |
+| One | 6.8, 12.6 | 6.9 |
+| A plain write with a linked `fdatasync`, in place of `RWF_DSYNC` | 6.1, **10.2** | 4.0 |
+
+The last would meet the target, and needs more runs. The guess behind it is that `RWF_DSYNC` ends on a kernel thread that is bound to one CPU, where it can wait behind a thread that polls.
