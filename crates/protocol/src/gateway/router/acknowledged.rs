@@ -118,7 +118,8 @@ impl SavedPoints {
 
     /// Returns what the driver is to save, unless too many saves are under way or nothing waits for one.
     pub(super) fn start_save(&mut self, shards: &mut Shards) -> Option<PointChanges> {
-        if self.saving.len() == SAVES_MAX || self.changed.is_empty() {
+        static MAX: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("X_SAVES").map_or(SAVES_MAX, |it| it.parse().unwrap()));
+        if self.saving.len() == *MAX || self.changed.is_empty() {
             return None;
         }
         let mut changes = PointChanges::with_capacity(self.changed.len());

@@ -142,6 +142,16 @@ impl Queue {
             .rw_flags(ReadWriteFlags::DSYNC.bits().cast_signed())
             .build()
             .user_data(self.ended + self.writes.len() as u64);
+        static LINK: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("X_LINK").is_ok());
+        if *LINK {
+            use io_uring::squeue::Flags;
+            let tag = self.ended + self.writes.len() as u64;
+            let write = opcode::Write::new(types::Fd(file.as_raw_fd()), buffer[start..].as_ptr(), len).offset(offset).build().flags(Flags::IO_LINK | Flags::SKIP_SUCCESS).user_data(tag);
+            let sync = opcode::Fsync::new(types::Fd(file.as_raw_fd())).flags(types::FsyncFlags::DATASYNC).build().user_data(tag);
+            unsafe { self.uring.submission().push_multiple(&[write, sync]) }.map_err(io::Error::other)?;
+            self.writes.push_back(Write { _buffer: buffer, len: 0, result: None });
+            return self.uring.submit().map(drop);
+        }
         // SAFETY: the buffer is neither changed nor freed before the write has a result.
         unsafe { self.uring.submission().push(&write) }.map_err(io::Error::other)?;
         self.writes.push_back(Write { _buffer: buffer, len, result: None });
