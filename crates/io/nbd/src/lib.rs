@@ -21,13 +21,14 @@ mod transmission;
 pub mod wire;
 
 pub use backend::{
-    Answer, Backend, Caller, Chunk, Command, Export, Exports, Failure, OVERDUE_MIN, Origin, Proof,
-    Refusal, RequestInfo, Run, Terms,
+    Answer, Backend, Bitmap, Caller, Chunk, Command, Export, Exports, Failure, OVERDUE_MIN, Origin,
+    Proof, Refusal, RequestInfo, Run, Terms,
 };
 pub use error::ConnectionError;
 pub use process::Process;
 pub use server::{Client, Limits, accept};
 pub use socket::Listener;
+pub use socket::send_promptly;
 pub use tls::Tls;
 pub use transmission::{Budgets, Key, Table, Ticket};
 

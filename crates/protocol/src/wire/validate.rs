@@ -20,6 +20,7 @@ use crate::types::ids::{NodeId, Peer};
 use crate::types::layout::PLACEMENTS_MAX;
 use crate::types::outcome::Outcome;
 use crate::types::resync::{Basis, ChunkId, ResumePoint};
+use crate::types::snapshot::Bitmaps;
 use crate::types::store::LostSum;
 use crate::types::validate::{
     ITEMS_MAX, PART_MAX, SHARD_MEMBERS_MAX, SPAN_MAX, SUMS_MAX, VOLUMES_MAX, Validate, Validity,
@@ -62,6 +63,7 @@ impl GroupMessage {
                 Request::Read(..)
                 | Request::LocalRead(..)
                 | Request::Map(..)
+                | Request::MapWritten(..)
                 | Request::Describe(_)
                 | Request::Date(_) => {
                     matches!(sender, Peer::Gateway(_))
@@ -93,6 +95,7 @@ impl GroupMessage {
             | GroupMessage::Open(_)
             | GroupMessage::InView(..)
             | GroupMessage::Resync(..)
+            | GroupMessage::Snapshot(..)
             | GroupMessage::Receipt
             | GroupMessage::Probe => matches!(sender, Peer::Node(_)),
         };
@@ -107,12 +110,14 @@ impl Validate for GroupMessage {
             GroupMessage::Watch { site: _, cut_off_in: _ }
             | GroupMessage::Ask(_, _)
             | GroupMessage::Answer(_, _)
+            | GroupMessage::Snapshot(_, _, _)
             | GroupMessage::Withdraw
             | GroupMessage::Receipt
             | GroupMessage::Probe => Ok(()),
             // A host may ask for a range that no volume has, so a node answers such a request with
             // an error. It validates the entry of a write before it queues it.
             GroupMessage::Request(_, request) => match request {
+                Request::MapWritten(_, _, _, bitmaps) => at_most(bitmaps.since.len(), Bitmaps::MAX),
                 Request::Read(_, _, _)
                 | Request::LocalRead(_, _, _, _)
                 | Request::Map(_, _, _)
@@ -218,8 +223,16 @@ impl Validate for ViewMessage {
 impl Validate for ResyncMessage {
     fn validate(&self) -> Validity {
         match self {
-            ResyncMessage::Begin { config: _, staging: _, staged, basis, volumes, lost } => {
-                lost.validate()?;
+            ResyncMessage::Begin {
+                config: _,
+                staging: _,
+                staged,
+                basis,
+                volumes,
+                lost,
+                snapshots,
+            } => {
+                lost.validate().and(snapshots.validate())?;
                 staged.validate().and(basis.validate()).and(at_most(volumes.len(), VOLUMES_MAX))
             }
             ResyncMessage::Survey { volume: _, from } => block_or_end(*from),
@@ -232,7 +245,7 @@ impl Validate for ResyncMessage {
             }
             ResyncMessage::Deleted(volumes) => at_most(volumes.len(), VOLUMES_MAX),
             ResyncMessage::Seal(_, state) => state.validate().and(encodable(&**state)),
-            ResyncMessage::Begun { reached: id, room: _, set_aside: _, gives_up: _ }
+            ResyncMessage::Begun { reached: id, room: _, set_aside: _, gives_up: _, shared: _ }
             | ResyncMessage::Staged { id, room: _ } => id.validate(),
             ResyncMessage::Surveyed(digests) => digests.validate(),
             ResyncMessage::MapPart(part) => part.validate().and(encodable(part)),
@@ -271,7 +284,9 @@ impl Validate for Entry {
                 extents([piece.extent()], SPAN_MAX)
             }
             Entry::Resize { volume: _, size } => volume_size(*size),
-            Entry::Compare { volume: _, from } => block_or_end(*from),
+            Entry::Snapshot(_) | Entry::DeleteSnapshot(_) => Ok(()),
+            Entry::Compare { volume: _, from }
+            | Entry::CompareLayer { image: _, parent: _, from } => block_or_end(*from),
             Entry::Scrubbed(state) => state.validate(),
             Entry::Fence { volume: _, policy } => policy.validate(),
             Entry::Change(update) => {

@@ -12,6 +12,7 @@ use std::time::{Duration, SystemTime};
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::ids::{GroupId, NodeId, VolumeId};
 use twinsite_protocol::types::layout::{Layout, ResyncLimit};
+use twinsite_protocol::types::snapshot::SnapshotId;
 pub use twinsite_protocol::types::status::Changes;
 use twinsite_protocol::types::status::{Arbitration, GroupStatus, ReplicaStatus};
 use twinsite_protocol::types::store::KeptId;
@@ -20,6 +21,7 @@ use twinsite_protocol::witness::{Promotion, PromotionRefused, Recollection};
 
 use super::{
     DivergedSetId, DivergedStatus, Listing, OrderId, ProcessMetrics, Removals, SignedRemovals,
+    SnapshotNames,
 };
 use crate::Name;
 
@@ -118,6 +120,10 @@ pub struct LaneReport {
 pub struct CopyUsage {
     pub group: GroupId,
     pub volumes: BTreeMap<VolumeId, u64>,
+    /// What each snapshot is the last to have. The volumes' figures leave that out.
+    pub snapshots: BTreeMap<SnapshotId, u64>,
+    /// Whether it has snapshots, and its lane has yet to free some space.
+    pub is_freeing: bool,
 }
 
 /// The space in the file system that holds a node's folder.
@@ -200,6 +206,8 @@ pub enum GatewayOrder {
     /// Updates a volume that the gateway has, but attaches no host. It stands in for `Publish` while
     /// the manager cannot tell whether its catalog has forgotten a detachment.
     Refresh(Name, Listing),
+    /// All of a group's snapshots that can be read.
+    Snapshots(GroupId, SnapshotNames),
 }
 
 /// An instruction from the manager to a witness.

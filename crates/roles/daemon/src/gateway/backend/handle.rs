@@ -17,6 +17,7 @@ use twinsite_protocol::gateway::{
 use twinsite_protocol::types::fence::{Attachment, ProcessRecord};
 use twinsite_protocol::types::ids::Lane;
 use twinsite_protocol::types::outcome::Failure;
+use twinsite_protocol::types::snapshot::{Bitmaps, SnapshotId};
 
 use super::NbdBackend;
 use super::listings::listing_of;
@@ -35,6 +36,8 @@ pub(in crate::gateway) type Recorder =
 pub(in crate::gateway) struct Target {
     pub name: String,
     pub address: VolumeAddress,
+    /// Set if the client reads the volume as it is in a snapshot.
+    pub snapshot: Option<SnapshotId>,
     /// The lane that owns its shard.
     pub lane: Lane,
     /// The name in the client's certificate.
@@ -62,6 +65,8 @@ pub(in crate::gateway) struct ExportHandle {
     /// It is the connection's, which a request then need not touch.
     pub(super) id: ConnectionId,
     pub(super) connection: Rc<Connection>,
+    /// Set if the client has selected any.
+    pub(super) bitmaps: Option<Box<Bitmaps>>,
     all: Connections,
     volumes: Volumes,
 }
@@ -99,7 +104,8 @@ impl NbdBackend {
         });
         self.connections.borrow_mut().insert(id, connection.clone());
         self.volumes.open().insert(id, target.address.volume);
-        let Target { address, attachment, client_address, .. } = *target;
+        let Target { mut address, snapshot, attachment, client_address, .. } = *target;
+        address.volume = snapshot.map_or(address.volume, |it| it.image_of(address.volume));
         let host = target.host.clone().or_else(|| client_address.and_then(name_of_address));
         let handshake =
             Handshake { address, host, is_certified: target.host.is_some(), attachment, identity };
@@ -107,6 +113,7 @@ impl NbdBackend {
         let handle = ExportHandle {
             id,
             connection,
+            bitmaps: None,
             all: self.connections.clone(),
             volumes: self.volumes.clone(),
         };
@@ -138,7 +145,12 @@ impl Connection {
     pub(super) fn ask_manager(self: &Rc<Self>, volumes: &Volumes) {
         let (this, volumes) = (self.clone(), volumes.clone());
         spawn_local(async move {
-            this.tell(HostEvent::Vouched(volumes.voucher(this.target.address).await));
+            // The manager does not know what size a volume had in a snapshot.
+            let voucher = match this.target.snapshot {
+                None => volumes.voucher(this.target.address).await,
+                Some(_) => None,
+            };
+            this.tell(HostEvent::Vouched(voucher));
         });
     }
 
