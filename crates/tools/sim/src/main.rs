@@ -64,6 +64,11 @@ struct Arguments {
     // That setting says what it gains. It is off here because it is off there.
     #[arg(long)]
     local_reads: bool,
+    /// Give every volume and group a limit that bursts of requests exceed.
+    // It is off because a new volume has none. Turn it on after a change to admission. See
+    // `journal/floods-and-limits.md`.
+    #[arg(long)]
+    limits: bool,
     /// Have the operator take and delete snapshots.
     // This adds P11 to any scenario. It is off so that groups without snapshots are simulated too.
     // Turn it on after a change to the store, resync or the scrub. See `journal/snapshots.md`.
@@ -93,6 +98,7 @@ fn main() -> ExitCode {
         strict,
         record_at_sibling,
         local_reads,
+        limits,
         snapshots,
         bug,
         ..
@@ -106,6 +112,7 @@ fn main() -> ExitCode {
         strict,
         record_at_sibling,
         local_reads,
+        limits,
         snapshots,
         bug,
     };
