@@ -44,7 +44,8 @@ impl OwnFolder {
     pub fn mark(self) {
         let Some(text) = self.unwritten else { return };
         let (disk, text) = (&mut FileDisk::new(&self.path), format!("{:\n<LEN$}", text.repeat(2)));
-        let marked = disk.write_at(FileId::Deployment, 0, &text.as_bytes()[..LEN])
+        let marked = disk
+            .write_at(FileId::Deployment, 0, &text.as_bytes()[..LEN])
             .and_then(|()| disk.sync(FileId::Deployment))
             .and_then(|()| disk.sync_folder());
         if let Err(error) = marked {
@@ -72,7 +73,8 @@ mod tests {
     use super::*;
 
     fn open(path: &Path, names: &[&str]) -> Result<(), ClaimError> {
-        OwnFolder::check(path, &names.iter().map(|it| it.to_string()).collect()).map(OwnFolder::mark)
+        OwnFolder::check(path, &names.iter().map(|it| it.to_string()).collect())
+            .map(OwnFolder::mark)
     }
 
     #[test]

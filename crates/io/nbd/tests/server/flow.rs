@@ -362,7 +362,8 @@ fn slow_payloads_that_never_pause_do_not_add_up() {
         let (mut slow, mut bytes) = (Vec::new(), Vec::new());
         header(WRITE, 0, 1 << 20).encode(&mut bytes);
         for _ in 0..4 {
-            let mut client = Client::raw(holder.clone(), budgets.clone(), 1 << 20).open(false).await;
+            let mut client =
+                Client::raw(holder.clone(), budgets.clone(), 1 << 20).open(false).await;
             client.put(&bytes).await;
             slow.push(client);
         }

@@ -155,8 +155,7 @@ fn stall_a_group(large: Kind) {
     *without_flood_limit = InflightLimit::new(true);
     without_flood_limit.take(NOW, huge.bytes());
     admission.finish(huge);
-    let [mut running, _second] =
-        [10, 10].map(|volume| admission.try_now(volume, large).unwrap());
+    let [mut running, _second] = [10, 10].map(|volume| admission.try_now(volume, large).unwrap());
     for (connection, volume) in [(0, 10), (1, 10), (2, 11)] {
         assert!(admission.ask_aged(connection, volume, large, 0, NEVER).is_none());
     }
