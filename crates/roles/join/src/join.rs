@@ -3,7 +3,7 @@
 use anyhow::{Context, bail, ensure};
 use serde_json::json;
 use twinsite_api::Name;
-use twinsite_api::admin::{Access, Client};
+use twinsite_api::admin::{Access, Client, Error};
 use twinsite_api::joining::{Enrol, Enrolled};
 use twinsite_identity::joining::{Parts, Token};
 use twinsite_identity::{Identity, Role, secret};
@@ -34,10 +34,10 @@ pub struct Args {
     /// The first node's port. Each further one takes the next.
     #[arg(long, default_value_t = 7402, value_parser = clap::value_parser!(u16).range(1..65536 - NODES_MAX))]
     port: u16,
-    /// The gateway's name. The nodes are NAME-node-1 and so on. [default: the machine's host name]
+    /// The gateway's name. The nodes are NAME-node-1 and so on. [default: as for the machine's other nodes, or its host name]
     #[arg(long)]
     name: Option<Name>,
-    /// A site's copies are kept in different racks.
+    /// A site's copies are kept in different racks. [default: as for the machine's other nodes]
     #[arg(long)]
     rack: Option<Name>,
     #[command(flatten)]
@@ -65,9 +65,19 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         wanted.len() + present.len() > 0,
         "say what this machine runs, with --nodes N or --gateway"
     );
+    let mut removed = Vec::new();
     for process in &present {
-        let holder =
-            renew(machine, &manager, process).with_context(|| format!("cannot renew {process}"))?;
+        let holder = match renew(machine, &manager, process) {
+            // A token may renew any process but a node that has been removed.
+            Err(error)
+                if matches!(error.downcast_ref(), Some(Error::Refused { status: 403, .. })) =>
+            {
+                println!("Left out {process}: {error}.");
+                removed.push(process);
+                continue;
+            }
+            outcome => outcome.with_context(|| format!("cannot renew {process}"))?,
+        };
         println!("Renewed the certificate of {}.", holder.name());
         let sites = holder.role().site().zip(args.site);
         ensure!(
@@ -76,8 +86,10 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         );
     }
 
+    let sibling = present.iter().find_map(|process| own_entry(machine, process));
     let lacking = wanted.into_iter().filter(|(process, _)| !machine.settings(process).exists());
-    let newcomers = lacking.map(|(process, port)| enrol(args, &manager, process, port));
+    let newcomers =
+        lacking.map(|(process, port)| enrol(args, &manager, sibling.as_ref(), process, port));
     let newcomers = newcomers.collect::<anyhow::Result<Vec<_>>>()?;
     // A node shares the machine's cores with the others that it knows of when it first starts.
     let peers = Peers { nodes: newcomers.iter().filter_map(|it| it.entry.clone()).collect() };
@@ -87,7 +99,14 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         machine.write_settings(&process, &settings)?;
         println!("{} has joined.", holder.name());
     }
-    machine.start(&machine.joined())
+    machine.start(&Vec::from_iter(machine.joined().into_iter().filter(|it| !removed.contains(&it))))
+}
+
+/// What a node's settings say of itself. `None` for any other process.
+fn own_entry(machine: &Machine, process: &str) -> Option<NodeEntry> {
+    let NodeSettings { id, nodes, .. } =
+        twinsite_settings::parse(&machine.settings(process)).ok()?;
+    nodes.into_iter().find(|it| it.id == id)
 }
 
 fn renew(machine: &Machine, manager: &Client, process: &str) -> anyhow::Result<Identity> {
@@ -97,15 +116,19 @@ fn renew(machine: &Machine, manager: &Client, process: &str) -> anyhow::Result<I
     write_secret(&path, &file).map(|()| renewed.identity().clone())
 }
 
-/// Only a node has a port.
+/// Only a node has a port. It has the same `host` as a `sibling` on the machine, so that the two are
+/// never taken for separate machines.
 fn enrol(
     args: &Args,
     manager: &Client,
+    sibling: Option<&NodeEntry>,
     process: String,
     port: Option<u16>,
 ) -> anyhow::Result<Newcomer> {
     let (machine, site) = (&args.machine, args.site.expect("the flags for a process require it"));
-    let host = args.name.clone().map_or_else(host_name, Ok)?;
+    let known_host = sibling.and_then(|it| it.host.clone());
+    let host = args.name.clone().or_else(|| known_host.as_ref()?.parse().ok());
+    let host = host.map_or_else(host_name, Ok)?;
     let name = if port.is_some() { format!("{host}-{process}").parse()? } else { host.clone() };
     let (parts, public_key) = Parts::generate()?;
     let request =
@@ -128,8 +151,8 @@ fn enrol(
                 name: holder.name().into(),
                 site,
                 address: address(at, port),
-                rack: args.rack.as_ref().map(Name::to_string),
-                host: Some(host.to_string()),
+                rack: args.rack.as_ref().map(Name::to_string).or_else(|| sibling?.rack.clone()),
+                host: known_host.or(Some(host.to_string())),
             };
             (fields["id"], fields["listen"]) = (json!(id), json!(listener(at, port)));
             (fields["nodes"], fields["witnesses"]) = (json!([entry]), json!(witnesses));

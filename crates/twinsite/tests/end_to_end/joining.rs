@@ -269,3 +269,30 @@ fn a_mistake_in_joining_is_named_and_a_token_can_do_nothing_else() {
     all.joining("x", 5, gateway).fails_saying("of its cluster");
     assert!(!all.scratch.path("x").exists());
 }
+
+#[test]
+fn a_machine_that_joins_again_keeps_its_place_and_leaves_out_its_removed_nodes() {
+    let mut all = Machines::with_volume();
+    all.join("a2", 4, "--site a --nodes 1 --rack r7");
+    all.await_status("nodes a 2/2");
+    all.admin("node drain a2-node-1").succeeds();
+    eventually("it is removed", || {
+        all.admin("node remove a2-node-1").output().unwrap().status.success()
+    });
+
+    let Machines { network, token, .. } = &all;
+    let again = format!("join --root a2 --site a --address {network}.4 --nodes 2 {token}");
+    let said = all.twinsite(&again).succeeds();
+    assert!(said.contains("a2-node-2 has joined") && !said.contains("node-1.toml"), "{said}");
+    let settings = all.read("a2/etc/twinsite/node-2.toml");
+    assert!(settings.contains(r#"host = "a2""#) && settings.contains(r#"rack = "r7""#));
+
+    // Neither has started, so the manager cannot know that the name is taken.
+    let twin = |root| format!("join --root {root} --name twin --site a --gateway {token}");
+    for said in ["x", "y"].map(|root| all.twinsite(&twin(root)).succeeds()) {
+        all.follow(&said);
+    }
+    all.await_status("gateways a 3/3");
+    let doctor = all.admin("doctor").output().unwrap();
+    assert!(String::from_utf8_lossy(&doctor.stdout).contains("Several gateways are called twin"));
+}

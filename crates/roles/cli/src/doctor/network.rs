@@ -1,6 +1,6 @@
 //! The checks of connectivity and round-trip times.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use twinsite_api::admin::{CatalogState, ConnectivityView, MetricsView, RoleKind, Roles};
 use twinsite_protocol::types::ids::Site;
@@ -24,7 +24,13 @@ pub(super) fn reporting(roles: &Roles) -> Finding {
     let all = || roles.nodes.iter().chain(&roles.gateways).chain(&roles.witnesses);
     let silent = all().filter(|role| !role.reachable).map(|role| &*role.name);
     let silent = some_of(silent.chain(roles.witnesses.is_empty().then_some("the witness")));
-    if !silent.is_empty() {
+    let mut names = BTreeSet::new();
+    if let Some(twin) = roles.gateways.iter().find(|it| it.reachable && !names.insert(&it.name)) {
+        Failed.because(format!(
+            "Several gateways are called {}, so each serves what is attached to the others. Give all but one another name.",
+            twin.name
+        ))
+    } else if !silent.is_empty() {
         Failed.because(format!("No word from {silent}. See `twinsite status`."))
     } else if roles.catalog == CatalogState::Down {
         Failed.because("The catalog is down. See `twinsite status`.")
