@@ -16,6 +16,7 @@ It costs one flag in the log, and nothing for a write. libvirt itself was not ru
 
 At first "connected" was a property of the path that writes. That gave two faults: a name that was shown again had no lock until it wrote, and a guest whose name a tool had shown kept its lock for ever.
 It is now a property of the grant. A grant belongs to one gateway, which counts its connections and says in `Leave` whether any is left. The log keeps the newest path, so that a late `Leave` does not undo a later `Show`.
+`Leave` at first ended all older paths. But a restarted gateway has not counted an idle guest, so a tool that came and went unlocked it. It now names the oldest path that the gateway has counted.
 A set of open paths in the log would have done too, but needs a bound, and never empties after a gateway has died. The model has three scenarios with locks.
 
 ## Migrating a fenced guest: ended once it has been refused

@@ -167,10 +167,10 @@ impl Hosts {
         let Authority::Granted { seat, grant: number, path } = token.authority else { return };
         let grant = Grant { volume: address.volume, id: GrantId { era: token.era, number } };
         if let Some(ended) = self.shared.paths.close((grant, path), answered, is_noted) {
-            let paths::Ended { path, was_answered, is_last } = ended;
+            let paths::Ended { path, was_answered, oldest } = ended;
             let authority = Authority::Granted { seat, grant: number, path };
             let token = FencingToken { authority, ..token };
-            let change = Box::new(FenceChange::Leave { token, was_answered, is_last });
+            let change = Box::new(FenceChange::Leave { token, was_answered, oldest });
             self.shared.paths.enqueue(now, grant, Turn::Leave(address, change));
         }
         self.take_turn(now, grant);

@@ -25,6 +25,8 @@ struct OpenPath {
     connections: usize,
     /// Those on the grant's older paths.
     older: usize,
+    /// The first path since the grant last had no connection here.
+    oldest: Index,
     /// Whether those that have gone had all their replies.
     was_answered: bool,
     /// Whether the log may have made a note of it, or of one of those.
@@ -35,7 +37,7 @@ struct OpenPath {
 pub(super) struct Ended {
     pub(super) path: Index,
     pub(super) was_answered: bool,
-    pub(super) is_last: bool,
+    pub(super) oldest: Index,
 }
 
 #[derive(Default)]
@@ -113,8 +115,17 @@ impl Paths {
         let path = &mut self.0.entry(grant).or_default().path;
         let (older, is_noted) =
             path.as_ref().map_or((0, false), |it| (it.older + it.connections, it.is_noted));
+        let oldest = path.as_ref().map_or(index, |it| it.oldest);
         let (connections, was_answered) = (1, true);
-        *path = Some(OpenPath { index, is_of_process, connections, older, was_answered, is_noted });
+        *path = Some(OpenPath {
+            index,
+            is_of_process,
+            connections,
+            older,
+            oldest,
+            was_answered,
+            is_noted,
+        });
     }
 
     /// Adds a connection to the path that its process has open, if any.
@@ -149,7 +160,8 @@ impl Paths {
         path.is_noted |= is_noted;
         let is_last = path.connections + path.older == 0;
         let is_news = path.is_noted && (is_last || is_newest && path.connections == 0);
-        let ended = Ended { path: path.index, was_answered: path.was_answered, is_last };
+        let oldest = if is_last { path.oldest } else { path.index };
+        let ended = Ended { path: path.index, was_answered: path.was_answered, oldest };
         newest.take_if(|_| is_last);
         is_news.then_some(ended)
     }

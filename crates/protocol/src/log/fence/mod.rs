@@ -284,8 +284,8 @@ impl Fences {
                 }
                 if self.is_shared() { Err(Failure::Shared) } else { Ok(()) }
             }
-            FenceChange::Leave { token, was_answered, is_last } => {
-                self.leave(now, token, was_answered, is_last);
+            FenceChange::Leave { token, was_answered, oldest } => {
+                self.leave(now, token, was_answered, oldest);
                 Ok(())
             }
             FenceChange::StartWriting { token, known, stamp, waited } => {
@@ -385,13 +385,13 @@ impl Fences {
         Ok(())
     }
 
-    fn leave(&mut self, now: Now, token: FencingToken, was_answered: bool, is_last: bool) {
+    fn leave(&mut self, now: Now, token: FencingToken, was_answered: bool, oldest: Index) {
         let Authority::Granted { seat, grant, path } = token.authority else { return };
         if let Some((_, refusal)) = self.refused.as_mut().filter(|(since, _)| *since == grant) {
             refusal.is_connected = false;
         }
         if token.era == now.era && path < now.index {
-            self.occupant(seat, grant).into_iter().for_each(|it| it.leave(path, is_last));
+            self.occupant(seat, grant).into_iter().for_each(|it| it.leave(oldest, path));
             if was_answered {
                 self.last_writes.forget(path);
             }

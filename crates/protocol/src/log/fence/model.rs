@@ -208,7 +208,7 @@ impl World {
             (_, None) => {}
             (Glance, Some(_)) => {
                 if let Ok(token) = shard.open(&applicant, host.grant.unwrap(), false) {
-                    let leave = FenceChange::Leave { token, was_answered: true, is_last: false };
+                    let leave = super::tests::leave(token, token, true);
                     shard.change(leave).unwrap();
                     host.newer_token = Some(token);
                 }
@@ -241,8 +241,7 @@ impl World {
                 require(has_landed || is_overwritten, "a harmless repeat was refused")?;
             }
             (Leave, Some(token)) => {
-                let token = host.newer_token.unwrap_or(token);
-                let leave = FenceChange::Leave { token, was_answered: false, is_last: true };
+                let leave = super::tests::leave(token, host.newer_token.unwrap_or(token), false);
                 shard.change(leave).unwrap();
                 (host.token, host.path, host.is_connected) = (None, now, false);
                 host.oldest_path = now;
@@ -401,6 +400,8 @@ const STRAY: &[Op] = &[Start, Take, Hold, Leave];
 const OVER_TCP: &[Op] = &[Claim, Connect, Take, Hold, Connect, Take, Write];
 const LOCKED: &[Op] =
     &[Locking, Claim, Connect, Leave, Connect, Glance, Take, Write, Glance, Leave];
+/// Its gateway restarts after the first `Connect`, and so never says that this path has ended.
+const UNCOUNTED: &[Op] = &[Locking, Claim, Connect, Glance, Connect, Glance, Take, Write, Leave];
 const NAMELESS: &[Op] = &[Anonymous, Write, Read, Write];
 
 const SCENARIOS: &[Scenario] = &[
@@ -478,6 +479,7 @@ const SCENARIOS: &[Scenario] = &[
         access: Access::Auto,
         actors: &[(None, LOCKED), (None, &[Locking, Handover, Connect, Read, Take, Write, Take])],
     },
+    Scenario { access: Access::Auto, actors: &[(None, UNCOUNTED), (None, STRAY)] },
 ];
 
 #[test]

@@ -65,17 +65,17 @@ impl Occupant {
         if is_anothers && !mutants::active(Mutant::ShareGrant) {
             return Err(Fenced::Bound);
         }
-        if !may_be_a_tool || self.tenant.client.is_none() {
+        let has_left = !self.tenant.is_connected && !mutants::active(Mutant::LockOnlyByWriting);
+        if !may_be_a_tool || self.tenant.client.is_none() || has_left {
             *self = Occupant::new(self.tenant.grant, path, Some(client), self.locks);
         }
         self.newest = path;
-        self.tenant.is_connected |= !mutants::active(Mutant::LockOnlyByWriting);
         Ok(())
     }
 
-    /// Ends `path` and all older ones, unless one of those is still in use.
-    pub(super) fn leave(&mut self, path: Index, is_last: bool) {
-        if path == self.path || path > self.path && is_last {
+    /// Ends the paths from `oldest` to `path`, unless an older one may still be in use.
+    pub(super) fn leave(&mut self, oldest: Index, path: Index) {
+        if (oldest..=path).contains(&self.path) {
             self.path = path.next();
             self.tenant.is_connected &= path < self.newest;
         }

@@ -23,6 +23,14 @@ pub(in crate::log) struct Shard {
     requests: u64,
 }
 
+/// The end of `newest`'s path, and of those from `oldest`'s on.
+pub(super) fn leave(oldest: FencingToken, newest: FencingToken, was_answered: bool) -> FenceChange {
+    let Authority::Granted { path: oldest, .. } = oldest.authority else {
+        panic!("it has no path")
+    };
+    FenceChange::Leave { token: newest, was_answered, oldest }
+}
+
 fn taker(who: &Applicant, first_use: Index, has_waited: bool) -> Taker {
     late_taker(who, first_use, has_waited, None)
 }
@@ -303,7 +311,7 @@ fn a_process_waits_for_the_holder_only_until_that_leaves() {
     shard.take(old).unwrap();
     let take = FenceChange::Take { token, taker: taker(&local(), shard.now(), false) };
     assert_eq!(shard.change(take.clone()), Err(Failure::Held));
-    shard.change(FenceChange::Leave { token: old, was_answered: true, is_last: true }).unwrap();
+    shard.change(leave(old, old, true)).unwrap();
     assert!(shard.change(take).is_ok());
 }
 
@@ -316,7 +324,7 @@ fn the_status_names_a_fenced_writer_and_says_when_it_has_left() {
     shard.write(old, 0, 1).unwrap_err();
     let refusal = Refusal { gateway: shard.gateway, reason: Fenced::Replaced, is_connected: true };
     assert_eq!(shard.status().refused, Some(refusal));
-    shard.change(FenceChange::Leave { token: old, was_answered: true, is_last: true }).unwrap();
+    shard.change(leave(old, old, true)).unwrap();
     assert_eq!(shard.status().refused, Some(Refusal { is_connected: false, ..refusal }));
 }
 

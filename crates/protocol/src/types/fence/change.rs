@@ -56,8 +56,9 @@ pub enum FenceChange {
     /// The answer `Shared` lets the path write too, but only with stamps.
     Take { token: FencingToken, taker: Taker },
     /// Ends a path whose last connection has gone. It `was_answered` if its host has had every reply.
-    /// It `is_last` if the grant's older paths have no connection either, and then ends those too.
-    Leave { token: FencingToken, was_answered: bool, is_last: bool },
+    /// It also ends the grant's paths from `oldest` on. A gateway names none from before its own start,
+    /// since an idle guest does not reconnect.
+    Leave { token: FencingToken, was_answered: bool, oldest: Index },
     /// Gives the volume a new stamp, before a connection's first write. The connection may use `stamp`
     /// at once only if the one that it replaces is `known`, which is the one that the connection could
     /// use so far. Otherwise the answer is `OldStamp`. If `token` is fenced the stamp stays, so that a

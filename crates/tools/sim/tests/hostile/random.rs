@@ -108,7 +108,11 @@ fn any_fence_change(rng: &mut StdRng) -> FenceChange {
         4 => FenceChange::Claim { applicant, is_handover: flag, locks: rng.random_bool(0.5) },
         5 => FenceChange::Reopen { applicant, grant },
         6 => FenceChange::Show { applicant, grant },
-        7 => FenceChange::Leave { token, was_answered: flag, is_last: !flag },
+        7 => FenceChange::Leave {
+            token,
+            was_answered: flag,
+            oldest: if flag { path } else { <_>::default() },
+        },
         8 => FenceChange::Take { token, taker: Taker::Claimed { has_waited: flag } },
         _ => {
             let (Applicant { host, seat, .. }, is_inherited) = (applicant, rng.random_bool(0.2));

@@ -294,3 +294,27 @@ fn a_handover_waits_for_a_source_that_has_a_lock_and_fails_if_that_was_resumed()
         assert_eq!(fixture.deliver(write), if is_resumed { refused(Fenced::Outrun) } else { DONE });
     }
 }
+
+#[test]
+fn a_tool_does_not_unlock_a_guest_that_has_yet_to_reconnect_to_its_restarted_gateway() {
+    for has_written in [false, true] {
+        let mut fixture = Fixture::new(Access::Auto);
+        let name = fixture.claim_with(false, true);
+        let guest = fixture.connect(name.clone());
+        assert!(!has_written || fixture.write(guest) == DONE);
+        fixture.hosts = Hosts::new(1, Default::default());
+        let tool = fixture.connect(name.clone());
+        fixture.tell(tool, HostEvent::Gone { answered: true });
+
+        let stray = fixture.connect(NEW_PROCESS);
+        let write = fixture.start_write(stray);
+        fixture.wait(2 * QUIET);
+        assert_eq!(fixture.deliver(write), refused(Fenced::Locked));
+
+        let guest = fixture.connect(name);
+        assert_eq!(fixture.write(guest), DONE);
+        fixture.tell(guest, HostEvent::Gone { answered: true });
+        let next = fixture.connect(NEW_PROCESS);
+        assert_eq!(fixture.write(next), DONE);
+    }
+}

@@ -38,7 +38,7 @@ fn a_lock_keeps_processes_out_while_its_guest_is_connected_and_ends_with_that_gu
     take_by_claim(&mut shard, token).unwrap();
     assert_eq!(take_as_stray(&mut shard), Err(Fenced::Locked.into()));
 
-    shard.change(FenceChange::Leave { token, was_answered: true, is_last: true }).unwrap();
+    shard.change(leave(token, token, true)).unwrap();
     assert_eq!([(); 2].map(|()| take_as_stray(&mut shard)), [Ok(()); 2]);
 }
 
@@ -48,12 +48,10 @@ fn a_lock_holds_for_a_migrated_guest_that_has_yet_to_write() {
         let mut shard = Shard::new(Access::Auto);
         let ((_, source), heir) = (writer(&mut shard), lock(&mut shard, true));
         let token = shard.open(&local(), heir, false).unwrap();
-        shard
-            .change(FenceChange::Leave { token: source, was_answered: true, is_last: true })
-            .unwrap();
+        shard.change(leave(source, source, true)).unwrap();
         assert_eq!(take_as_stray(&mut shard), Err(Fenced::Locked.into()));
         if has_ended {
-            shard.change(FenceChange::Leave { token, was_answered: true, is_last: true }).unwrap();
+            shard.change(leave(token, token, true)).unwrap();
             take_as_stray(&mut shard).unwrap();
         } else {
             take_by_claim(&mut shard, token).unwrap();
@@ -66,7 +64,7 @@ fn a_claimed_name_that_is_shown_again_has_its_lock_before_it_writes() {
     let mut shard = Shard::new(Access::Auto);
     let grant = lock(&mut shard, false);
     let token = shard.open(&local(), grant, false).unwrap();
-    shard.change(FenceChange::Leave { token, was_answered: true, is_last: true }).unwrap();
+    shard.change(leave(token, token, true)).unwrap();
     shard.open(&local(), grant, false).unwrap();
     assert!(take_as_stray(&mut shard).is_err(), "the stray writer has taken over");
 }
@@ -139,4 +137,14 @@ fn a_repeat_is_noticed_behind_the_largest_requests_of_qemu_and_among_many_grants
 #[should_panic(expected = "the repeat has landed")]
 fn known_issue_a_repeat_behind_128_requests_is_not_noticed() {
     assert!(repeat_after(128, 1, 1).is_err(), "the repeat has landed");
+}
+
+#[test]
+#[should_panic(expected = "the source is refused")]
+fn known_issue_a_source_cannot_begin_to_write_beside_its_locked_destination() {
+    let mut shard = Shard::new(Access::Auto);
+    lock(&mut shard, false);
+    let ((_, source), heir) = (shard.start(&local()), lock(&mut shard, true));
+    shard.open(&local(), heir, false).unwrap();
+    shard.take(source).expect("the source is refused");
 }
