@@ -48,6 +48,19 @@ Two ways round that were only reasoned about. To allow a flow as much as all the
 **A burst is no flood.** At first one round of 25 ms was enough. A burst of 20 ms that overfills a lane then got a probe, and its backlog lasted 43 ms where it needs 37 (model). A queue must now stand for 250 ms.
 The price is at the start of a flood, when each flow may have 1 MiB in flight. That is some milliseconds on a lane, but four floods on the simulator's link delay the journals by up to 290 ms for 3 s.
 
+**It costs the main job nothing on a calm machine.** Two runs at 200,000 with a p99 of 270 ms had cast doubt on that. So `e71920af`, which has no such limit, ran in turn with three variants of `e461a6a2`.
+That was on 32 cores without AVX-512, with 3,000 volumes, for 4 s, and with the seeds 41 to 43. A star marks a run with over one core stolen.
+
+| | p99 at 200,000, ms | Thousands carried of 330,000 | Their p50, ms |
+|---|---|---|---|
+| `e71920af` | 5.6, 5.8, 5.4 | 263, 277, 254 | 99, 68, 93 |
+| No limit | 5.1, 4.9, 6.8 | 279, 246\*, 282 | 74, 106\*, 74 |
+| **A target of 1.1 times, from 1.5** | 4.5, 4.3, 4.7 | 276, 289, 278 | 10, 9, 10 |
+| 1.6 times, from 2.2 | 5.4, 4.2, 3.9 | 268, 278, 255\* | 21, 18, 36\* |
+| The same with five lanes | 6.8, 9.2, 11\* | | |
+
+No request waited at the gateway in any run at 200,000, so the three middle rows differ there only by noise. The two slow runs were of a build that carried only 229,000, whose busiest lane was probably full.
+
 ## Old backlogs starved the others
 A shard whose next request was 3 s old went first at its node's window, and the time in the socket counted. Beside 40 groups with backlogs, a light group's p99 was therefore 3 s. Only the time in the router counts now, and it is 0.3 s (simulator).
 
