@@ -64,7 +64,7 @@ async def strangers_are_refused(s):
     only_reads = "/v1/wait/", "/v1/nodes/a-node-0/check"
     with s.no_errors():
         for path, operations in json.loads(description)["paths"].items():
-            path = path.format(group="g", volume="g0", node="a-node-0", host="a-gateway-0", gateway="a-gateway-1", set="s")
+            path = path.format(group="g", volume="g0", node="a-node-0", host="a-gateway-0", gateway="a-gateway-1", set="s", snapshot="s")
             for method in {"GET", "POST", "PUT", "PATCH", "DELETE"} & set(map(str.upper, operations)):
                 is_for_admins = path == "/v1/catalog" or method != "GET" and not path.startswith(only_reads)
                 for who, (api, proof) in (strangers | viewers if is_for_admins else strangers).items():
