@@ -46,6 +46,10 @@ takes it for one that it shares. The planted bug `IdFromOrder` shows that.
 The manager deletes the oldest snapshot when a member has no room for staging, 2% of the disk before hosts get `ENOSPC`. A rule in the nodes would work without the manager, but would delete
 one shard's part of a snapshot, and would have to know about locks. What a snapshot holds is estimated from the leaves' ranges, since the exact figure needs the pages.
 
+A joiner first kept deleted snapshots until its admission. If they filled its disk, it never had room to be admitted, whatever the operator deleted. It now **releases** one that the layout
+deletes and the source lacks: the images go, and the mark stays. Removing the mark too would leave two promoted copies with different lists for ever. Unpinning in the store alone
+would let a promoted copy send zeros for the image.
+
 ## What the simulator found
 `--snapshots` adds an operator to any scenario. It compares every image on every disk that it recovers, checks the order of writes across shards, and checks that blocks are still shared.
 - A layer with pins but no chunk was not set aside when staging began again, so a snapshot was pinned twice, the second time too high. It failed 13 of 4,600 seeds.

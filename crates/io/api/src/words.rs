@@ -6,6 +6,10 @@ use bytesize::ByteSize;
 
 use crate::admin::SpaceShortage;
 
+/// Why a gateway refuses `VOLUME@SNAPSHOT` for good. `backup update` looks for these words.
+pub const NOT_IN_SNAPSHOT: &str = "the volume is newer than the snapshot, or the snapshot has been \
+    deleted or given up; see `twinsite snapshot list`";
+
 /// Formats a number with a singular or plural noun, such as "3 groups".
 pub fn count(number: u64, noun: &str) -> String {
     format!("{number} {noun}{}", if number == 1 { "" } else { "s" })

@@ -328,6 +328,15 @@ impl Log {
         &self.snapshots
     }
 
+    pub(crate) fn release_snapshot(&mut self, order: SnapshotOrder) -> Applied {
+        Applied::Moved(self.snapshots.release(order))
+    }
+
+    /// After a promotion, another member may have such an image until the log deletes its snapshot.
+    pub(crate) fn has_released(&self, image: VolumeId) -> bool {
+        self.snapshots.released().any(|mark| self.volumes.contains_key(&mark.id.volume_of(image)))
+    }
+
     /// The size of a committed volume, or of a snapshot's image of one.
     fn size_of(&self, image: VolumeId) -> Option<u64> {
         self.volumes.get(&image).copied().or_else(|| Some(self.snapshots.find(image)?.2))

@@ -136,13 +136,38 @@ impl Snapshots {
     pub(super) fn delete(&mut self, index: Index, order: SnapshotOrder) -> Vec<Move> {
         let Some(at) = self.marks().position(|mark| mark.order == order) else { return Vec::new() };
         self.version = index;
-        let gone = self.taken.remove(at);
+        let moves = self.release(order);
+        self.taken.remove(at);
+        moves
+    }
+
+    pub(crate) fn has_images_of(&self, order: SnapshotOrder) -> bool {
+        self.taken.iter().any(|it| it.mark.order == order && !it.volumes.is_empty())
+    }
+
+    /// Takes every volume out of a snapshot. A copy may do that ahead of the log, because the entry that
+    /// deletes the snapshot still finds it, and leaves all copies alike.
+    pub(super) fn release(&mut self, order: SnapshotOrder) -> Vec<Move> {
+        let Some(snapshot) = self.taken.iter_mut().find(|it| it.mark.order == order) else {
+            return Vec::new();
+        };
+        let empty = Arc::new(Snapshot { volumes: BTreeMap::new(), ..**snapshot });
+        let gone = std::mem::replace(snapshot, empty);
         let unpin = |&volume| Move {
             volume,
             from: gone.mark.id.image_of(volume),
             to: self.link_at(volume, gone.index).image,
         };
         gone.volumes.keys().map(unpin).collect()
+    }
+
+    pub(super) fn released(&self) -> impl Iterator<Item = SnapshotMark> {
+        self.taken.iter().filter(|it| it.volumes.is_empty()).map(|it| it.mark)
+    }
+
+    /// Whether `later` has made every move that we have.
+    pub(crate) fn lead_to(&self, later: &Snapshots) -> bool {
+        self.version <= later.version && !self.released().any(|it| later.has_images_of(it.order))
     }
 
     /// Takes a volume out of every snapshot, and returns the images that it had there.
@@ -214,6 +239,17 @@ mod tests {
         assert_eq!(moves(&[1, 2], &[1, 2]), []);
         assert_eq!(moves(&[1, 2, 3], &[2, 4]), [(1, 2), (3, 0), (0, 4)]);
         assert_eq!(moves(&[2], &[1, 2]), [(2, 0), (0, 1), (0, 2)]);
+    }
+
+    #[test]
+    fn a_released_snapshot_is_deleted_like_any_other_and_cannot_come_back() {
+        let (mut early, mut late) = (table(&[1, 2]), table(&[1, 2]));
+        let moves = early.release(SnapshotOrder(1));
+        assert!(late.lead_to(&early) && !early.lead_to(&late));
+        assert_eq!(late.delete(Index(3), SnapshotOrder(1)), moves);
+        assert!(early.lead_to(&late));
+        assert_eq!(early.delete(Index(3), SnapshotOrder(1)), []);
+        assert_eq!(early, late);
     }
 
     #[test]

@@ -514,49 +514,51 @@ impl DurableReplica {
         }
     }
 
+    pub(super) fn note_applied(&mut self, applied: Applied, changes: &mut Vec<Change>) {
+        DirtyLog::note_applied_in_all(&mut self.dirty_logs, &applied, &self.log);
+        self.at_risk.note_applied(&applied);
+        match applied {
+            Applied::Write(..) | Applied::Grown(..) => {
+                for (volume, piece) in applied.pieces() {
+                    self.lacking.note_written(volume, piece.extent(), self.log.snapshots());
+                    if let Some(staging) = &mut self.staging {
+                        staging.unchanged.remove(volume, piece.extent());
+                    }
+                    changes.push(Change::Write { volume: self.image(volume), piece });
+                }
+            }
+            Applied::Moved(moves) => {
+                for it @ Move { volume, from, to } in moves {
+                    self.lacking.move_layer(it);
+                    changes.push(match from == volume {
+                        true => Change::Pin { volume: self.image(volume), snapshot: to },
+                        false => Change::Unpin { snapshot: self.image(from) },
+                    });
+                }
+            }
+            Applied::Deleted(volume, images) => {
+                self.lacking.retain_volumes(|it| it != volume && !images.contains(&it));
+                changes.extend(images.iter().map(|it| Change::Unpin { snapshot: self.image(*it) }));
+                changes.push(Change::DropVolume { volume: self.image(volume) })
+            }
+            Applied::Refused(why) => self.verdicts.push((self.log.committed().index, Err(why))),
+            Applied::Described(it) => {
+                self.verdicts.push((self.log.committed().index, Ok(Some(it))))
+            }
+            // The pass finds again whatever the copy lacks.
+            Applied::Rescrub(node) if node == self.placement.node => {
+                (self.rescrub, self.lacking) = (Rescrub::Running, Lacking::default())
+            }
+            Applied::Repeat(..) | Applied::Created(_) | Applied::Rescrub(_) => {}
+        }
+    }
+
     pub(super) fn commit(&mut self, index: Index, changes: &mut Vec<Change>) {
         self.verdicts.clear();
         let passes = self.log.scrub().passes;
         while self.log.committed().index < index {
             let Some(applied) = self.log.apply_next() else { continue };
-            DirtyLog::note_applied_in_all(&mut self.dirty_logs, &applied, &self.log);
-            self.at_risk.note_applied(&applied);
-            match applied {
-                Applied::Write(..) | Applied::Grown(..) => {
-                    for (volume, piece) in applied.pieces() {
-                        self.lacking.note_written(volume, piece.extent(), self.log.snapshots());
-                        if let Some(staging) = &mut self.staging {
-                            staging.unchanged.remove(volume, piece.extent());
-                        }
-                        changes.push(Change::Write { volume: self.image(volume), piece });
-                    }
-                }
-                Applied::Moved(moves) => {
-                    for it @ Move { volume, from, to } in moves {
-                        self.lacking.move_layer(it);
-                        changes.push(match from == volume {
-                            true => Change::Pin { volume: self.image(volume), snapshot: to },
-                            false => Change::Unpin { snapshot: self.image(from) },
-                        });
-                    }
-                }
-                Applied::Deleted(volume, images) => {
-                    self.lacking.retain_volumes(|it| it != volume && !images.contains(&it));
-                    changes.extend(
-                        images.iter().map(|it| Change::Unpin { snapshot: self.image(*it) }),
-                    );
-                    changes.push(Change::DropVolume { volume: self.image(volume) })
-                }
-                Applied::Refused(why) => self.verdicts.push((self.log.committed().index, Err(why))),
-                Applied::Described(it) => {
-                    self.verdicts.push((self.log.committed().index, Ok(Some(it))))
-                }
-                // The pass finds again whatever the copy lacks.
-                Applied::Rescrub(node) if node == self.placement.node => {
-                    (self.rescrub, self.lacking) = (Rescrub::Running, Lacking::default())
-                }
-                Applied::Repeat(..) | Applied::Created(_) | Applied::Rescrub(_) => {}
-            }
+            self.note_applied(applied, changes);
         }
         if self.rescrub == Rescrub::Running && !self.log.scrub().after_damage {
             let again = std::mem::take(&mut self.rescrub_again);

@@ -53,9 +53,12 @@ fn snapshots_are_instants_and_survive_every_fault() {
     ] {
         let summary = sweep(0..SEEDS / 10, Options { snapshots: true, lanes, ..only(family) }, 20);
         assert_eq!(summary.failed(), 0, "{family:?}: {summary}");
-        for state in
-            ["snapshot Taken", "record Step.Staging.Follow", "record Step.DirtyLog.CompareLevel"]
-        {
+        for state in [
+            "snapshot Taken",
+            "record Step.Staging.Follow",
+            "record Step.Staging.Release",
+            "record Step.DirtyLog.CompareLevel",
+        ] {
             assert!(summary.reach.seeds(state) > 0, "no seed reached {state}\n{}", summary.reach);
         }
     }

@@ -85,6 +85,22 @@ fn an_update_that_dies_midway_goes_on_with_the_same_instant() {
 }
 
 #[test]
+fn an_interrupted_point_is_begun_again_if_a_volume_has_been_replaced() {
+    let lab = Lab::with_volume("1MiB");
+    lab.admin("volume create w --group g --size 4MiB").succeeds();
+    lab.fill("a", "v", 0, MIB);
+    lab.fill("a", "w", 0, 4 * MIB);
+    let limited =
+        format!("--core=0 --fsize={} {TWINSITE} --lab lab {}", 2 * MIB, update_command(&lab));
+    assert!(!lab.run("prlimit", &limited).output().unwrap().status.success());
+    lab.admin("volume delete w --force").succeeds();
+    lab.admin("volume create w --group g --size 4MiB").succeeds();
+    assert_eq!(update(&lab)["resumed"], false);
+    expect_same(&lab, "1/v", "v");
+    expect_same(&lab, "1/w", "w");
+}
+
+#[test]
 fn a_volume_is_copied_whole_if_its_base_is_gone_or_was_another_volume() {
     let lab = Lab::with_volume("1MiB");
     lab.admin("volume create huge --group g --size 9TiB").succeeds();

@@ -199,6 +199,28 @@ fn a_promotion_keeps_the_snapshots_from_before_the_split_and_lists_the_others() 
     assert!(lab.try_connect("a", "v@late").is_err());
 }
 
+#[test]
+fn deleting_a_snapshot_makes_room_for_a_resync_on_a_copy_that_is_out() {
+    let lab = Lab::with_volume("24MiB");
+    lab.control("disk-fault b-node-0 small").succeeds();
+    let mut image = rewrite(&lab, &vec![0; 24 << 20], 1, 0, 24 * MIB);
+    take(&lab, "old");
+    let kept = rewrite(&lab, &image, 2, MIB, 23 * MIB);
+    take(&lab, "kept");
+    image = rewrite(&lab, &kept, 3, 2 * MIB, 22 * MIB);
+    lab.split(&[("g", "a")]);
+    image = rewrite(&lab, &image, 4, MIB / 2, 23 * MIB);
+    lab.control("heal").succeeds();
+    lab.expect_status_says(&["b-node-0 is short of space to catch up"]);
+
+    lab.admin("snapshot delete old --group g").succeeds();
+    lab.wait_in_sync();
+    lab.control("kill a-node-0").succeeds();
+    lab.wait_alone_at("g", "b");
+    lab.expect_contents("b", "v@kept", &kept);
+    lab.expect_contents("b", "v", &image);
+}
+
 /// b-node-0 has a disk of 256 MiB, of which about 90 are free for data.
 #[test]
 fn the_oldest_snapshot_gives_way_when_a_node_runs_out_of_space() {

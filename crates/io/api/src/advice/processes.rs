@@ -45,8 +45,9 @@ pub(super) fn full_nodes(status: &Status) -> impl Iterator<Item = Advice> {
 pub(super) fn filling_nodes(status: &Status) -> Option<Advice> {
     let names = some_of(status.filling_nodes.iter().map(String::as_str));
     let text = format!(
-        "Make room on {names} before writes or a resync fail there: trim or delete volumes, enlarge \
-         the disk, or add nodes and `twinsite rebalance`. `twinsite capacity` shows what uses it."
+        "Make room on {names} before writes or a resync fail there: trim or delete volumes, delete \
+         snapshots, enlarge the disk, or add nodes and `twinsite rebalance`. `twinsite capacity` \
+         shows what uses it."
     );
     (!names.is_empty()).then(|| Advice::non_urgent("A node is running out of space", text))
 }

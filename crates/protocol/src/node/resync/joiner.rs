@@ -226,6 +226,9 @@ impl Joiner {
             self.handle_message(cx, source, attempt, begin);
         }
         if let Some(current) = &mut self.current {
+            while let Some(order) = cx.durable.snapshot_to_release() {
+                cx.record_and_wait(Step::Staging(StagingStep::Release(order)));
+            }
             current.stage_chunks(cx);
         }
         match cx.durable.staging.as_ref().is_some_and(Staging::is_abandoned) {
@@ -506,7 +509,7 @@ impl CurrentAttempt {
             (None, Some(Basis::Log(timeline, position))) => {
                 let related = durable.acceptor.image != Image::Blank
                     && timeline == durable.timeline
-                    && durable.log.snapshots().version() <= snapshots.version();
+                    && durable.log.snapshots().lead_to(snapshots);
                 (related && durable.log.contains(position)).then(|| start(position.index))?
             }
             (None, None) => return None,

@@ -4,6 +4,8 @@
 //! for the **shared** ones, which it has already. At the admission they go on top of its old image,
 //! and its other snapshots are deleted. Each attempt begins by telling the joiner the source's
 //! snapshots, and the joiner moves its staged layers just as the source has moved its dirty blocks.
+//!
+//! A snapshot that the operator has deleted is **released** sooner, since the resync may need its room.
 
 use std::collections::BTreeSet;
 
@@ -36,7 +38,7 @@ impl StagedSnapshots {
 
     /// No move can be undone, so a source that has yet to commit one cannot go on with these layers.
     pub(super) fn can_follow(&self, own: &Snapshots, source: &Snapshots) -> bool {
-        self.base == own.version() && self.followed.version() <= source.version()
+        self.base == own.version() && self.followed.lead_to(source)
     }
 
     pub(super) fn follow(

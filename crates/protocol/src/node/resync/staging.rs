@@ -29,6 +29,7 @@ use crate::types::ids::{GroupId, NodeId, VolumeId};
 use crate::types::position::Index;
 use crate::types::resync::{Attempt, ChunkId, ResumePoint, StagingId};
 use crate::types::scrub::Rescrub;
+use crate::types::snapshot::SnapshotOrder;
 use crate::types::store::{Change, ImageId};
 use crate::types::validate::{Validate, Validity, in_range, require};
 
@@ -49,6 +50,8 @@ pub enum StagingStep {
     Discard,
     /// Moves the staged layers to match the source's snapshots, which invalidates any seal.
     Follow(Snapshots),
+    /// Frees a snapshot of the old image that has been deleted.
+    Release(SnapshotOrder),
 }
 
 /// How many attempts' resume points a layer remembers. A source with an older resume point must
@@ -148,7 +151,7 @@ impl DurableReplica {
             StagingStep::MapPart(part) => part.validate()?,
             StagingStep::Follow(snapshots) => snapshots.validate()?,
             StagingStep::Seal(_, state) => state.validate()?,
-            StagingStep::Delete(_) | StagingStep::Discard => {}
+            StagingStep::Delete(_) | StagingStep::Discard | StagingStep::Release(_) => {}
         }
         require(self.staging.is_some(), "staging has not begun")
     }
@@ -162,6 +165,10 @@ impl DurableReplica {
                 self.begin_layer(Some(*id), *committed, changes)
             }
             (StagingStep::Discard, _) => self.discard_staged(changes),
+            (StagingStep::Release(order), _) => {
+                let applied = self.log.release_snapshot(*order);
+                self.note_applied(applied, changes);
+            }
             (StagingStep::Chunk { source, at, volume, pieces }, Some(staging)) => {
                 staging.advance_to(*at);
                 staging.fed_by = Some(*source);
@@ -239,6 +246,14 @@ impl DurableReplica {
         self.staging.as_ref().filter(|it| {
             it.can_resume(source, id, staged)
                 && it.snapshots.can_follow(self.log.snapshots(), snapshots)
+        })
+    }
+
+    /// A snapshot that the layout deletes, and the source has no longer. A step would withdraw a seal.
+    pub(super) fn snapshot_to_release(&self) -> Option<SnapshotOrder> {
+        let staging = self.staging.as_ref().filter(|_| self.acceptor.seal.is_none())?;
+        self.layout.snapshots.deleted.iter().copied().find(|&order| {
+            self.log.snapshots().has_images_of(order) && !staging.snapshots.followed.has(order)
         })
     }
 

@@ -46,6 +46,7 @@ use super::shared::Cx;
 use crate::log::{Entry, Quorum, Tail};
 use crate::mutants::{self, Mutant};
 use crate::types::class::Class;
+use crate::types::extent::Content;
 use crate::types::extent_set::ExtentSet;
 use crate::types::ids::{Lsn, NodeId, Peer, VolumeId};
 use crate::types::position::{Index, Position, View};
@@ -441,9 +442,13 @@ impl OpenView {
         written: &ExtentSet,
     ) {
         match (query, answer) {
-            (ViewQuery::Fetch(node, id, volume), Answer::Read(pieces)) => {
+            (ViewQuery::Fetch(node, id, volume), Answer::Read(mut pieces)) => {
                 self.reads.fetches -= 1;
                 self.note_damage(cx, volume, &pieces, written);
+                // The store reads zeros there, which would spoil a member that still has the image.
+                if cx.durable.log.has_released(volume) {
+                    pieces.iter_mut().for_each(|it| it.content = Content::Lost(it.extent().len));
+                }
                 self.send(cx, node, ViewMessage::Fetched(id, pieces));
             }
             (ViewQuery::Compare(index, volume, from), Answer::Digest(digests)) => {

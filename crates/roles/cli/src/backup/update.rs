@@ -10,6 +10,7 @@ use indicatif::ProgressBar;
 use serde::Serialize;
 use twinsite_api::Name;
 use twinsite_api::admin::{Client, SnapshotState, VolumeView};
+use twinsite_api::words::NOT_IN_SNAPSHOT;
 use twinsite_extents::{create_private_folder, sync_folder};
 use twinsite_nbd_client::{Export, Gateway};
 
@@ -44,6 +45,9 @@ pub(super) fn run(
         snapshots.iter().any(|it| it.name == point.snapshot && it.state == SnapshotState::Ready)
             && point.volumes.keys().all(|name| volumes.iter().any(|it| it.name == *name))
             && point.volumes.values().any(|image| image.extent.end > 0)
+            && !point.volumes.iter().any(|(name, image)| {
+                !image.is_finished && is_replaced(gateway, name, &point.snapshot)
+            })
     };
     let resumed = folder.unfinished.as_ref().is_some_and(can_go_on);
     if !resumed {
@@ -78,6 +82,12 @@ pub(super) fn run(
     delete_obsolete(client, &mut folder)
         .context("the point is complete, but the last one's snapshot is left")?;
     folder.save().map(|()| updated)
+}
+
+/// Whether the name has passed to a volume that the snapshot lacks.
+fn is_replaced(gateway: &Gateway, volume: &Name, snapshot: &Name) -> bool {
+    let opened = gateway.open(&format!("{volume}@{snapshot}"));
+    opened.is_err_and(|error| error.root_cause().to_string().contains(NOT_IN_SNAPSHOT))
 }
 
 fn lock(path: &Path, group: &Name) -> Result<(Folder, File)> {

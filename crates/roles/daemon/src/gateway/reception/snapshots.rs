@@ -1,5 +1,6 @@
 //! Opens the read-only export `VOLUME@SNAPSHOT`, for whoever may use the volume.
 
+use twinsite_api::words::NOT_IN_SNAPSHOT;
 use twinsite_nbd::{Bitmap, Caller, Export, Refusal};
 use twinsite_protocol::gateway::Identity;
 use twinsite_protocol::types::outcome::Failure;
@@ -10,8 +11,6 @@ use crate::gateway::backend::{Berth, Target};
 
 const NO_SUCH_SNAPSHOT: &str =
     "the volume's group has no such snapshot; `twinsite snapshot list` shows those that it has";
-const NOT_IN_SNAPSHOT: &str = "the volume is newer than the snapshot, or the snapshot has been \
-    deleted or given up; see `twinsite snapshot list`";
 pub(super) const NO_CLAIM: &str = "a snapshot is read-only, so it needs no grant";
 
 /// The names of a volume and of a snapshot.
