@@ -200,6 +200,29 @@ fn a_promotion_keeps_the_snapshots_from_before_the_split_and_lists_the_others() 
 }
 
 #[test]
+fn no_snapshot_leaves_out_a_volume_that_the_catalog_has_forgotten() {
+    let lab = Lab::up("--nodes-per-site 2 --catalog embedded");
+    lab.admin("group create g --prefer a --shards 2").succeeds();
+    lab.admin("volume create v --group g --size 1MiB").succeeds();
+    lab.admin("catalog backup old").succeeds();
+    lab.admin("volume create w --group g --size 1MiB").succeeds();
+    let image = lab.fill("a", "w", 0, MIB);
+    for verb in ["kill", "wipe", "start"] {
+        lab.control(&format!("{verb} manager-0")).succeeds();
+    }
+    eventually("the catalog is restored", || {
+        lab.admin("catalog restore old").output().unwrap().status.success()
+    });
+    lab.wait_in_sync();
+    lab.admin("snapshot create s --group g").fails_saying("catalog adopt");
+    eventually("the volume is adopted", || {
+        lab.admin("catalog adopt").output().unwrap().status.success()
+    });
+    take(&lab, "s");
+    lab.expect_contents("b", "w@s", &image);
+}
+
+#[test]
 fn deleting_a_snapshot_makes_room_for_a_resync_on_a_copy_that_is_out() {
     let lab = Lab::with_volume("24MiB");
     lab.control("disk-fault b-node-0 small").succeeds();

@@ -15,7 +15,7 @@ use crate::catalog::{Edit, Group, Phase, Snapshot};
 use crate::clock;
 use crate::error::Error;
 use crate::manager::Manager;
-use crate::rules::{revisions, snapshots};
+use crate::rules::{revisions, snapshots, unlisted};
 use crate::state::State;
 
 /// Once one shard has taken a snapshot, the others have this long to report it. One whose hold has run
@@ -90,6 +90,9 @@ fn order(state: &State, group: &Name, name: Name) -> Planned<(GroupId, SnapshotO
     // The layout tells the shards which of them take part, and it leaves such volumes out.
     if group.volumes.iter().any(|volume| volume.unconfirmed) {
         return Err(Error::MembersUnheard(group.name));
+    }
+    if !unlisted::volumes(state, &group).is_empty() {
+        return Err(Error::UnlistedVolumes(group.name));
     }
     let (id, order) = (group.id, SnapshotOrder(rand::random()));
     let shards = group.layout().volumes.iter().map(|volume| volume.shard).collect();
