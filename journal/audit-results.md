@@ -73,6 +73,12 @@ The machine had 32 cores and was often overloaded with other work, and the labs'
 | `470afde` | `exclusive_reply_never_arrives`, which is new | 9404 | 3,370 | 1 | **D5** |
 | `470afde` | `cuts_under_long_trims*`, as they are now | 9405 | 61,050 | Both | **D8**, D32 |
 | `c417783` | 30 runs of those ten | 9402 to 9406 | 439,366 | None | |
+| `ef86b67` | All 345, five of them from the real 0.3 | 8401 | 10,161,876 | 6, and one not staged | B7, B11, D13, D17, D23, D32 |
+| `ef86b67` | `strangers_are_refused`, repaired | 8401 | 23,343 | None | |
+| `ef86b67` | Ten new ones, for snapshots and planned work | 8401 | 333,358 | 1, a draft | D31, D52 |
+| `ef86b67` | That one as it is now, and `former_survivor_unreadable*` | 8401 | 127,195 | None | |
+| `ef86b67` | `snapshots_*`, `rolling_upgrade_*` and `former_survivor_unreadable` | 8402, 8403 | 878,636 | None | |
+| `e4e41a3` | The ten new ones, and 20 of upgrades, overload, fencing and credentials | 8404 | 973,571 | 1 | B11 |
 
 The twelve that failed at first were all known: `copy_lacks_blocks`, `survivor_short_rollback`, `survivor_last_batch_rot`, `survivor_and_witness_old_disks`,
 `survivor_old_witness_empty_disk`, `standby_out_of_touch_old_disk`, `ex_survivor_meets_old_witness`, `crossed_shards_cut`, `crossed_shards_one_after_other`,
@@ -198,6 +204,14 @@ The ten newest scenarios stage the requests and faults behind bugs that were fix
 
 Twelve runs of drafts of `cuts_under_long_trims*` passed on `470afde`. The bug showed only once the hosts asked for structured replies, as `nbdcopy` does. A draft of `exclusive_reply_never_arrives` objected on both commits to the wait
 for the reply that it had itself cut off. Its host now gives that write up. Of those drafts, only the runs with seed 9402 of the first are in the table.
+
+With seed 8401, on a dev build, six failed, each only in the check that is expected to object: `overload_deep` (up to 15.4 s, and again with seed 8404), `two_copies_site_returns_alone`, `life_disks_two_shards`,
+`crossed_shards_cut`, `crossed_shards_empty_disks` and `crossed_shards_one_after_other`.
+- `strangers_are_refused` could not be staged, because it had no name to put in the route of a snapshot. It now has one.
+- The draft of `rolling_upgrade_calm` expected `upgrade finalize` to be refused before any process had been upgraded. The command then changes nothing, names the old version and exits with 0.
+  The scenario now expects that, a refusal at every later step, and the old version in force after each.
+- `former_survivor_unreadable` could pass although no read had met its unreadable stretch. That now counts as not staged. With seed 8401, 3,557 reads met it.
+- The volatile scenarios record how many unsynced bytes they undid, and do not demand any. The three new ones undid 33 to 67 MB each.
 
 The 37 reproductions of the defects of 0.2 were also run on `6d1d918`, and 34 found their defect absent. Four of those speak an old format and would pass for that reason, so they were ported, and passed again.
 The three that fail are known: a site that [returns alone](bugs/L11-sites-disagree-after-a-rollback.md), a resync of 23 MB/s when each read takes 100 us, and the [first save of a dirty map](bugs/H14-long-cut-swells-survivor.md), which passes with the witness nearby.
