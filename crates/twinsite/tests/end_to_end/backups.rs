@@ -1,6 +1,7 @@
 //! A backup copies only what has changed, standard tools read it, and a damaged one restores nothing.
 
 use std::fs;
+use std::io::Write;
 use std::os::unix::fs::FileExt;
 
 use serde_json::{Value, json};
@@ -151,4 +152,23 @@ fn damage_and_mistakes_are_explained_and_change_nothing() {
     let index = fs::read_to_string(lab.path("kept/backup.json")).unwrap();
     fs::write(lab.path("kept/backup.json"), index.replace("true", "false")).unwrap();
     backup("update kept --group g").fails_saying("it is damaged");
+}
+
+#[test]
+fn a_point_has_a_volume_that_was_created_just_before_its_snapshot() {
+    let lab = Lab::with_volume("1MiB");
+    update(&lab);
+    // The command has listed the volumes by the time that it opens this pipe.
+    let index = lab.path("kept/backup.json");
+    let contents = fs::read(&index).unwrap();
+    fs::remove_file(&index).unwrap();
+    lab.run("mkfifo", "kept/backup.json").succeeds();
+    let mut updating = lab.admin(&update_command(&lab)).spawn().unwrap();
+    let mut pipe = fs::File::create(&index).unwrap();
+    lab.admin("volume create w --group g --size 1MiB").succeeds();
+    lab.fill("a", "w", 0, MIB);
+    pipe.write_all(&contents).unwrap();
+    drop(pipe);
+    assert!(updating.wait().unwrap().success());
+    expect_same(&lab, "2/w", "w");
 }

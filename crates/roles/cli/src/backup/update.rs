@@ -45,13 +45,14 @@ pub(super) fn run(
         snapshots.iter().any(|it| it.name == point.snapshot && it.state == SnapshotState::Ready)
             && point.volumes.keys().all(|name| volumes.iter().any(|it| it.name == *name))
             && point.volumes.values().any(|image| image.extent.end > 0)
-            && !point.volumes.iter().any(|(name, image)| {
-                !image.is_finished && is_replaced(gateway, name, &point.snapshot)
-            })
+            && !point
+                .volumes
+                .iter()
+                .any(|(name, image)| !image.is_finished && is_newer(gateway, name, &point.snapshot))
     };
     let resumed = folder.unfinished.as_ref().is_some_and(can_go_on);
     if !resumed {
-        begin(client, &mut folder, &volumes)?;
+        begin(client, gateway, &mut folder, &volumes)?;
     }
     let point = folder.unfinished.clone().expect("it has been begun");
     bar.set_length(point.volumes.values().map(|image| image.extent.size_bytes).sum());
@@ -84,8 +85,8 @@ pub(super) fn run(
     folder.save().map(|()| updated)
 }
 
-/// Whether the name has passed to a volume that the snapshot lacks.
-fn is_replaced(gateway: &Gateway, volume: &Name, snapshot: &Name) -> bool {
+/// Whether the volume that has this name now was created after the snapshot.
+fn is_newer(gateway: &Gateway, volume: &Name, snapshot: &Name) -> bool {
     let opened = gateway.open(&format!("{volume}@{snapshot}"));
     opened.is_err_and(|error| error.root_cause().to_string().contains(NOT_IN_SNAPSHOT))
 }
@@ -108,7 +109,12 @@ fn lock(path: &Path, group: &Name) -> Result<(Folder, File)> {
     Ok((folder, lock))
 }
 
-fn begin(client: &Client, folder: &mut Folder, volumes: &[VolumeView]) -> Result<()> {
+fn begin(
+    client: &Client,
+    gateway: &Gateway,
+    folder: &mut Folder,
+    volumes: &[VolumeView],
+) -> Result<()> {
     let image = |volume: &VolumeView| {
         let (access, extent) = (volume.access, Extent::empty(volume.size_bytes));
         (volume.name.clone(), Image { access, is_increment: false, is_finished: false, extent })
@@ -127,7 +133,16 @@ fn begin(client: &Client, folder: &mut Folder, volumes: &[VolumeView]) -> Result
         fs::remove_dir_all(&images)?;
     }
     create_private_folder(&images).and_then(|()| sync_folder(&folder.path))?;
-    Ok(client.create_snapshot(&folder.group, snapshot).map(drop)?)
+    client.create_snapshot(&folder.group, snapshot.clone())?;
+    let point = folder.unfinished.as_mut().expect("it has just been begun");
+    // A volume may have been created since they were listed.
+    for volume in client.volumes(Some(&folder.group))? {
+        if !point.volumes.contains_key(&volume.name) && !is_newer(gateway, &volume.name, &snapshot)
+        {
+            point.volumes.extend([image(&volume)]);
+        }
+    }
+    Ok(())
 }
 
 fn delete_obsolete(client: &Client, folder: &mut Folder) -> Result<()> {
