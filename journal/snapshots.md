@@ -27,6 +27,7 @@ The place is kept as a **level**, the index of the layer's parent, which no move
 
 **Scrub.** Each member reads only its own blocks of a layer, so a shared block is read once and repaired in the layer that owns it. Members' layers may differ harmlessly after a resync or
 a repair. Where their lists differ, one step reads the whole image. It misses only a trim that one member has and another lacks.
+A repair in one layer also mends the images above it, and at first a resync did not send those again: a joiner was admitted with lost sectors that its source could read (`decay` with `--snapshots`, seed 970002712 of `f1238eb9`).
 
 ## One instant
 | Option | Why not |

@@ -20,7 +20,7 @@ use super::blocks::{BlockKind, DirtyBlocks};
 use crate::log::snapshots::Snapshots;
 use crate::log::{Applied, Log};
 use crate::mutants::{self, Mutant};
-use crate::types::extent::{BLOCK, Extent, Piece};
+use crate::types::extent::{BLOCK, Content, Extent, Piece};
 use crate::types::ids::{NodeId, VolumeId};
 use crate::types::position::Index;
 use crate::types::resync::{Basis, ChunkId, ResumePoint, StagingId};
@@ -267,13 +267,25 @@ impl DirtyLog {
         })
     }
 
-    /// Marks repaired sectors dirty if the joiner may have been sent them as lost.
-    pub(crate) fn note_repaired(&mut self, volume: VolumeId, pieces: &[Piece]) {
-        for piece in pieces {
-            let extent = piece.extent();
-            if self.bad_sectors.was_sent(volume, extent) || self.is_in_flight(volume, extent) {
-                self.dirty.note_written(volume, piece);
-                self.bad_sectors.note_written(volume, extent);
+    /// Marks repaired sectors dirty if the joiner may have been sent them as lost. So it does in the later
+    /// images of the chain, which may share them. Those are read again, since they may also have their own.
+    pub(crate) fn note_repaired(
+        &mut self,
+        repaired: VolumeId,
+        pieces: &[Piece],
+        snapshots: &Snapshots,
+    ) {
+        let chain = snapshots.chain(snapshots.volume_of(repaired)).map(|link| link.image);
+        for image in chain.skip_while(|it| *it != repaired) {
+            for piece in pieces {
+                let extent = piece.extent();
+                if self.bad_sectors.was_sent(image, extent) || self.is_in_flight(image, extent) {
+                    let unknown =
+                        Piece { offset: extent.offset, content: Content::Lost(extent.len) };
+                    self.dirty
+                        .note_written(image, if image == repaired { piece } else { &unknown });
+                    self.bad_sectors.note_written(image, extent);
+                }
             }
         }
     }

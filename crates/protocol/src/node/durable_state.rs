@@ -430,9 +430,9 @@ impl DurableReplica {
             Step::FellShort => self.damage = self.damage.max(LogDamage::BeforeAcceptance),
             Step::Vouched => self.damage = LogDamage::None,
             Step::Repair(volume, pieces) => {
-                self.dirty_logs
-                    .values_mut()
-                    .for_each(|dirty_log| dirty_log.note_repaired(*volume, pieces));
+                self.dirty_logs.values_mut().for_each(|dirty_log| {
+                    dirty_log.note_repaired(*volume, pieces, self.log.snapshots())
+                });
                 pieces.iter().for_each(|it| self.lacking.note_readable(*volume, it.extent()));
                 let write = |piece| Change::Write { volume: self.image(*volume), piece };
                 changes.extend(pieces.iter().cloned().map(Summed::from).map(write));

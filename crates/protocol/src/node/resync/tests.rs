@@ -16,6 +16,7 @@ use crate::types::layout::{Layout, Placement, Resume, WhenStale};
 use crate::types::position::Index;
 use crate::types::resync::{Attempt, Basis, ChunkId, ResumePoint, StagingId};
 use crate::types::scrub::LostSectors;
+use crate::types::snapshot::{SnapshotId, SnapshotMark, SnapshotOrder};
 use crate::types::store::Answer;
 use crate::types::time::Instant;
 use crate::types::validate::Validate;
@@ -309,6 +310,21 @@ fn a_repair_dirties_only_what_the_joiner_was_sent_as_lost() {
         ));
         cx.record(repair());
         assert_eq!(cx.durable.dirty_logs[&OTHER].remaining_bytes(), BLOCK);
+    });
+}
+
+#[test]
+fn a_snapshots_repair_dirties_the_later_images_that_were_sent_its_sectors_as_lost() {
+    as_survivor(|cx, _| {
+        let mark = SnapshotMark { order: SnapshotOrder(1), id: SnapshotId(7) };
+        cx.record(Step::Append(Entry::Snapshot(mark)));
+        cx.record(Step::Commit(Index(2)));
+        let sent = DirtyLogStep::SentLost(VOLUME, vec![Extent::of_blocks(0..1)]);
+        cx.record(Step::DirtyLog(OTHER, sent));
+        let zeros = Piece { offset: 0, content: Content::Zero(BLOCK) };
+        cx.record(Step::Repair(mark.id.image_of(VOLUME), vec![zeros]));
+        let dirty_log = &cx.durable.dirty_logs[&OTHER];
+        assert_eq!((dirty_log.remaining_bytes(), dirty_log.bad_sectors.is_empty()), (BLOCK, true));
     });
 }
 
