@@ -26,3 +26,53 @@ Latencies are p50/p99/p99.9 in ms, with the floor's in brackets. The last figure
 ## Owed
 A review of the TLS records that are opened in place found that a few bytes from a stranger aborted the process, which is fixed. It also found that the whole turn was not shown to be faster for them.
 A [comparison on one machine](records-in-place.md) has since shown a gain.
+
+## The second series
+Release builds with default settings, on 32 cores of an AMD EPYC without AVX-512. Each case had a fresh lab, 1 s of warm-up and `--read-back 2000`. Each of the three builds had a fresh machine, on which 27 to 35 GiB had been touched and freed.
+The notation is as above. "Late" is the generator's p99. No run that gave a result had an error or a wrong answer.
+
+### `a19671e0`, with the seeds 301 to 303
+| Case | First | Second | Third |
+|---|---|---|---|
+| `peak`, 100,000, 6 s | 1.94/2.54/3.69 [1.62/3.46/5.89]; 0.5, 0 | 3.95/17.0/41.9 [1.56/1.95/2.50]; 0, 3.8 | 1.90/2.44/3.40 [1.54/1.91/2.66]; 0, 0 |
+| 150,000 | 2.50/9.37/18.5 [1.57/1.95/2.58]; 0, 1.2 | 2.10/6.81/20.0 [3.26/17.6/31.3]; 4.9, 0.2 | 4.44/16.8/23.1 [1.58/2.37/3.49]; 0.1, 3.5 |
+| 200,000 | 10.8/2477/2833 [1.68/4.61/6.98]; 1.1, 4.6 | 2.40/3.94/6.06 [1.64/4.77/11.7]; 0.8, 0 | 11.9/4060/4475 [1.60/4.04/6.57]; 0.4, 3.6 |
+| Carried there | 182,265 | All | 182,810 |
+| µs a write at those three rates | 172, 113, 81 | 137, 117, 91 | 170, 102, 86 |
+| Late | 0.07, 0.67, 9.45 | 5.32, 0.06, 0.08 | 0.05, 1.99, 3.34 |
+| 400,000, 4 s | 261,775 at 66.3 µs; 0.9 | 292,822 at 61.2 µs; 0 | 252,078 at 68.5 µs; 0.6 |
+| `survivor`, 100,000, 1,000 volumes, 3 s | 11.0/12.6/15.6; 0 | 10.9/12.5/14.8; 0 | 11.0/12.3/14.1; 0 |
+
+### `f1238eb9`, with the seeds 201 to 203, for 4 s
+| Case | First | Second | Third |
+|---|---|---|---|
+| `database`, 0.25: journals | 3.39/9.90/13.6 [1.81/4.34/5.92]; 1.6, 3.2 | 3.35/11.5/17.4 [2.99/9.02/12.1]; 5.8, 3.2 | 3.75/10.1/14.0 [1.67/2.63/4.47]; 0.2, 3.9 |
+| Other writes | 3.45/10.2/14.8 [1.83/4.34/5.72] | 3.47/11.7/17.3 [2.97/9.31/13.4] | 3.93/10.8/15.6 [1.68/2.50/3.50] |
+| `mixed`, 0.25: journals | 2.55/7.49/10.1 [2.06/17.6/19.4]; 0.2, 0.4 | 2.51/6.31/23.7 [2.08/17.6/19.1]; 0.1, 0 | 2.53/6.25/8.26 [2.85/18.8/21.1]; 2.0, 0.2 |
+| Other writes | 2.67/9.79/182 [2.13/20.2/111] | 2.63/12.0/505 [2.15/22.1/466] | 2.66/8.86/287 [2.94/21.0/238] |
+| TCP, 150,000 | 2.64/7.74/12.0 [1.73/4.85/7.74]; 1.6, 1.3 | 2.63/9.85/16.4 [1.91/5.89/8.81]; 2.5, 2.1 | 130,716 at 17.1/2961/3391 [5.71/21.4/41.9]; 7.6, 8.3 |
+| Disk with ext4, 75,000 | 14.4/34.1/42.9 [2.48/4.24/6.21]; 0.3, 2.7 | 6.35/11.1/15.5 [2.42/4.48/15.9]; 0.1, 0.1 | 72,455 at 19.8/1089/1296 [6.90/16.9/21.2]; 6.4, 4.0 |
+| Late, in those four cases | 1.93, 0.75, 0.86, 0.77 | 1.83, 0.49, 0.99, 0.11 | 1.91, 0.63, 5.43, 2.09 |
+
+### `e8cc45d6`, with the seeds 101 to 103
+`scripts/bench-overload` takes no seed, so a copy of it passed one to each `peak`. It had 1,000 volumes, and the cores taken are a mean over the whole case. Lists are the p99 of the steady `peak` in each second, in ms.
+
+| Case | First | Second | Third |
+|---|---|---|---|
+| `flood 50000 2048` | 19 34 16 16 59 52 44 34 16 20; 2.7 | 6.9 2.0 2.1 2.8 21 21 20 19 3.1 2.1; 0 | 8.3 2.1 2.1 3.1 20 21 20 20 2.8 2.1; 0 |
+| The flood itself, with p50/p99 | 75,408 at 39/220 | 269,641 at 14.5/26 | 257,206 at 15/29 |
+| `surge 40000 460000` | 9.8 12 8.9 13 4631 5100 4429 3590 2835 2064 1351 510 27 23 23 26 23 13 11 12; 3.7 | 6.3 2.4 2.1 2.1 1686 1871 1376 931 71 5.4 3.1, then 2.1 to 2.4; 0 | 7.4 2.5 2.1 2.1 713 608 300 14 9.5 15 4.4, then 2.1 to 2.6; 0 |
+| The surge itself | 128,245, with 54,643 unsent | 242,660 | 263,139 |
+| `kill 150000 b-node-0` | 646 5704 7013 7751 7818 7248 6442 5604 4698 3808 2953 2055; 1.9 | 23 3.0 3.0 1149 2198 1829 1141 285 15 15 15 15; 0 | 32 3.3 3.9 1149 2416 2231 1829 1158 390 21 16 15; 0 |
+| Its stall, ms | 1,243 | 1,227 | 1,225 |
+| `survivor`, 100,000, 3,000 volumes, 4 s | No result | No result | No result |
+| `survivor`, 250,000 | No result | 223,661 at 25.3/3718/3905; 0 | 223,322 at 20.7/4404/4622; 0 |
+
+A limit of 35 s ended all six runs of `survivor`. Two gave their figures all the same, and at least three were waiting for the groups to be in sync. Whether they would have ended is not known. On 1,000 volumes a whole case takes 20 s.
+A death with two nodes a site, and a surge of five times the limit, were not run.
+
+### What it shows
+- **A flood is hardly held back.** Its 4,096 requests in flight at 265,000 a second make 15 ms, and the other groups' p99 is 20. The simulator's 1.8 to 2.0 times does not hold in a lab. The cause has not been looked for.
+- The three runs of `peak` up to 200,000 with no cores taken from the mirror had a p99 of 2.4 to 3.9 ms. With four taken, 200,000 is over the limit. These runs cannot tell a miss of the product from one of the machine.
+- `database` had over three cores taken in every run, and `mixed`, straight after it, almost none. So the taking may depend on the load, and not only on chance.
+- TCP's median ratio is 1.67 to its own disturbed floor, and 3.3 to a floor of 3 ms.
