@@ -260,6 +260,16 @@ pub enum Mutant {
     ScrubOnlyVolumes,
     /// A snapshot's id is that of its order, so that two tries share it.
     IdFromOrder,
+    /// A shard commits a rollback without the others' votes.
+    RollBackAlone,
+    /// A shard that has prepared a rollback goes on serving.
+    ServeWhilePrepared,
+    /// A rollback ends no token.
+    OutliveRollback,
+    /// A rollback leaves the dirty maps as they are.
+    ResyncMissesRollback,
+    /// So does a clone.
+    ResyncMissesClone,
 }
 
 impl Mutant {
@@ -348,6 +358,11 @@ impl Mutant {
         Mutant::ResyncAcrossSnapshot,
         Mutant::ScrubOnlyVolumes,
         Mutant::IdFromOrder,
+        Mutant::RollBackAlone,
+        Mutant::ServeWhilePrepared,
+        Mutant::OutliveRollback,
+        Mutant::ResyncMissesRollback,
+        Mutant::ResyncMissesClone,
     ];
 }
 

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use twinsite_formats::{Conversion, Upgrade, v0_3};
 use twinsite_protocol::log::fence::Fences;
 use twinsite_protocol::log::history::Runs;
+use twinsite_protocol::log::rollback::Rollbacks;
 use twinsite_protocol::log::snapshots::Snapshots;
 use twinsite_protocol::log::{Entry, LogVersion, Place, format_12 as old};
 use twinsite_protocol::node::StagedSnapshots;
@@ -25,9 +26,11 @@ use crate::store::Pins;
 pub const CONVERSIONS: &[Conversion] = &[
     Conversion::new_field::<Era>("ConfigInner"),
     Conversion::new_field::<Option<(ConfigId, Exposure)>>("DurableReplica"),
+    Conversion::new_field::<bool>("DurableReplica"),
     Conversion::new_field::<Index>("Log"),
     Conversion::new_field::<LogVersion>("Log"),
     Conversion::new_field::<Snapshots>("Log"),
+    Conversion::new_field::<Rollbacks>("Log"),
     Conversion::new_field::<SnapshotOrders>("Layout"),
     Conversion::new_field::<StagedSnapshots>("Staging"),
     Conversion::new_field::<BTreeMap<VolumeId, Index>>("DirtyLog"),

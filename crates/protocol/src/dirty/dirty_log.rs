@@ -128,6 +128,16 @@ impl DirtyLog {
         DirtyLog { basis: Some(basis), ..DirtyLog::default() }
     }
 
+    fn by_comparison(log: &Log) -> DirtyLog {
+        let (snapshots, all) = (log.snapshots(), log.volumes().keys());
+        let tops = all.clone().map(|it| (*it, snapshots.link_at(*it, snapshots.version()).level));
+        DirtyLog {
+            uncompared: Some(all.map(|volume| (*volume, 0)).collect()),
+            levels: tops.filter(|(_, level)| *level > Index(0)).collect(),
+            ..DirtyLog::since(Basis::Store)
+        }
+    }
+
     pub(crate) fn remaining_bytes(&self) -> u64 {
         self.dirty.bytes() + self.in_flight_bytes.iter().sum::<u64>()
     }
@@ -171,6 +181,12 @@ impl DirtyLog {
             Applied::Created(volume) => {
                 _ = self.uncompared.as_mut().map(|it| it.insert(*volume, 0))
             }
+            Applied::Cloned(..) if mutants::active(Mutant::ResyncMissesClone) => {}
+            Applied::Cloned(volume, _) => _ = self.uncompared.get_or_insert_default().insert(*volume, 0),
+            Applied::RolledBack(_) if mutants::active(Mutant::ResyncMissesRollback) => {}
+            // Only the store knows which blocks have changed, and what has been staged of them must not
+            // show through. This ends the attempt too.
+            Applied::RolledBack(_) => *self = DirtyLog::by_comparison(log),
             Applied::Deleted(volume, images) => {
                 for image in images.iter().chain([volume]) {
                     self.dirty.remove_volume(*image);
@@ -294,12 +310,7 @@ impl DirtyLog {
         match step {
             DirtyLogStep::Name(staging) => self.staging = Some(*staging),
             DirtyLogStep::Compare(staging) => {
-                *self = DirtyLog::since(Basis::Store);
-                self.staging = Some(*staging);
-                self.uncompared = Some(log.volumes().keys().map(|volume| (*volume, 0)).collect());
-                let (snapshots, all) = (log.snapshots(), log.volumes().keys());
-                let tops = all.map(|it| (*it, snapshots.link_at(*it, snapshots.version()).level));
-                self.levels = tops.filter(|(_, level)| *level > Index(0)).collect();
+                *self = DirtyLog { staging: Some(*staging), ..DirtyLog::by_comparison(log) }
             }
             DirtyLogStep::Compared { volume, differing, next } => {
                 self.basis = None;

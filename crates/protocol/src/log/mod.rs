@@ -4,6 +4,7 @@
 pub mod fence;
 pub mod format_12;
 pub mod history;
+pub mod rollback;
 pub(crate) mod scrub_order;
 pub mod snapshots;
 mod version;
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::log::fence::{Fences, Now};
 use crate::log::history::{RequestHistories, Verdict};
+use crate::log::rollback::{RollbackStep, Rollbacks};
 use crate::log::snapshots::{Move, Snapshots};
 use crate::mutants::{self, Mutant};
 use crate::types::config::{TailLimit, Timeline};
@@ -75,6 +77,13 @@ pub enum Entry {
         image: VolumeId,
         parent: VolumeId,
         from: u64,
+    },
+    Rollback(RollbackStep),
+    /// Like [`Entry::Resize`], but a new volume begins as a snapshot's image.
+    Clone {
+        volume: VolumeId,
+        origin: VolumeId,
+        size: u64,
     },
 }
 
@@ -138,7 +147,9 @@ impl Entry {
             Entry::Resize { volume, .. }
             | Entry::Delete { volume }
             | Entry::Fence { volume, .. }
+            | Entry::Clone { volume, .. }
             | Entry::Format12(volume, _) => *volume == target,
+            Entry::Rollback(_) => true,
             Entry::Snapshot(_)
             | Entry::DeleteSnapshot(_)
             | Entry::CompareLayer { .. }
@@ -171,6 +182,10 @@ pub(crate) enum Applied {
     Deleted(VolumeId, Vec<VolumeId>),
     /// A snapshot has been taken or deleted.
     Moved(Vec<Move>),
+    /// Each of these volumes has been given the contents of an image.
+    RolledBack(Vec<(VolumeId, VolumeId)>),
+    /// So has this new one.
+    Cloned(VolumeId, VolumeId),
     /// The gateway that sent it is to be given this error.
     Refused(Failure),
     /// Or this description, which names a new grant or path.
@@ -252,6 +267,7 @@ pub struct Log {
     last_void: Index,
     version: LogVersion,
     snapshots: Snapshots,
+    rollbacks: Rollbacks,
 }
 
 impl Log {
@@ -379,6 +395,9 @@ impl Log {
         let volume = if is_volume { volume } else { self.snapshots.volume_of(volume) };
         match self.fences.get(&volume) {
             _ if mutants::active(Mutant::ReadUnchecked) || self.is_deleted(volume) => Ok(()),
+            _ if is_volume && self.rollbacks.closes_volumes() => Err(Failure::Unavailable),
+            // A rollback changes no snapshot, so its readers go on.
+            Some(fences) if !is_volume => fences.check_attachment(now, token),
             Some(fences) => fences.check_access(now, token),
             None => Fences::default().check_access(now, token),
         }
@@ -543,7 +562,7 @@ impl Log {
             Entry::Change(update) => self
                 .apply_change(view, &update)
                 .map_or_else(refused, |it| it.map(Applied::Described)),
-            Entry::Resize { volume, .. } | Entry::Fence { volume, .. }
+            Entry::Resize { volume, .. } | Entry::Clone { volume, .. } | Entry::Fence { volume, .. }
                 if self.is_deleted(volume) =>
             {
                 None
@@ -552,7 +571,10 @@ impl Log {
                 self.fences.entry(volume).or_default().follow(self.tail.base.index, &policy);
                 None
             }
-            Entry::Resize { volume, size } => {
+            Entry::Clone { volume, origin, size } if !self.volumes.contains_key(&volume) => {
+                self.apply_clone(volume, origin, size)
+            }
+            Entry::Resize { volume, size } | Entry::Clone { volume, size, .. } => {
                 let before = self.volumes.get(&volume).copied();
                 self.volumes.insert(volume, size.max(before.unwrap_or(0)));
                 let Some(offset) = before else { return Some(Applied::Created(volume)) };
@@ -570,6 +592,9 @@ impl Log {
             Entry::Snapshot(mark) => {
                 Some(Applied::Moved(self.snapshots.take(self.tail.base.index, mark, &self.volumes)))
             }
+            Entry::Rollback(step) => self.apply_rollback(step),
+            // The sequencer logs it again after the rollback.
+            Entry::DeleteSnapshot(order) if self.rollbacks.need(order) => None,
             Entry::DeleteSnapshot(order) => {
                 Some(Applied::Moved(self.snapshots.delete(self.tail.base.index, order)))
             }
@@ -608,6 +633,9 @@ impl Log {
         let (now, extent) =
             (Now { era: view.era, index: self.tail.base.index }, write.piece.extent());
         let Some(size) = self.volumes.get(&volume) else { return Ok(None) };
+        if self.rollbacks.closes_volumes() {
+            return Err(Failure::Unavailable);
+        }
         let fits = extent.fits(*size);
         let fences = self.fences.entry(volume).or_default();
         let is_seated = fences.check_writer(now, origin.gateway, token)?;
@@ -678,9 +706,11 @@ impl Validate for Log {
             last_void: _,
             snapshots,
             version: _,
+            rollbacks,
         } = self;
         self.version().validate()?;
         snapshots.validate()?;
+        rollbacks.prepared().map_or(Ok(()), Validate::validate)?;
         reservations.validate()?;
         validate::tail_limits(tail_limits)?;
         view.validate().and(tail.validate()).and(scrub.validate())?;

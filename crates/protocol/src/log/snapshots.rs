@@ -4,6 +4,9 @@
 //! An image's **layer** is what has been written since its **parent**, the image before it. Taking or
 //! deleting a snapshot only gives layers to other images, and whatever is recorded by image follows
 //! the same [`Move`]s: the store, the dirty maps, the lost sectors and a joiner's staged layers.
+//!
+//! A rollback or a clone leaves the chains as they are. It counts as a write of whatever may differ, which
+//! the store carries out by sharing blocks.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,7 +22,7 @@ use crate::types::validate::{self, VOLUMES_MAX, Validate, Validity, at_most, req
 pub struct Snapshots {
     /// The oldest first.
     taken: Vec<Arc<Snapshot>>,
-    /// The last entry that took or deleted one.
+    /// The last entry that took or deleted one, or returned to one.
     version: Index,
 }
 
@@ -139,6 +142,10 @@ impl Snapshots {
         let moves = self.release(order);
         self.taken.remove(at);
         moves
+    }
+
+    pub(super) fn note_rollback(&mut self, index: Index) {
+        self.version = index;
     }
 
     pub(crate) fn has_images_of(&self, order: SnapshotOrder) -> bool {

@@ -24,7 +24,7 @@ use crate::log::{Applied, Entry, Log, Tail};
 use crate::membership::{Acceptor, AcceptorStep, Image};
 use crate::types::claim::{Claim, Claims};
 use crate::types::config::{Config, ConfigId, TailLimit, Timeline};
-use crate::types::extent::{Extent, Piece};
+use crate::types::extent::{Content, Extent, Piece};
 use crate::types::fence::FencePolicy;
 use crate::types::ids::{GroupId, NodeId, VolumeId, WitnessId};
 use crate::types::layout::{Layout, Placement, ResyncLimit};
@@ -166,6 +166,7 @@ impl DurableState {
                 Some(durable) => {
                     durable.layout.clone_from(layout);
                     durable.wanted_fences.follow(layout);
+                    durable.may_be_polled |= layout.snapshots.rollback.is_some();
                     durable.dirty_logs.retain(|node, _| {
                         layout
                             .placement_of(*node)
@@ -349,6 +350,8 @@ pub(super) struct DurableReplica {
     pub(super) kept: Kept,
     /// The last [`Step::RecordedCount`].
     pub(super) recorded_count: Option<(ConfigId, Exposure)>,
+    /// Whether any layout has had a rollback, on which another shard may need this one's vote.
+    pub(super) may_be_polled: bool,
     /// The entries of the latest commit that have more to say than that, for the leader that answers them.
     #[serde(skip)]
     pub(super) verdicts: Vec<(Index, Verdict)>,
@@ -382,6 +385,7 @@ impl DurableReplica {
             kept: Kept::default(),
             verdicts: Vec::new(),
             recorded_count: None,
+            may_be_polled: layout.snapshots.rollback.is_some(),
         })
     }
 
@@ -528,6 +532,11 @@ impl DurableReplica {
                 }
             }
             Applied::Moved(moves) => {
+                // After a rollback, a repair of the image that takes a layer over may not reach all that share it.
+                let is_repairing = self.rescrub == Rescrub::Running || self.lacking.has_unasked();
+                if is_repairing && self.log.rollbacks().has_any() && moves.iter().any(|it| it.from != it.volume) {
+                    self.apply(&Step::BlocksLost, changes);
+                }
                 for it @ Move { volume, from, to } in moves {
                     self.lacking.move_layer(it);
                     changes.push(match from == volume {
@@ -536,6 +545,10 @@ impl DurableReplica {
                     });
                 }
             }
+            Applied::RolledBack(all) => {
+                all.into_iter().for_each(|(volume, image)| self.restore(volume, image, changes))
+            }
+            Applied::Cloned(volume, image) => self.restore(volume, image, changes),
             Applied::Deleted(volume, images) => {
                 self.lacking.retain_volumes(|it| it != volume && !images.contains(&it));
                 changes.extend(images.iter().map(|it| Change::Unpin { snapshot: self.image(*it) }));
@@ -550,6 +563,26 @@ impl DurableReplica {
                 (self.rescrub, self.lacking) = (Rescrub::Running, Lacking::default())
             }
             Applied::Repeat(..) | Applied::Created(_) | Applied::Rescrub(_) => {}
+        }
+    }
+
+    /// A copy that has released the image gets the volume's sectors from the members that have not.
+    fn restore(&mut self, id: VolumeId, snapshot: VolumeId, changes: &mut Vec<Change>) {
+        let (volume, len) = (self.image(id), self.log.volumes()[&id]);
+        if let Some(staging) = &mut self.staging {
+            staging.unchanged.remove(id, Extent { offset: 0, len });
+        }
+        self.lacking.retain_volumes(|it| it != id);
+        if self.log.has_image(snapshot) {
+            changes.push(Change::Restore { volume, snapshot });
+        } else {
+            let piece = Piece { offset: 0, content: Content::Lost(len) }.into();
+            changes.push(Change::Write { volume, piece });
+        }
+        // A repair of the image may come too late to reach the volume, and a pass may be beyond it.
+        let is_whole = self.rescrub == Rescrub::NotNeeded && self.lacking.is_empty();
+        if !is_whole || !self.log.has_image(snapshot) {
+            self.apply(&Step::BlocksLost, changes);
         }
     }
 

@@ -29,6 +29,10 @@ pub(super) struct Lacking {
 }
 
 impl Lacking {
+    pub(super) fn is_empty(&self) -> bool {
+        self.run_count() == 0 && !self.overflowed
+    }
+
     pub(super) fn has_unasked(&self) -> bool {
         !self.unasked.is_empty()
     }

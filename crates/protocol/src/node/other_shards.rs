@@ -1,7 +1,7 @@
 //! Connections to the copies of a group's other shards.
 //!
-//! Shards have nothing to say to one another while one site has them all and no snapshot is being
-//! taken, so these connections are opened only when they are needed.
+//! Shards have nothing to say to one another while one site has them all, no snapshot is being
+//! taken and no rollback has been ordered, so these connections are opened only when they are needed.
 
 use super::shared::Cx;
 use crate::types::ids::{NodeId, Peer};

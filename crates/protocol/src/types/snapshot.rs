@@ -1,8 +1,11 @@
 //! The names of a group's snapshots.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use serde::{Deserialize, Serialize};
 
-use crate::types::ids::{VolumeId, newtype};
+use crate::types::config::ConfigId;
+use crate::types::ids::{ShardIndex, VolumeId, newtype};
 
 /// The most snapshots that a shard holds. A read may have to search a layer for each.
 pub const SNAPSHOTS_MAX: usize = 64;
@@ -43,7 +46,7 @@ pub struct SnapshotMark {
 }
 
 /// Asks a map of an image to say which blocks have been written since each of some older images of the
-/// same volume. A block that has been repaired, or given up by a promotion, may count as written too.
+/// same volume. A block that has been repaired, or given up by a promotion or a rollback, may count as written too.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Bitmaps {
     /// At most [`Bitmaps::MAX`].
@@ -65,4 +68,31 @@ impl Bitmaps {
 pub struct SnapshotOrders {
     pub take: Option<SnapshotOrder>,
     pub deleted: Vec<SnapshotOrder>,
+    /// The last rollback that was ordered. It is wanted only while `take` names its snapshot.
+    pub rollback: Option<Box<RollbackOrder>>,
+    /// The volumes that begin as a snapshot's image instead of zeros, each with that image.
+    pub clones: BTreeMap<VolumeId, VolumeId>,
+}
+
+impl SnapshotOrders {
+    /// The rollback that is wanted now.
+    pub fn wanted_rollback(&self) -> Option<&RollbackOrder> {
+        self.rollback.as_deref().filter(|it| self.take == Some(it.keeps))
+    }
+}
+
+/// An order to return a group's volumes to a snapshot. It never changes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RollbackOrder {
+    /// The order for the snapshot of what it replaces.
+    pub keeps: SnapshotOrder,
+    pub to: SnapshotMark,
+    /// The shards that have volumes. All of them carry it out, or none.
+    pub shards: BTreeSet<ShardIndex>,
+    /// Those that had volumes when `to` was taken.
+    pub holders: BTreeSet<ShardIndex>,
+    /// The revision of the layout that ordered it. A log carries out no order as old as its last, and
+    /// begins none under another `config`. So a copy with an old layout repeats nothing when it takes over.
+    pub revision: u64,
+    pub config: ConfigId,
 }

@@ -133,6 +133,9 @@ pub enum Change {
     Pin { volume: ImageId, snapshot: VolumeId },
     /// Frees what only this snapshot has.
     Unpin { snapshot: ImageId },
+    /// Gives the volume the contents of a snapshot, which may be another volume's if this one is new.
+    /// They share the blocks, whatever becomes of the snapshot. Nothing may be staged for the volume.
+    Restore { volume: ImageId, snapshot: VolumeId },
     /// Ends the volume's staged layer and begins another above it. Once admitted, `snapshot` is the
     /// image with all that has been staged up to here.
     PinStaged { volume: ImageId, snapshot: VolumeId },
@@ -161,7 +164,7 @@ pub enum Query<Volume = ImageId> {
     /// Lists those blocks as [`Query::Digest`] does, but from the index wherever it can. So the
     /// fingerprints mean nothing, and a block that has rotted may have one too.
     Inventory { volume: Volume, from: u64, limit: u32 },
-    /// Like [`Query::Digest`], but only for the blocks that have been written since an older image.
+    /// Like [`Query::Digest`], but only for the blocks that a repair of an older image would not reach.
     DigestWritten { volume: Volume, since: VolumeId, from: u64, limit: u32 },
     /// Like [`Query::Map`], but also says which blocks have been written. It reads no data.
     Written { volume: Volume, extent: Extent, bitmaps: Bitmaps },

@@ -535,6 +535,9 @@ pub enum SnapshotMessage {
     Hold(Duration),
     Held,
     Take,
+    /// I have prepared the rollback that keeps this snapshot. Have you? See `node/view/rollback.rs`.
+    Poll,
+    Vote(bool),
 }
 
 /// A gateway's entry on its way to the sequencer.

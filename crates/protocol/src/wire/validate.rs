@@ -12,6 +12,7 @@
 //! Every match and every pattern here names all variants and fields. Whoever adds one must decide
 //! what values it may have, and bind it to `_` only if every value is harmless.
 
+use crate::log::rollback::RollbackStep;
 use crate::log::{COVERS_MAX, Entry, FenceUpdate, Place, Tail, Write};
 use crate::membership::{Announcement, Omissions, Report};
 use crate::types::extent::{BLOCK, Content, Piece};
@@ -283,7 +284,9 @@ impl Validate for Entry {
                 require(is_writable, "no host can write this")?;
                 extents([piece.extent()], SPAN_MAX)
             }
-            Entry::Resize { volume: _, size } => volume_size(*size),
+            Entry::Resize { volume: _, size } | Entry::Clone { volume: _, origin: _, size } => volume_size(*size),
+            Entry::Rollback(RollbackStep::Prepare(rollback)) => rollback.validate(),
+            Entry::Rollback(RollbackStep::Commit(_) | RollbackStep::Abort(_)) => Ok(()),
             Entry::Snapshot(_) | Entry::DeleteSnapshot(_) => Ok(()),
             Entry::Compare { volume: _, from }
             | Entry::CompareLayer { image: _, parent: _, from } => block_or_end(*from),

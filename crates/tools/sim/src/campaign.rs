@@ -40,6 +40,8 @@ pub struct Options {
     pub limits: bool,
     /// Whether the operator takes and deletes snapshots.
     pub snapshots: bool,
+    /// Whether the operator also rolls groups back to those, and clones them.
+    pub restores: bool,
     /// It has an effect only in a build with debug assertions.
     pub bug: Option<Mutant>,
 }

@@ -74,6 +74,11 @@ struct Arguments {
     // Turn it on after a change to the store, resync or the scrub. See `journal/snapshots.md`.
     #[arg(long)]
     snapshots: bool,
+    /// Have the operator also roll groups back to snapshots, and clone them.
+    // It is off because a value that comes back weakens the checks of reads. Turn it on with
+    // `--snapshots`, in a campaign of its own. See `journal/rollback-and-clones.md`.
+    #[arg(long, requires = "snapshots")]
+    restores: bool,
     /// Plant a deliberate bug, such as AckBeforeSync.
     #[arg(long, value_parser = parse_bug)]
     bug: Option<Mutant>,
@@ -100,6 +105,7 @@ fn main() -> ExitCode {
         local_reads,
         limits,
         snapshots,
+        restores,
         bug,
         ..
     } = arguments;
@@ -114,6 +120,7 @@ fn main() -> ExitCode {
         local_reads,
         limits,
         snapshots,
+        restores,
         bug,
     };
     let (text, passed) = match arguments.seed {

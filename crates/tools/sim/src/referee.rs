@@ -13,7 +13,7 @@ use crate::agenda::Time;
 use crate::check::{
     Verdict, Violation, p1_durable, p2_diverged, p2_exposure, p2_previews, p3_fresh_reads,
     p4_write_order, p5_one_winner, p6_short_stall, p7_isolation, p8_humble_resync, p9_recovery,
-    p10_fences, p11_snapshots, require, together,
+    p10_fences, p11_rollbacks, p11_snapshots, require, together,
 };
 use crate::coverage::Mark;
 use crate::evidence::{Evidence, Image, Inquest, Reign, Verb};
@@ -75,6 +75,7 @@ impl Referee {
             return Ok(());
         }
         p10_fences::on_success(world, evidence, &request, outcome)?;
+        p11_rollbacks::on_success(evidence, &request)?;
         p3_fresh_reads::on_outcome(evidence, &request, outcome, now)?;
         p5_one_winner::on_success(evidence, &request)?;
         self.split.on_success(world, evidence, &request)?;
@@ -286,7 +287,9 @@ impl Referee {
         if config.is_crossed() {
             world.coverage.count(Mark::new("promotion", "Crossed"));
         }
-        if !config.members.iter().any(is_unknown) {
+        let has_unknown = config.members.iter().any(is_unknown);
+        evidence.snapshots.uneven.extend((left_early || has_unknown && accepted_older).then_some(group));
+        if !has_unknown {
             let (history, splits) = (evidence.history.clone(), splits.clone());
             let (config, images) = (config.clone(), Vec::new());
             self.inquests.push(Inquest { group, config, splits, left_early, history, images });

@@ -17,7 +17,7 @@ use crate::agenda::{Time, ms};
 use crate::campaign::Options;
 use crate::check::p9_aftershocks::{self, Situation};
 use crate::check::{
-    Verdict, Violation, p2_exposure, p6_short_stall, p9_recovery, p11_snapshots, require,
+    Verdict, Violation, p2_exposure, p6_short_stall, p9_recovery, p11_rollbacks, p11_snapshots, require,
 };
 use crate::coverage::{self, Mark};
 use crate::evidence::{Evidence, Verb};
@@ -78,7 +78,7 @@ impl Simulation {
             referee: Referee::default(),
             clients: Clients::new(scenario.storm.end + ms(1000), scenario.load),
             hosts: Hosts::new(&scenario),
-            manager: Manager::new(&scenario, options.snapshots),
+            manager: Manager::new(&scenario, options),
             nemesis: Nemesis::new(&mut world, &scenario),
             evidence: Evidence::new(scenario, options.strict),
             events: 0,
@@ -125,6 +125,7 @@ impl Simulation {
         for group in self.evidence.groups() {
             p9_recovery::at_end(&mut self.world, &self.evidence, group)?;
             p11_snapshots::at_end(&mut self.world, &mut self.evidence, group)?;
+            p11_rollbacks::at_end(&self.evidence, group)?;
         }
         self.referee.diverged.at_end(&self.evidence)?;
         p9_recovery::after_deletions(&mut self.world, &self.evidence)?;
@@ -422,7 +423,7 @@ impl Simulation {
                         let left = clients.failovers.on_success(evidence, tag, world.now);
                         left.into_iter().for_each(|write| clients.rewrite(world.now, write));
                     }
-                    Err(Failure::Fenced(Fenced::Promoted)) => sockets::close(world, evidence, id),
+                    Err(Failure::Fenced(Fenced::Promoted | Fenced::RolledBack)) => sockets::close(world, evidence, id),
                     Err(_) => {}
                 }
             }
@@ -455,6 +456,7 @@ impl Simulation {
             self.referee.on_copy(&mut self.world, &mut self.evidence, copy)?;
             self.manager.on_copy(&mut self.world, &mut self.evidence, copy);
             Hosts::on_copy(&mut self.world, &mut self.evidence, &mut self.manager, copy);
+            p11_rollbacks::on_copy(&mut self.world, &mut self.evidence, copy);
             self.finish_snapshot(copy.group)?;
         }
         Ok(())
@@ -471,7 +473,8 @@ impl Simulation {
             .entry(mark.order)
             .and_modify(|it| it.taken = Some((world.now, mark.id)));
         manager.publish(world, evidence, group);
-        p11_snapshots::on_taken(world, evidence, mark, &copies)
+        p11_snapshots::on_taken(world, evidence, mark, &copies)?;
+        p11_rollbacks::on_completed(world, evidence, mark)
     }
 
     fn take_groups(&mut self, witness: WitnessId, groups: Vec<GroupStatus>) -> Verdict {

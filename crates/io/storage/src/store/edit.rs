@@ -109,8 +109,7 @@ impl NewRoot {
         }
 
         let (mut stacks, mut folded_away) = (stacks.clone(), Vec::new());
-        for Folding { volume, stack: whole, layers: stack } in frozen.stacks.folding() {
-            let is_lowest = stack[0] == whole[0];
+        for Folding { volume, stack: whole, layers: stack, is_lowest } in frozen.stacks.folding() {
             if !is_lowest && stack.len() == 1 {
                 continue;
             }
@@ -352,7 +351,7 @@ impl<D: Disk> CheckpointContext<'_, D> {
             stacks.images().flat_map(|(volume, all)| all.iter().map(move |id| (volume, *id)));
         for (volume, id) in images.chain(stacks.all_staged()) {
             let Some(zones) = due.remove(&id) else { continue };
-            let image = stacks.image(volume).iter().filter(|other| **other != id);
+            let image = stacks.stack(volume).iter().filter(|other| **other != id);
             self.begin_volume(&Vec::from_iter(image.copied().chain([id])), layers);
             layer_mut(layers, id).write_out(self, &zones)?;
             losses.extend(self.take_loss(volume));

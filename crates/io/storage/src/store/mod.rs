@@ -11,7 +11,8 @@
 //! A volume is a stack of **layers**, and a read takes each block from the topmost layer that has
 //! it. Resync stages its data in a separate layer, which is pushed onto the stack when the replica
 //! is admitted. Later checkpoints **fold** it into the layer below by merging their index entries.
-//! A snapshot pins a layer, and pushes an empty one. None of these steps moves any data.
+//! A snapshot pins a layer and pushes an empty one, and a rollback or a clone puts one on a pinned layer.
+//! None of these steps moves any data.
 //!
 //! A `layer`'s index is divided into `zone`s. New entries wait in a zone's `buffer`, until the `schedule`
 //! has them written to the pages that `leaf` defines. The `allocator` finds room in a `heap` for
@@ -176,6 +177,7 @@ impl Store {
                 self.unsaved_drop = true;
                 self.stacks_mut().unpin(snapshot);
             }
+            Change::Restore { volume, snapshot } => self.stacks_mut().restore(volume, snapshot),
             Change::PinStaged { volume, snapshot } => {
                 self.stacks_mut().pin_staged(volume, snapshot)
             }
@@ -186,7 +188,7 @@ impl Store {
             Change::DiscardStaged { group } => self.stacks_mut().discard(group),
             Change::SetStagedAside { group } => self.stacks_mut().set_aside(group),
             Change::DropVolume { volume } => {
-                self.unsaved_drop |= !self.stacks.image(volume).is_empty();
+                self.unsaved_drop |= !self.stacks.stack(volume).is_empty();
                 self.stacks_mut().drop_volume(volume);
             }
             Change::Keep { volume, id, staged, extents } => {
@@ -279,7 +281,7 @@ impl Store {
     }
 
     fn find_top(&mut self, volume: ImageId) -> LayerId {
-        let top = self.stacks.image(volume).last().copied();
+        let top = self.stacks.stack(volume).last().copied();
         let top = top.unwrap_or_else(|| Arc::make_mut(&mut self.stacks).begin_image(volume));
         self.tops.insert(volume, top);
         top

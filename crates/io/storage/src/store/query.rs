@@ -16,7 +16,7 @@ use super::lookup::{Damage, Lookup};
 use super::patches::Patches;
 use super::read_ahead::{Plan, ReadAhead};
 use super::root::Root;
-use super::stacks::LayerId;
+use super::stacks::{Difference, LayerId};
 use super::{Generation, Store};
 use crate::checksum;
 use crate::disk::{DiskError, Patience, ReadDisk, with_shared_wait, without_wait};
@@ -34,8 +34,8 @@ pub struct PendingRead {
     /// The extents to read. They are shortened if they contain more than [`PATCHES_MAX`] patches.
     extents: Vec<Extent>,
     stack: Vec<LayerId>,
-    /// For each snapshot since which it asks what has been written, how many of those layers that has.
-    since: Vec<usize>,
+    /// For each snapshot since which it asks what has been written, how its layers differ.
+    since: Vec<Difference>,
     /// A copy of the part of the active generation that lies in `extents`.
     active: Generation,
     frozen: Option<Arc<Generation>>,
@@ -97,11 +97,15 @@ impl PendingRead {
                 stack.clear();
             }
         }
-        let gathered = stack.iter().filter_map(|id| patches.get_key_value(id));
+        let difference = |older| store.stacks.difference(&stack, ImageId { volume: older, ..volume });
+        let mut since = Vec::from_iter(older.into_iter().map(difference));
+        if let (QueryKind::Digest { .. }, [it]) = (&kind, &mut since[..]) {
+            (it.shared, it.undone) = (store.stacks.pinned_depth(&stack[..it.shared]), Vec::new());
+        }
+        let all = stack.iter().chain(since.iter().flat_map(|it| &it.undone));
+        let gathered = all.filter_map(|id| patches.get_key_value(id));
         let active = gathered.map(|(id, all)| (*id, copy_patches(all, &mut extents))).collect();
         let root = store.root.clone();
-        let depth = |older| store.stacks.image(ImageId { volume: older, ..volume }).len();
-        let since = older.into_iter().map(depth).collect();
         PendingRead { kind, extents, stack, since, active, frozen, root, kept, asker: Asker::Node }
     }
 
@@ -136,7 +140,7 @@ impl PendingRead {
         depth: usize,
     ) -> ReadAhead<'a, D> {
         let plans = all.filter(|it| it.cost() > 0).map(|it| Plan {
-            lookup: it.lookup(it.since.first().copied().unwrap_or(0)),
+            lookup: it.lookup(it.since.first().map_or(0, |it| it.shared)),
             extents: it.extents.clone(),
             budget: it.cost(),
             checks_copies: matches!(it.kind, QueryKind::Digest { .. }),
@@ -164,7 +168,10 @@ impl PendingRead {
 
     /// It leaves out the `lowest` layers.
     fn lookup(&self, lowest: usize) -> Lookup<'_> {
-        let stack = self.stack.get(lowest..).unwrap_or_default();
+        self.lookup_in(self.stack.get(lowest..).unwrap_or_default())
+    }
+
+    fn lookup_in(&self, stack: &[LayerId]) -> Lookup<'_> {
         let generations: Vec<_> =
             [&self.active].into_iter().chain(self.frozen.as_deref()).collect();
         match self.kept {
@@ -175,7 +182,7 @@ impl PendingRead {
 
     fn look_up(&self, disk: &mut impl ReadDisk) -> Result<Answer, DiskError> {
         let lookup = &mut self.lookup(0);
-        let mut upper = self.since.iter().map(|lowest| self.lookup(*lowest));
+        let mut upper = self.since.iter().map(|it| self.lookup(it.shared));
         match self.kind {
             QueryKind::Read { budget } => {
                 lookup.lost_sums = (self.asker == Asker::Source).then(Vec::new);
@@ -191,7 +198,12 @@ impl PendingRead {
             QueryKind::Map => holes(disk, lookup, self.extents[0]).map(Answer::Map),
             QueryKind::Written { extent, has_all_holes } => {
                 let bytes = extent.offset..extent.end().min(self.extents[0].end());
-                written(disk, has_all_holes.then_some(lookup), upper.collect(), bytes)
+                let undone = self.since.iter().enumerate().filter(|(_, it)| !it.undone.is_empty());
+                let mut uppers = Vec::from_iter(undone.map(|(bit, it)| (bit, self.lookup_in(&it.undone))));
+                // A layer that has been undone says nothing of what the image has there.
+                let whole = (has_all_holes || !uppers.is_empty()).then_some(lookup);
+                uppers.extend(upper.enumerate());
+                written(disk, whole, uppers, bytes)
                     .map(Answer::Map)
             }
             QueryKind::Digest { limit } | QueryKind::Inventory { limit } => {
@@ -267,12 +279,12 @@ fn holes(
     Ok(runs)
 }
 
-/// Each of `uppers` reads the layers above one snapshot. Every block of a page that cannot be read counts
+/// Each of `uppers` reads layers in which the snapshot with that bit differs. Every block of a page that cannot be read counts
 /// as written.
 fn written(
     disk: &mut impl ReadDisk,
     mut whole: Option<&mut Lookup>,
-    mut uppers: Vec<Lookup>,
+    mut uppers: Vec<(usize, Lookup)>,
     Range { start: mut offset, end }: Range<u64>,
 ) -> Result<Vec<Run>, DiskError> {
     let mut runs = Vec::new();
@@ -281,12 +293,12 @@ fn written(
             break;
         }
         let (block, mut stop, mut hole, mut written) = (offset / BLOCK * BLOCK, end, false, 0);
-        for (bit, upper) in uppers.iter_mut().enumerate() {
+        for (bit, upper) in &mut uppers {
             let mut bytes = block..stop.next_multiple_of(BLOCK);
             let span = upper.find(disk, &mut bytes)?;
             // Only a write ends a span inside a block.
             let is_partial = bytes.end < block + BLOCK;
-            written |= u8::from(is_partial || span.is_some()) << bit;
+            written |= u8::from(is_partial || span.is_some()) << *bit;
             hole |= !is_partial && span.is_some_and(|it| it.is_hole());
             stop = stop.min((bytes.end / BLOCK * BLOCK).max(block + BLOCK));
         }

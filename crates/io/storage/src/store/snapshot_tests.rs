@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use twinsite_protocol::types::extent::{BLOCK, Content, Extent, Piece};
+use twinsite_protocol::types::extent::{BLOCK, Content, Extent, Piece, Run};
 use twinsite_protocol::types::ids::{NodeId, VolumeId};
 use twinsite_protocol::types::snapshot::Bitmaps;
 use twinsite_protocol::types::store::{Answer, Change, Query};
@@ -37,6 +37,18 @@ fn piece(first: u64, halves: u64, byte: u8) -> Piece {
         _ => Content::Data(vec![byte; (halves * HALF) as usize].into()),
     };
     Piece { offset: first * HALF, content }
+}
+
+/// The byte that fills each half block of an image.
+fn contents(ask: &mut impl FnMut(Query) -> Answer, id: u64) -> Vec<u8> {
+    let read = ask(Query::Read { volume: image(id), extents: vec![WHOLE], budget: u64::MAX });
+    let Answer::Read(pieces) = read else { panic!("{read:?}") };
+    let halves = pieces.iter().flat_map(|piece| match &piece.content {
+        Content::Data(data) => data.iter().step_by(HALF as usize).copied().collect(),
+        Content::Zero(len) => vec![0; (len / HALF) as usize],
+        Content::Lost(_) => panic!("{piece:?}"),
+    });
+    halves.collect()
 }
 
 impl Model {
@@ -100,14 +112,7 @@ impl Model {
         for (id, writes) in &self.images {
             writes.iter().for_each(|(half, byte)| expected[*half as usize] = *byte);
             let volume = image(*id);
-            let read = ask(Query::Read { volume, extents: vec![WHOLE], budget: u64::MAX });
-            let Answer::Read(pieces) = read else { panic!("{read:?}") };
-            let halves = pieces.iter().flat_map(|piece| match &piece.content {
-                Content::Data(data) => data.iter().step_by(HALF as usize).copied().collect(),
-                Content::Zero(len) => vec![0; (len / HALF) as usize],
-                Content::Lost(_) => panic!("{piece:?}"),
-            });
-            assert_eq!(Vec::from_iter(halves), expected);
+            assert_eq!(contents(&mut ask, *id), expected);
 
             let Some(since) = older.replace(VolumeId(*id)) else { continue };
             let mut blocks = Vec::from_iter(writes.keys().map(|half| half / 2));
@@ -191,8 +196,115 @@ fn a_snapshot_takes_space_only_for_what_has_been_replaced_since() {
         (write(5), 75),
         (unpin(2), 70),
         (unpin(1), 50),
+        (pin(3), 50),
+        (write(20), 70),
+        (pin(4), 70),
+        (Change::Restore { volume, snapshot: VolumeId(3) }, 70),
+        (write(5), 75),
+        (Change::Restore { volume: image(9), snapshot: VolumeId(4) }, 75),
+        (unpin(3), 75),
+        (unpin(4), 75),
+        (Change::DropVolume { volume }, 50),
+        (Change::DropVolume { volume: image(9) }, 0),
     ] {
         node.store.apply(change);
         assert_eq!(used_blocks(&mut node, disk), used);
+    }
+}
+
+/// Each image's volume and contents. Ids ascend with time.
+#[derive(Default)]
+struct Forest {
+    images: BTreeMap<u64, (u64, Vec<u8>)>,
+    last: u64,
+}
+
+impl Forest {
+    fn change_at_random(&mut self, random: &mut impl FnMut(u64) -> u64) -> Change {
+        self.last += 2;
+        if self.images.is_empty() {
+            self.images.insert(self.last - 1, (self.last - 1, vec![0; HALVES as usize]));
+        }
+        let any = self.images.iter().nth(random(self.images.len() as u64) as usize).unwrap();
+        let (id, (of, mut bytes)) = (*any.0, any.1.clone());
+        let (volume, snapshot) = (image(of), VolumeId(id));
+        let has_snapshots = self.images.values().filter(|it| it.0 == of).count() > 1;
+        let (changed, change) = match (id == of, random(10)) {
+            (true, 0..3) => ((self.last, of), Change::Pin { volume, snapshot: VolumeId(self.last) }),
+            (true, 3..5) if !has_snapshots => {
+                self.images.remove(&id);
+                return Change::DropVolume { volume };
+            }
+            (true, _) => {
+                let (first, byte) = (random(HALVES), random(256).saturating_sub(60) as u8);
+                let halves = (HALVES - first).min(1 + random(60));
+                bytes[first as usize..][..halves as usize].fill(byte);
+                ((of, of), Change::Write { volume, piece: piece(first, halves, byte).into() })
+            }
+            (false, 0..3) => ((of, of), Change::Restore { volume, snapshot }),
+            (false, 3..5) if self.images.len() < 10 => {
+                ((self.last, self.last), Change::Restore { volume: image(self.last), snapshot })
+            }
+            (false, _) => {
+                self.images.remove(&id);
+                return Change::Unpin { snapshot: image(id) };
+            }
+        };
+        self.images.insert(changed.0, (changed.1, bytes));
+        change
+    }
+
+    fn check(&self, store: &Store, disk: &mut SimDisk) {
+        let mut ask = |query| store.read(query).answer(disk).unwrap();
+        for (id, (of, expected)) in &self.images {
+            assert_eq!(contents(&mut ask, *id), *expected);
+            let of_volume = self.images.range(of + 1..).filter(|(_, it)| it.0 == *of);
+            for (older, (_, before)) in of_volume.take_while(|(older, _)| *older != id) {
+                let (volume, bitmaps) = (image(*id), Bitmaps::since(VolumeId(*older)));
+                let Answer::Map(runs) = ask(Query::Written { volume, extent: WHOLE, bitmaps }) else {
+                    panic!("no map")
+                };
+                let halves = runs.iter().flat_map(|run| vec![run; (run.len / HALF) as usize]);
+                let updated = halves.zip(before).zip(expected).map(|((run, old), new)| match run {
+                    Run { written: 0, .. } => *old,
+                    Run { hole: true, .. } => 0,
+                    _ => *new,
+                });
+                assert_eq!(Vec::from_iter(updated), *expected);
+            }
+        }
+    }
+}
+
+#[test]
+fn rollbacks_and_clones_keep_every_image_and_bitmap_right_and_leak_nothing() {
+    let store = Shape { zone_blocks: 16, fold_entries: 4, ..Geometry::TINY.store };
+    let geometry = Geometry { store, ..Geometry::TINY };
+    for seed in 0..20 {
+        let (disk, random) = (&mut SimDisk::new(), &mut random(seed));
+        let mut node = recover(disk, geometry, NodeId(0), 0).unwrap();
+        let mut model = Forest::default();
+        for round in 1..80 {
+            let Recovered { journal, store, durable_state, last, .. } = &mut node;
+            (0..random(10)).for_each(|_| store.apply(model.change_at_random(random)));
+            let mut checkpoint = Checkpoint::begin(journal, store, *last, durable_state.encode());
+            let meanwhile = random(8).saturating_sub(2);
+            (0..meanwhile).for_each(|_| store.apply(model.change_at_random(random)));
+            checkpoint.save(disk).unwrap();
+            model.check(store, disk);
+            checkpoint.finish(journal, store, disk).unwrap();
+            if meanwhile == 0 {
+                disk.power_loss(&mut *random);
+                node = recover(disk, geometry, NodeId(0), round).unwrap();
+            }
+            model.check(&node.store, disk);
+        }
+        for id in model.images.keys() {
+            node.store.apply(Change::Unpin { snapshot: image(*id) });
+        }
+        for (of, _) in model.images.values() {
+            node.store.apply(Change::DropVolume { volume: image(*of) });
+        }
+        assert_eq!(used_blocks(&mut node, disk), 0, "seed {seed}");
     }
 }

@@ -7,7 +7,7 @@ use twinsite_protocol::types::extent::BLOCK;
 use twinsite_protocol::types::store::ImageId;
 
 use super::layer::Layer;
-use super::stacks::LayerId;
+use super::stacks::{Difference, LayerId};
 use super::zone::{Tier, Zone};
 use super::{Root, Store};
 
@@ -30,9 +30,11 @@ impl Store {
 
 impl Usage {
     /// An estimate of the volume's bytes of data, without the writes since the last checkpoint. It
-    /// includes overwritten blocks that have not been freed yet.
+    /// includes overwritten blocks that have not been freed yet, and those that a clone shares with its origin.
     pub fn estimate_bytes(&self, volume: ImageId) -> u64 {
-        self.0.stacks.image(volume).iter().map(|layer| self.blocks_in(*layer) * BLOCK).sum()
+        let (own, read) = (self.0.stacks.stack(volume), self.0.stacks.image(volume));
+        let inherited = read.iter().take_while(|layer| !own.contains(layer));
+        inherited.chain(own).map(|layer| self.blocks_in(*layer) * BLOCK).sum()
     }
 
     /// The volumes that have been written, in order.
@@ -47,11 +49,16 @@ impl Usage {
         let saved =
             move |ids: &[LayerId]| Vec::from_iter(ids.iter().filter_map(|id| layers.get(id)));
         stacks.snapshots().map(move |(snapshot, volume)| {
-            let own = stacks.image(snapshot);
-            let above = stacks.image(volume).get(own.len()..).unwrap_or_default();
-            let (own, next) =
-                (saved(own), saved(stacks.between_pins(above).next().unwrap_or_default()));
-            (snapshot, volume, next.iter().map(|layer| self.hidden_by(layer, &own) * BLOCK).sum())
+            let next = stacks.image_after(snapshot, volume);
+            let Difference { shared, undone } = stacks.difference(&next, snapshot);
+            let (mut beneath, above) = (saved(&next[..shared]), saved(&next[shared..]));
+            let mut blocks: u64 = above.iter().map(|layer| self.hidden_by(layer, &beneath)).sum();
+            beneath.clear();
+            for layer in saved(&undone) {
+                blocks += estimate_entries(&layer.zones).saturating_sub(self.hidden_by(layer, &beneath));
+                beneath.push(layer);
+            }
+            (snapshot, volume, blocks * BLOCK)
         })
     }
 

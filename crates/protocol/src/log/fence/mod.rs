@@ -4,7 +4,7 @@
 //! The state that it is checked against is part of the shard's log and is changed only by log
 //! entries, so all members reach the same verdict, and neither a clock nor the manager is involved.
 //!
-//! - A detachment and a new era end a token altogether.
+//! - A detachment, a rollback and a new era end a token altogether.
 //! - `seats` says which grant may write.
 //! - `stamp` and `resends` guard the writers that no seat keeps apart.
 //! - `wanted` is what a copy has been told to put into its log.
@@ -54,6 +54,8 @@ pub struct Fences {
     seats: Seats,
     /// When the plain seat was last taken or released. Older anonymous connections never write again.
     anonymous_floor: Index,
+    /// The last rollback of the group, which has ended all older tokens.
+    rolled_back: Index,
     stamp: Stamp,
     last_writes: LastWrites,
     /// The writer that was last refused, with its [`Authority::since`].
@@ -89,7 +91,7 @@ impl Fences {
     /// There is none for a volume that has nothing to report.
     pub(crate) fn status(&self) -> Option<FenceStatus> {
         let refused = self.refused.map(|(_, refusal)| refusal);
-        let last_fence = self.detached.values().copied().fold(self.seats.highest_floor(), Ord::max);
+        let last_fence = self.detached.values().copied().fold(self.seats.highest_floor().max(self.rolled_back), Ord::max);
         let (policy, seats) = (self.policy.clone(), self.seats.status());
         Some(FenceStatus { policy, seats, refused, last_fence })
             .filter(|status| *status != FenceStatus::default())
@@ -99,6 +101,13 @@ impl Fences {
         self.format_12.iter_mut().for_each(|old| old.note_promotion());
         self.seats.note_new_era();
         (self.last_writes, self.refused) = Default::default();
+    }
+
+    pub(super) fn note_rollback(&mut self, now: Index) {
+        if !mutants::active(Mutant::OutliveRollback) {
+            self.rolled_back = now;
+            self.note_new_era();
+        }
     }
 
     /// Takes in whatever `wanted` has that is new. It undoes nothing, however old `wanted` is.
@@ -128,6 +137,13 @@ impl Fences {
 
     /// The verdict on a read, and the first on every other request.
     pub(crate) fn check_access(&self, now: Now, token: FencingToken) -> Result<(), Failure> {
+        self.check_attachment(now, token)?;
+        let has_ended = token.authority.since() < self.rolled_back;
+        if has_ended { Err(Fenced::RolledBack.into()) } else { Ok(()) }
+    }
+
+    /// The verdict on a read of a snapshot.
+    pub(super) fn check_attachment(&self, now: Now, token: FencingToken) -> Result<(), Failure> {
         let FencingToken { attachment, host, era, authority, stamp: _ } = token;
         // A log that has not reached a grant or its path has gone back, promoted or not.
         let is_ahead = matches!(authority, Authority::Granted { grant, path, .. }
@@ -410,6 +426,7 @@ impl Validate for Fences {
             detached,
             seats,
             anonymous_floor: _,
+            rolled_back: _,
             stamp,
             last_writes,
             refused: _,

@@ -226,7 +226,7 @@ impl Replica {
             version: durable.log.version(),
             lost_blocks: durable.lacking.lost().blocks(),
             unsaved: self.joiner.unsaved(durable),
-            snapshots: durable.log.snapshots().marks().collect(),
+            snapshots: durable.log.settled_snapshots().collect(),
         }
     }
 

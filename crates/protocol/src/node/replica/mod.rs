@@ -312,6 +312,7 @@ impl Replica {
         let repairing = view.has_background_repair() || !self.unrepaired.is_empty();
         self.needs_reconcile |= std::mem::replace(&mut self.repairing, repairing) != repairing;
         if may_serve {
+            view.poll_shards(cx);
             view.follow_layout(cx);
             view.lead_snapshot(cx);
         }

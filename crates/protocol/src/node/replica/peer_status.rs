@@ -289,8 +289,8 @@ impl Replica {
             None => Default::default(),
         };
         self.suspects_a_peer = cx.membership().is_some() && !suspects.is_empty();
-        let takes_snapshot = cx.durable.layout.snapshots.take.is_some();
-        self.other_shards.connect(cx, takes_snapshot || self.may_need_other_site(cx));
+        let confers = cx.durable.layout.snapshots.take.is_some() || cx.durable.may_be_polled;
+        self.other_shards.connect(cx, confers || self.may_need_other_site(cx));
         let reaches_other_site = self.may_need_other_site(cx)
             && self
                 .other_site(cx.durable.placement.site)

@@ -253,7 +253,7 @@ impl DurableReplica {
     pub(super) fn snapshot_to_release(&self) -> Option<SnapshotOrder> {
         let staging = self.staging.as_ref().filter(|_| self.acceptor.seal.is_none())?;
         self.layout.snapshots.deleted.iter().copied().find(|&order| {
-            self.log.snapshots().has_images_of(order) && !staging.snapshots.followed.has(order)
+            self.log.snapshots().has_images_of(order) && !staging.snapshots.followed.has(order) && !self.log.will_restore_from(order)
         })
     }
 

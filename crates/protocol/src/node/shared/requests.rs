@@ -6,7 +6,7 @@ use std::time::Duration;
 use crate::node::GiveUpId;
 use crate::node::replica::Purpose;
 use crate::pace::ReadPace;
-use crate::types::extent::Extent;
+use crate::types::extent::{Extent, VOLUME_SIZE_MAX};
 use crate::types::extent_set::ExtentSet;
 use crate::types::ids::GroupId;
 use crate::types::resync::Attempt;
@@ -70,18 +70,23 @@ impl Queries {
         while self.writes.pop_front_if(|(after, ..)| *after < oldest).is_some() {}
         for change in changes {
             match change {
-                Change::Write { volume, piece } => {
-                    if self.writes.len() == WRITES_MAX
-                        && let Some((after, ..)) = self.writes.pop_front()
-                    {
-                        self.forgotten = after.max(self.forgotten);
-                    }
-                    self.writes.push_back((self.last, *volume, piece.extent()));
+                Change::Write { volume, piece } => self.note_write(*volume, piece.extent()),
+                Change::Restore { volume, .. } => {
+                    self.note_write(*volume, Extent { offset: 0, len: VOLUME_SIZE_MAX })
                 }
                 Change::AdmitStaged { .. } => self.forgotten = self.last,
                 _ => {}
             }
         }
+    }
+
+    fn note_write(&mut self, volume: ImageId, extent: Extent) {
+        if self.writes.len() == WRITES_MAX
+            && let Some((after, ..)) = self.writes.pop_front()
+        {
+            self.forgotten = after.max(self.forgotten);
+        }
+        self.writes.push_back((self.last, volume, extent));
     }
 
     /// What has been written or repaired in `group` since a query that is only now being answered.

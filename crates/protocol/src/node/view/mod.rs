@@ -21,6 +21,7 @@ mod fair_queue;
 mod order;
 mod reads;
 mod repair;
+mod rollback;
 mod service;
 mod snapshot;
 mod verify;
@@ -49,6 +50,7 @@ use crate::types::class::Class;
 use crate::types::extent::Content;
 use crate::types::extent_set::ExtentSet;
 use crate::types::ids::{Lsn, NodeId, Peer, VolumeId};
+use crate::types::layout::VolumeSpec;
 use crate::types::position::{Index, Position, View};
 use crate::types::scrub::Rescrub;
 use crate::types::store::{Answer, Digests};
@@ -104,6 +106,7 @@ pub(super) struct OpenView {
     unsent_digests: Option<(Index, Digests)>,
     verifier: Verifier,
     taking: Option<Box<Taking>>,
+    poll: Option<Box<rollback::Poll>>,
 }
 
 impl OpenView {
@@ -155,6 +158,7 @@ impl OpenView {
             unsent_digests: None,
             verifier: Verifier::resume(&cx.durable.log),
             taking: None,
+            poll: None,
         })
     }
 
@@ -418,7 +422,10 @@ impl OpenView {
             .filter(|spec| {
                 !log.is_deleted(spec.id) && log.volumes().get(&spec.id) < Some(&spec.size)
             })
-            .map(|spec| Entry::Resize { volume: spec.id, size: spec.size });
+            .map(|&VolumeSpec { id: volume, size, .. }| match layout.snapshots.clones.get(&volume) {
+                Some(&origin) => Entry::Clone { volume, origin, size },
+                None => Entry::Resize { volume, size },
+            });
         let to_delete = layout
             .deleted_volumes
             .iter()

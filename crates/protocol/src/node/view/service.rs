@@ -365,6 +365,7 @@ impl OpenView {
         // A lease is renewed for all groups at once, without waking them, so this one must poll.
         let wanted = !service.new_writes.iter().all(FairQueue::is_empty)
             || self.reads.has_new()
+            || cx.durable.log.rollbacks().prepared().is_some()
             || cx.durable.layout.snapshots.take.is_some();
         let has_changes_to_log = self.sequencer == cx.shared.id
             || !cx.durable.log.deleted_early().is_empty()

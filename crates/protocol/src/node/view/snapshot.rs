@@ -12,7 +12,7 @@
 
 use std::time::Duration;
 
-use super::OpenView;
+use super::{OpenView, rollback};
 use crate::log::Entry;
 use crate::mutants::{self, Mutant};
 use crate::node::shared::Cx;
@@ -53,7 +53,7 @@ struct Lead {
     began: Instant,
 }
 
-fn send(cx: &mut Cx, to: &[NodeId], mark: SnapshotMark, message: SnapshotMessage) {
+pub(super) fn send(cx: &mut Cx, to: &[NodeId], mark: SnapshotMark, message: SnapshotMessage) {
     for node in to {
         cx.send(*node, GroupMessage::Snapshot(cx.durable.timeline, mark, message));
     }
@@ -61,9 +61,10 @@ fn send(cx: &mut Cx, to: &[NodeId], mark: SnapshotMark, message: SnapshotMessage
 
 /// The other sequencers of the shards that have volumes, if this node is the first and all have one.
 fn followers(cx: &Cx) -> Option<Vec<NodeId>> {
-    let mut shards = Vec::from_iter(cx.durable.layout.volumes.iter().map(|volume| volume.shard));
-    shards.sort_unstable();
-    shards.dedup();
+    let shards = match cx.durable.layout.snapshots.wanted_rollback() {
+        Some(rollback) => rollback.shards.clone(),
+        None => cx.durable.layout.volumes.iter().map(|volume| volume.shard).collect(),
+    };
     let mut sequencers = shards.into_iter().map(|shard| cx.membership()?.sequencer(shard));
     (sequencers.next()?? == cx.shared.id).then(|| sequencers.collect())?
 }
@@ -95,6 +96,9 @@ impl OpenView {
             && cx.durable.layout.snapshots.take == Some(order)
             && !log.has_snapshot(order)
             && !log.snapshots().is_full()
+            && log.rollbacks().prepared().is_none()
+            && !log.has_rollback_in_tail()
+            && cx.durable.layout.snapshots.wanted_rollback().is_none_or(|it| rollback::may_prepare(cx, it))
     }
 
     /// Begins a try if that is this member's task, or asks again those that have not been ready.
@@ -158,6 +162,8 @@ impl OpenView {
                 self.begin_hold(cx, mark, span).then_some(SnapshotMessage::Held)
             }
             SnapshotMessage::Take => return self.take_snapshot(cx, mark),
+            SnapshotMessage::Poll => return self.handle_poll(cx, from, mark),
+            SnapshotMessage::Vote(is_yes) => return self.handle_vote(cx, from, mark, is_yes),
             SnapshotMessage::Ready | SnapshotMessage::Held => {
                 let lead = self.taking().lead.as_mut();
                 if let Some(lead) = lead.filter(|it| (it.mark, it.expected) == (mark, message)) {
@@ -185,7 +191,9 @@ impl OpenView {
         if is_held || mutants::active(Mutant::TakeAfterHold) {
             // An order that has been withdrawn meanwhile would not be deleted again.
             if cx.durable.layout.snapshots.take == Some(mark.order) {
-                self.append(cx, Entry::Snapshot(mark));
+                let wanted = cx.durable.layout.snapshots.wanted_rollback();
+                let entry = wanted.map_or(Entry::Snapshot(mark), |it| rollback::preparation(cx, it, mark));
+                self.append(cx, entry);
             }
             self.end_hold(cx);
         }

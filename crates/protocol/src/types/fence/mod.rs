@@ -71,7 +71,7 @@ impl Default for Authority {
     }
 }
 
-/// Why the log refuses a host. The first two apply to reads too.
+/// Why the log refuses a host. The first two and the last apply to reads too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("{}", self.reason())]
 pub enum Fenced {
@@ -85,6 +85,7 @@ pub enum Fenced {
     NeedsCertificate,
     NoSeats,
     Locked,
+    RolledBack,
 }
 
 impl Fenced {
@@ -97,6 +98,7 @@ impl Fenced {
             Fenced::Promoted => {
                 "a promotion may have given up writes that this client has seen; restart the client"
             }
+            Fenced::RolledBack => "the group has been rolled back to a snapshot; restart the client",
             Fenced::Replaced => {
                 "another writer has taken the volume, or it has been released; restart the client"
             }

@@ -15,8 +15,9 @@ use twinsite_protocol::types::limit::{IoLimit, VolumeLimits};
 use twinsite_protocol::types::status::ReplicaStatus;
 use twinsite_protocol::witness::{Recollection, WitnessInput};
 
-use super::{mover, snapshots};
+use super::{mover, restores, snapshots};
 use crate::agenda::{Agenda, Time, ms};
+use crate::campaign::Options;
 use crate::coverage::Mark;
 use crate::evidence::{Evidence, Volume};
 use crate::scenario::{Load, Scenario, Weather};
@@ -29,6 +30,7 @@ pub(crate) struct Manager {
     /// The waits that are about to be ended.
     waits: BTreeSet<(WitnessId, GroupId)>,
     has_node_restarted: bool,
+    restores: bool,
 }
 
 enum Task {
@@ -55,9 +57,9 @@ enum Task {
 }
 
 impl Manager {
-    pub(crate) fn new(scenario: &Scenario, takes_snapshots: bool) -> Manager {
+    pub(crate) fn new(scenario: &Scenario, options: Options) -> Manager {
         let mut agenda = Agenda::default();
-        if takes_snapshots {
+        if options.snapshots {
             agenda.add(ms(1500), Task::Snapshot);
         }
         if scenario.is_stormy() {
@@ -71,6 +73,8 @@ impl Manager {
             burials: BTreeSet::new(),
             waits: BTreeSet::new(),
             has_node_restarted: false,
+            // A rollback fails requests, which the checks of a single fault do not allow.
+            restores: options.restores && scenario.is_stormy(),
         }
     }
 
@@ -145,6 +149,9 @@ impl Manager {
                     self.agenda
                         .add(world.now + world.rng.spread(ms(60)..=ms(2000)), Task::Snapshot);
                     if let Some(group) = snapshots::chore(world, evidence) {
+                        if self.restores {
+ restores::chore(world, evidence, group);
+}
                         self.publish(world, evidence, group);
                     }
                 }
@@ -181,6 +188,9 @@ impl Manager {
             evidence.history.grow(*volume, *size);
         }
         let group = copy.group;
+        if restores::on_copy(world, evidence, copy) {
+            self.publish(world, evidence, group);
+        }
         let has_config =
             |node| evidence.copy(group, node).is_some_and(|copy| copy.config.is_some());
         let layout = evidence.layout(group);
@@ -421,7 +431,7 @@ fn direct(world: &mut World, evidence: &Evidence, gateway: GatewayId) {
     }
 }
 
-fn create_volume(
+pub(super) fn create_volume(
     evidence: &mut Evidence,
     group: GroupId,
     shard: ShardIndex,

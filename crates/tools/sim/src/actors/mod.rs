@@ -5,6 +5,7 @@ mod failovers;
 mod hosts;
 mod manager;
 mod mover;
+mod restores;
 pub(crate) mod snapshots;
 pub(crate) mod sockets;
 

@@ -3,6 +3,7 @@
 //! [`Evidence`]: crate::evidence::Evidence
 
 pub(crate) mod p10_fences;
+pub(crate) mod p11_rollbacks;
 pub(crate) mod p11_snapshots;
 pub(crate) mod p1_durable;
 pub(crate) mod p2_diverged;

@@ -23,6 +23,25 @@ pub(crate) struct History {
     pub(crate) open: Vec<Tag>,
     /// The nodes whose clocks have stood still.
     stopped_clocks: BTreeSet<NodeId>,
+    restores: Vec<Restore>,
+}
+
+/// A rollback or a clone that is not known to have taken effect. It counts as a write of every sector.
+#[derive(Clone)]
+struct Restore {
+    volume: VolumeId,
+    tag: Tag,
+    ordered: Time,
+    values: Vec<Value>,
+}
+
+impl Restore {
+    fn issue(&self, registers: &mut [Register], first: usize) {
+        for (sector, register) in registers.iter_mut().enumerate().skip(first) {
+            let value = self.values.get(sector).copied().unwrap_or(Value::Zero);
+            register.issue(self.tag, value, GatewayId(u64::MAX), self.ordered);
+        }
+    }
 }
 
 #[derive(Clone)]
@@ -115,11 +134,28 @@ impl History {
     }
 
     pub(crate) fn grow(&mut self, id: VolumeId, size: u64) {
-        let volume = self.volume_mut(id);
+        let volume = &mut self.volumes[id.0 as usize];
         if size > volume.size {
             volume.size = size;
             let count = sectors(Extent { offset: 0, len: size }).len();
+            let known = volume.registers.len();
             volume.registers.resize_with(count, Register::new);
+            for restore in self.restores.iter().filter(|it| it.volume == id) {
+                restore.issue(&mut volume.registers, known);
+            }
+        }
+    }
+
+    pub(crate) fn order_restore(&mut self, volume: VolumeId, tag: Tag, values: Vec<Value>, now: Time) {
+        let restore = Restore { volume, tag, ordered: now, values };
+        restore.issue(&mut self.volume_mut(volume).registers, 0);
+        self.restores.push(restore);
+    }
+
+    /// The restore had taken effect `by` then.
+    pub(crate) fn confirm_restore(&mut self, volume: VolumeId, tag: Tag, by: Time) {
+        if self.restores.extract_if(.., |it| (it.volume, it.tag) == (volume, tag)).count() > 0 {
+            self.volume_mut(volume).registers.iter_mut().for_each(|it| it.acknowledge(tag, by));
         }
     }
 

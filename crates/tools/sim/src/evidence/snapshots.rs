@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use twinsite_protocol::gateway::Tag;
 use twinsite_protocol::types::extent::{Extent, SECTOR};
 use twinsite_protocol::types::ids::{GroupId, VolumeId};
-use twinsite_protocol::types::snapshot::{SnapshotId, SnapshotMark, SnapshotOrder};
+use twinsite_protocol::types::snapshot::{RollbackOrder, SnapshotId, SnapshotMark, SnapshotOrder};
 use twinsite_protocol::types::store::ImageId;
 
 use super::sector::{Value, values};
@@ -18,6 +19,12 @@ pub(crate) struct Snapshots {
     pub(crate) seen: BTreeMap<VolumeId, Vec<Value>>,
     /// The blocks of images that have at some time had no sound copy among the members.
     pub(crate) unreadable: BTreeSet<(VolumeId, usize)>,
+    /// Each by the order for the snapshot that it keeps.
+    pub(crate) rollbacks: BTreeMap<SnapshotOrder, Rollback>,
+    /// The volumes that may have been given a snapshot's contents, with that snapshot and its volume.
+    pub(crate) origins: Vec<(VolumeId, SnapshotMark, VolumeId)>,
+    /// The groups for which a promotion has taken images that need not be of one instant.
+    pub(crate) uneven: BTreeSet<GroupId>,
     /// Every size that each volume has been given.
     pub(crate) sizes: BTreeSet<(VolumeId, u64)>,
 }
@@ -28,6 +35,18 @@ pub(crate) struct Ordered {
     pub(crate) volumes: Vec<VolumeId>,
     /// When the operator was told that it has been taken, unless a promotion may have given it up.
     pub(crate) taken: Option<(Time, SnapshotId)>,
+}
+
+pub(crate) struct Rollback {
+    pub(crate) group: GroupId,
+    pub(crate) order: RollbackOrder,
+    /// Of the write that stands for it in these volumes.
+    pub(crate) tag: Tag,
+    pub(crate) volumes: Vec<VolumeId>,
+    /// When the first shard said that it had carried it out, in the timeline of the order.
+    pub(crate) began: Option<Time>,
+    /// When all had.
+    pub(crate) ended: Option<Time>,
 }
 
 /// One volume of one snapshot, on one disk.

@@ -68,6 +68,16 @@ impl Evidence {
     pub(crate) fn may_be_lost_in(&self, image: &SnapshotImage, sector: usize) -> bool {
         self.snapshots.unreadable.contains(&(image.id.volume, sector / SECTORS_IN_BLOCK))
             || self.unreadable.0.contains_key(&(image.volume, sector))
+            || self.may_inherit_loss(image.volume, sector)
+    }
+
+    /// Whether a rollback or a clone may have given the volume a sector that the members have all lacked.
+    fn may_inherit_loss(&self, volume: VolumeId, sector: usize) -> bool {
+        self.snapshots.origins.iter().filter(|it| it.0 == volume).any(|&(_, mark, of)| {
+            self.snapshots.unreadable.contains(&(mark.id.image_of(of), sector / SECTORS_IN_BLOCK))
+                || self.unreadable.0.contains_key(&(of, sector))
+                || of != volume && self.may_inherit_loss(of, sector)
+        })
     }
 
     fn is_sound(&self, group: GroupId, node: NodeId) -> bool {
@@ -107,6 +117,9 @@ impl Evidence {
 
     /// Whether the members have all lacked the sector, and no host had written it again by `time`.
     pub(crate) fn may_be_lost(&self, volume: VolumeId, sector: usize, time: Time) -> bool {
+        if self.may_inherit_loss(volume, sector) {
+            return true;
+        }
         let Some(since) = self.unreadable.0.get(&(volume, sector)) else { return false };
         let group = self.history.volume(volume).address.group;
         // A promotion may have lost the write that had mended it.

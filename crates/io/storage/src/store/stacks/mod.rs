@@ -2,12 +2,20 @@
 //!
 //! A snapshot **pins** one layer of its volume's stack, and reads the stack up to there. Nothing is
 //! folded into a pinned layer. So every layer still lies in one stack, and every block in one layer.
+//!
+//! After a rollback or a clone, a layer lies on an older one than its predecessor: see [`branches`].
 
+mod branches;
+
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::ids::{GroupId, VolumeId};
 use twinsite_protocol::types::store::ImageId;
+
+use self::branches::Branches;
+pub(super) use self::branches::Difference;
 
 /// Identifies a layer. Ids are never reused, so a volume that is dropped and recreated does not
 /// find its old contents.
@@ -42,6 +50,7 @@ pub(crate) struct Pins {
     /// What lies between a volume's image and its staged layer, from the bottom up, each layer with
     /// the snapshot that is to pin it.
     staged: BTreeMap<ImageId, Vec<(LayerId, Option<VolumeId>)>>,
+    branches: Branches,
 }
 
 /// Layers that checkpoints fold into one.
@@ -50,10 +59,18 @@ pub(super) struct Folding<'a> {
     /// All of the stack that they lie in.
     pub(super) stack: &'a [LayerId],
     pub(super) layers: &'a [LayerId],
+    /// Whether nothing lies beneath them.
+    pub(super) is_lowest: bool,
 }
 
 impl Stacks {
-    pub(super) fn image(&self, volume: ImageId) -> &[LayerId] {
+    /// The layers that a volume or a snapshot reads, from the bottom up.
+    pub(super) fn image(&self, volume: ImageId) -> Cow<'_, [LayerId]> {
+        self.beneath_last_of(volume.group, self.stack(volume))
+    }
+
+    /// A volume's stack, or its part up to a snapshot. The image need not read all of it, nor only that.
+    pub(super) fn stack(&self, volume: ImageId) -> &[LayerId] {
         let stack = self.images.get(&volume).map(Vec::as_slice);
         stack.or_else(|| self.snapshot(volume)).unwrap_or_default()
     }
@@ -70,22 +87,28 @@ impl Stacks {
         all.map(|(&snapshot, &(volume, _))| (snapshot, ImageId { volume, ..snapshot }))
     }
 
-    /// Cuts a stack above each of its snapshots.
-    pub(super) fn between_pins<'a>(
-        &'a self,
-        stack: &'a [LayerId],
-    ) -> impl Iterator<Item = &'a [LayerId]> {
-        stack.split_inclusive(|layer| self.pins.layers.contains(layer))
+    /// The layers of the image that follows a snapshot: the volume's next one, or else the volume.
+    pub(super) fn image_after(&self, snapshot: ImageId, volume: ImageId) -> Cow<'_, [LayerId]> {
+        let (stack, own) = (self.stack(volume), self.stack(snapshot).len());
+        let next = (own..stack.len()).find(|at| self.pins.layers.contains(&stack[*at]));
+        self.beneath_last_of(volume.group, next.map_or(stack, |at| &stack[..=at]))
     }
 
     pub(super) fn images(&self) -> impl Iterator<Item = (ImageId, &[LayerId])> {
         self.images.iter().map(|(volume, stack)| (*volume, stack.as_slice()))
     }
 
-    /// What checkpoints fold: the images between their snapshots, and the layers that have been set aside.
+    /// What checkpoints fold: the images between their snapshots and branches, and the layers that have been set aside.
     pub(super) fn folding(&self) -> impl Iterator<Item = Folding<'_>> {
-        self.images.iter().chain(&self.set_aside).flat_map(|(&volume, stack)| {
-            self.between_pins(stack).map(move |layers| Folding { volume, stack, layers })
+        self.images.iter().chain(&self.set_aside).flat_map(move |(&volume, stack)| {
+            let Pins { layers: pinned, branches, .. } = &self.pins;
+            let runs = stack.chunk_by(|lower, upper| {
+                !pinned.contains(lower) && !branches.is_base(*lower) && !branches.begins_at(*upper)
+            });
+            runs.map(move |layers| {
+                let is_lowest = layers[0] == stack[0] && !branches.begins_at(stack[0]);
+                Folding { volume, stack, layers, is_lowest }
+            })
         })
     }
 
@@ -119,7 +142,7 @@ impl Stacks {
     }
 
     pub(super) fn to_read(&self, volume: ImageId, is_staged: bool) -> Vec<LayerId> {
-        if is_staged { self.ever_staged(volume) } else { self.image(volume).to_vec() }
+        if is_staged { self.ever_staged(volume) } else { self.image(volume).into_owned() }
     }
 
     /// These include the layers that have been set aside.
@@ -166,8 +189,9 @@ impl Stacks {
     }
 
     pub(super) fn unpin(&mut self, snapshot: ImageId) {
-        if let Some((_, layer)) = self.pins.snapshots.remove(&snapshot) {
+        if let Some((volume, layer)) = self.pins.snapshots.remove(&snapshot) {
             self.pins.layers.remove(&layer);
+            self.prune(ImageId { volume, ..snapshot });
         }
     }
 
@@ -219,7 +243,7 @@ impl Stacks {
     }
 
     pub(super) fn drop_volume(&mut self, volume: ImageId) {
-        self.images.remove(&volume);
+        self.drop_stack(volume);
         self.set_aside.remove(&volume);
         self.pins.staged.remove(&volume);
         if let Some(staged) = self.staged.get_mut(&volume.group) {
@@ -232,6 +256,10 @@ impl Stacks {
 
     /// Takes out a layer that has been folded away, unless its volume has gone since.
     pub(super) fn remove(&mut self, volume: ImageId, layer: LayerId) {
+        let above = self.stack(volume).iter().skip_while(|it| **it != layer).nth(1);
+        if let Some(&above) = above {
+            self.pins.branches.hand_on(layer, above);
+        }
         for stacks in [&mut self.images, &mut self.set_aside] {
             stacks.entry(volume).and_modify(|stack| stack.retain(|it| *it != layer));
         }
@@ -248,6 +276,7 @@ impl Stacks {
             && self.layers().all(|layer| self.has_issued(layer))
             && layers.is_sorted_by(|one, next| one < next)
             && self.images.values().chain(self.set_aside.values()).all(|stack| !stack.is_empty())
+            && self.has_valid_branches()
             && self.pins.snapshots.len() == self.pins.layers.len()
             && self.pins.snapshots.values().all(|(_, layer)| self.pins.layers.contains(layer))
     }

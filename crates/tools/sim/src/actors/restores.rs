@@ -1,0 +1,106 @@
+//! An operator who rolls groups back and clones volumes, and the manager's part in that.
+
+use twinsite_protocol::gateway::Tag;
+use twinsite_protocol::types::extent::{BLOCK, SECTOR};
+use twinsite_protocol::types::ids::{GroupId, VolumeId};
+use twinsite_protocol::types::snapshot::{RollbackOrder, SnapshotMark};
+use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
+
+use super::manager::create_volume;
+use crate::coverage::Mark;
+use crate::evidence::sector::Value;
+use crate::evidence::{Evidence, Rollback};
+use crate::world::World;
+
+const VOLUMES_MAX: usize = 6;
+
+/// May turn the snapshot that has just been ordered into a rollback, or else order a clone.
+pub(super) fn chore(world: &mut World, evidence: &mut Evidence, group: GroupId) {
+    let orders = &evidence.layout(group).snapshots;
+    let kept = evidence.snapshots.ordered.iter().filter(|(order, it)| it.group == group && !orders.deleted.contains(order));
+    let marks = kept.filter_map(|(&order, it)| Some(SnapshotMark { order, id: it.taken?.1 }));
+    let known = Vec::from_iter(marks.filter_map(|mark| Some((mark, contents(evidence, mark)?))));
+    let is_new = orders.take.is_some_and(|it| evidence.snapshots.ordered[&it].at == world.now);
+    let Some((mark, contents)) = world.rng.pick(known) else { return };
+    if is_new && world.now < evidence.scenario.storm.end && world.rng.chance(0.3) {
+        roll_back(world, evidence, group, mark, contents);
+    } else if evidence.layout(group).volumes.len() < VOLUMES_MAX
+        && world.rng.chance(0.1)
+        && let Some((of, values)) = world.rng.pick(contents)
+    {
+        let (shard, size) = (evidence.history.volume(of).address.shard, values.len() as u64 * SECTOR);
+        let clone = create_volume(evidence, group, shard, size);
+        evidence.layouts[group.0 as usize].snapshots.clones.insert(clone, mark.id.image_of(of));
+        evidence.history.order_restore(clone, tag_of(clone), values, world.now);
+        evidence.snapshots.origins.push((clone, mark, of));
+    }
+}
+
+/// Those of the snapshot's volumes that are left, if every sector of them is known.
+fn contents(evidence: &Evidence, mark: SnapshotMark) -> Option<Vec<(VolumeId, Vec<Value>)>> {
+    let volumes = evidence.snapshots.ordered[&mark.order].volumes.iter();
+    let read = |&volume| {
+        let seen = evidence.snapshots.seen.get(&mark.id.image_of(volume))?;
+        (!seen.contains(&Value::Lost)).then(|| (volume, seen.clone()))
+    };
+    volumes.filter(|it| !evidence.history.volume(**it).deleted).map(read).collect()
+}
+
+/// No request has such a tag.
+fn tag_of(clone: VolumeId) -> Tag {
+    Tag(u64::MAX - clone.0)
+}
+
+fn roll_back(
+    world: &mut World,
+    evidence: &mut Evidence,
+    group: GroupId,
+    to: SnapshotMark,
+    contents: Vec<(VolumeId, Vec<Value>)>,
+) {
+    let (layout, held) = (evidence.layout(group), &evidence.snapshots.ordered[&to.order].volumes);
+    let order = RollbackOrder {
+        keeps: layout.snapshots.take.expect("it has just been ordered"),
+        to,
+        shards: layout.volumes.iter().map(|volume| volume.shard).collect(),
+        holders: held.iter().map(|it| evidence.history.volume(*it).address.shard).collect(),
+        revision: layout.revision + 1,
+        config: evidence.membership(group).newest().id,
+    };
+    evidence.layouts[group.0 as usize].snapshots.rollback = Some(Box::new(order.clone()));
+    let tag = Tag(u64::MAX / 2 + evidence.snapshots.rollbacks.len() as u64);
+    let volumes = contents.iter().map(|(volume, _)| *volume).collect();
+    for (volume, values) in contents {
+        evidence.history.order_restore(volume, tag, values, world.now);
+        evidence.snapshots.origins.push((volume, to, volume));
+    }
+    let rollback = Rollback { group, order, tag, volumes, began: None, ended: None };
+    evidence.snapshots.rollbacks.insert(rollback.order.keeps, rollback);
+}
+
+/// Notes the clones that a copy has, and replaces those whose origin has gone before they were made.
+/// Returns whether that has changed the layout.
+pub(super) fn on_copy(world: &mut World, evidence: &mut Evidence, copy: &ReplicaStatus) -> bool {
+    let has = |volume| copy.volumes.iter().any(|it| it.0 == volume);
+    let mut has_changed = false;
+    for (clone, mark, of) in evidence.snapshots.origins.clone() {
+        let (volume, shard) = (evidence.history.volume(clone), copy.placement.shard);
+        if clone == of || (volume.address.group, volume.address.shard) != (copy.group, shard) {
+            continue;
+        } else if has(clone) {
+            world.coverage.count(Mark::new("snapshot", "Cloned"));
+            evidence.history.confirm_restore(clone, tag_of(clone), world.now);
+        } else if copy.state == ReplicaState::Serving
+            && !volume.deleted
+            && !(has(of) && copy.snapshots.contains(&mark))
+        {
+            let layout = &mut evidence.layouts[copy.group.0 as usize];
+            layout.volumes.retain(|it| it.id != clone);
+            layout.deleted_volumes.push(clone);
+            evidence.history.volume_mut(clone).deleted = true;
+            create_volume(evidence, copy.group, shard, 4 * BLOCK);
+            has_changed = true;
+        }
+    }
+    has_changed
+}

@@ -1,0 +1,101 @@
+//! P11 for rollbacks: one takes effect in all shards at one instant or in none, keeps all that it
+//! replaces, and ends every older connection. The other checkers take it for a write of every sector.
+
+use twinsite_protocol::gateway::ConnectionId;
+use twinsite_protocol::types::ids::GroupId;
+use twinsite_protocol::types::snapshot::SnapshotMark;
+use twinsite_protocol::types::status::ReplicaStatus;
+
+use super::{Verdict, require, unless};
+use crate::agenda::NEVER;
+use crate::coverage::Mark;
+use crate::evidence::{Evidence, Request};
+use crate::evidence::sector::{Value, sectors};
+use crate::world::World;
+
+pub(crate) fn on_copy(world: &mut World, evidence: &mut Evidence, copy: &ReplicaStatus) {
+    let timeline = evidence.membership(copy.group).newest().id.timeline;
+    for mark in &copy.snapshots {
+        let rollback = evidence.snapshots.rollbacks.get_mut(&mark.order);
+        if let Some(rollback) = rollback.filter(|it| it.order.config.timeline == timeline) {
+            rollback.began.get_or_insert(world.now);
+        }
+    }
+}
+
+/// Once one shard has rolled back, no other serves without having done so.
+pub(crate) fn on_success(evidence: &mut Evidence, request: &Request) -> Verdict {
+    let (group, volume) = (request.address.group, request.address.volume);
+    let timeline = evidence.membership(group).newest().id.timeline;
+    let all = evidence.snapshots.rollbacks.iter();
+    for (order, it) in all.filter(|(_, it)| (it.group, it.order.config.timeline) == (group, timeline)) {
+        let began = it.began.filter(|at| *at < request.issued && it.volumes.contains(&volume));
+        let Some(began) = began else { continue };
+        let ordered = evidence.snapshots.ordered[order].at;
+        let earlier = evidence.history.requests.iter().find(|other| {
+            other.connection == request.connection
+                && matches!(other.answer, Some((at, Ok(()))) if at < ordered)
+        });
+        unless("P11 a connection outlived a rollback", earlier.map(|it| format!("{it}, and {request}")))?;
+        evidence.history.confirm_restore(volume, it.tag, began);
+    }
+    Ok(())
+}
+
+/// The operator is told that the rollback is done. The snapshot that it keeps has every write that was
+/// acknowledged to a connection which it has ended.
+pub(crate) fn on_completed(world: &mut World, evidence: &mut Evidence, mark: SnapshotMark) -> Verdict {
+    let Evidence { snapshots, history, memberships, .. } = evidence;
+    let Some(rollback) = snapshots.rollbacks.get_mut(&mark.order) else { return Ok(()) };
+    world.coverage.count(Mark::new("snapshot", "RolledBack"));
+    rollback.ended = Some(world.now);
+    for volume in &rollback.volumes {
+        history.confirm_restore(*volume, rollback.tag, world.now);
+    }
+    let rollback = &snapshots.rollbacks[&mark.order];
+    if memberships[rollback.group.0 as usize].newest().id.timeline != rollback.order.config.timeline {
+        return Ok(());
+    }
+    let ordered = snapshots.ordered[&mark.order].at;
+    let is_old = |write: &&Request| {
+        history.writes(rollback.group).any(|it| it.connection == write.connection && it.acknowledged_before(ordered))
+    };
+    let late = history.writes(rollback.group).filter(|it| it.issued > ordered && it.acknowledged_before(NEVER));
+    for write in late.filter(is_old) {
+        let Some(kept) = snapshots.seen.get(&mark.id.image_of(write.address.volume)) else { continue };
+        let is_older = |value: &Value| {
+            matches!(value, Value::Written(tag) if history.request(*tag).acknowledged_before(write.issued))
+        };
+        let mut values = sectors(write.extent).filter_map(|sector| kept.get(sector));
+        let has_rivals = snapshots.rollbacks.values().any(|it| it.ended.is_none());
+        require!(has_rivals || !values.any(is_older), "P11 a rollback did not keep a write", "{mark:?} {write}");
+    }
+    Ok(())
+}
+
+/// Whether a rollback may have come after the connection's guest began.
+pub(crate) fn may_have_ended(evidence: &Evidence, id: ConnectionId) -> bool {
+    let guest = evidence.connections.guest(id);
+    let group = evidence.history.volume(guest.volume).address.group;
+    // One that gets its grant late is as old as what the manager had heard.
+    evidence.snapshots.rollbacks.values().filter(|it| it.group == group).any(|it| {
+        let was_promoted = evidence.membership(group).newest().id.timeline != it.order.config.timeline;
+        it.ended.is_none_or(|at| at >= guest.started) || guest.granted_late.is_some() || was_promoted
+    })
+}
+
+/// Only the operator's consent to an older image can leave some shards rolled back and others not.
+pub(crate) fn at_end(evidence: &Evidence, group: GroupId) -> Verdict {
+    for (order, it) in evidence.snapshots.rollbacks.iter().filter(|(_, it)| it.group == group) {
+        let copies = evidence.copies.iter().flatten();
+        let copies = copies.filter(|copy| copy.group == group && it.order.shards.contains(&copy.placement.shard));
+        let mut kept = Vec::from_iter(copies.map(|copy| copy.snapshots.iter().find(|it| it.order == *order)));
+        kept.dedup();
+        require!(
+            kept.len() <= 1 || evidence.snapshots.uneven.contains(&group),
+            "P11 a rollback reached only some shards",
+            "{group:?} {kept:?}"
+        );
+    }
+    Ok(())
+}
