@@ -96,7 +96,8 @@ impl NewRoot {
         for (volume, stack) in stacks.images() {
             context.begin_volume(stack, &layers);
             for depth in 1..=stack.len() {
-                let written = context.flush(frozen, &stack[..depth], &mut layers)?;
+                let read = stacks.beneath_last_of(volume.group, &stack[..depth]);
+                let written = context.flush(frozen, &read, &mut layers)?;
                 fold_budget += if depth > 1 { written } else { 0 };
             }
             losses.extend(context.take_loss(volume));

@@ -38,12 +38,16 @@ pub(super) fn chore(world: &mut World, evidence: &mut Evidence, group: GroupId) 
 
 /// Those of the snapshot's volumes that are left, if every sector of them is known.
 fn contents(evidence: &Evidence, mark: SnapshotMark) -> Option<Vec<(VolumeId, Vec<Value>)>> {
-    let volumes = evidence.snapshots.ordered[&mark.order].volumes.iter();
-    let read = |&volume| {
+    let ordered = &evidence.snapshots.ordered[&mark.order];
+    // A volume may have been created between the order and the instant.
+    let volumes = evidence.layout(ordered.group).volumes.iter().map(|it| it.id).filter(|it| {
+        ordered.volumes.contains(it) || evidence.snapshots.seen.contains_key(&mark.id.image_of(*it))
+    });
+    let read = |volume| {
         let seen = evidence.snapshots.seen.get(&mark.id.image_of(volume))?;
         (!seen.contains(&Value::Lost)).then(|| (volume, seen.clone()))
     };
-    volumes.filter(|it| !evidence.history.volume(**it).deleted).map(read).collect()
+    volumes.map(read).collect()
 }
 
 /// No request has such a tag.

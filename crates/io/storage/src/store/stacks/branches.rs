@@ -62,13 +62,13 @@ impl Branches {
 
 impl Stacks {
     /// The last layer of `stack` and those that it lies on, from the bottom up.
-    pub(super) fn beneath_last_of<'a>(
+    pub(in crate::store) fn beneath_last_of<'a>(
         &'a self,
         group: GroupId,
         mut stack: &'a [LayerId],
     ) -> Cow<'a, [LayerId]> {
         let (branches, mut runs) = (&self.pins.branches, Vec::new());
-        while let Some(first) = stack.iter().rposition(|layer| branches.begins_at(*layer)) {
+        while !branches.bases.is_empty() && let Some(first) = stack.iter().rposition(|layer| branches.begins_at(*layer)) {
             runs.push(&stack[first..]);
             let (volume, base) = branches.bases[&stack[first]];
             let all = self.stack(ImageId { group, volume });
