@@ -88,6 +88,10 @@ impl Log {
         self.unapplied().any(|(_, entry)| matches!(entry, Entry::Rollback(_)))
     }
 
+    pub(crate) fn is_rolling_back(&self) -> bool {
+        self.rollbacks.prepared.is_some() || self.has_rollback_in_tail()
+    }
+
     /// Whether a rollback or a clone in this log has yet to use the snapshot.
     pub(crate) fn will_restore_from(&self, order: SnapshotOrder) -> bool {
         self.rollbacks.need(order)
@@ -98,6 +102,19 @@ impl Log {
                 }
                 _ => false,
             })
+    }
+
+    /// The size of a snapshot's image. The manager may have heard of it while it is still in our tail.
+    pub(crate) fn size_of_origin(&self, image: VolumeId) -> Option<u64> {
+        let takes_it = |(_, entry): &(_, &Entry)| matches!(entry, Entry::Snapshot(_) | Entry::Rollback(_));
+        self.snapshots.find(image).map(|it| it.2).or_else(|| {
+            let (last, _) = self.unapplied().rfind(takes_it)?;
+            let mut ahead = self.clone();
+            while ahead.committed().index < last.index {
+                ahead.apply_next();
+            }
+            Some(ahead.snapshots.find(image)?.2)
+        })
     }
 
     /// The snapshots to report. That of a rollback is among them only once it has been committed.

@@ -71,6 +71,7 @@ pub struct SnapshotOrders {
     /// The last rollback that was ordered. It is wanted only while `take` names its snapshot.
     pub rollback: Option<Box<RollbackOrder>>,
     /// The volumes that begin as a snapshot's image instead of zeros, each with that image.
+    /// A clone is at least as large as its image.
     pub clones: BTreeMap<VolumeId, VolumeId>,
 }
 
@@ -81,7 +82,7 @@ impl SnapshotOrders {
     }
 }
 
-/// An order to return a group's volumes to a snapshot. It never changes.
+/// An order to return a group's volumes to a snapshot. Only its `config` ever changes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RollbackOrder {
     /// The order for the snapshot of what it replaces.

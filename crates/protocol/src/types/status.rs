@@ -80,6 +80,8 @@ pub struct ReplicaStatus {
     pub unsaved: Option<Unsaved>,
     /// The committed snapshots, the oldest first.
     pub snapshots: Vec<SnapshotMark>,
+    /// Whether it has logged a rollback whose outcome it has yet to commit.
+    pub is_rolling_back: bool,
 }
 
 /// Sectors that a copy should save as diverged data, and keeps on its disk until it can read them.

@@ -8,7 +8,7 @@ use indicatif::ProgressBar;
 use serde_json::json;
 use twinsite_api::Name;
 use twinsite_api::admin::{
-    Bulk, Client, CreateVolume, Holder, Import, Imported, ReleaseVolume, SetVolume, VolumeView,
+    Bulk, Client, CloneVolume, CreateVolume, Holder, Import, Imported, ReleaseVolume, SetVolume, VolumeView,
 };
 use twinsite_protocol::types::fence::Access;
 
@@ -37,6 +37,16 @@ enum Command {
         /// Such as 512MiB or 67GiB; a multiple of 512 bytes.
         #[arg(long, value_parser = size::parse)]
         size: u64,
+        /// Who may write it.
+        #[arg(long, value_enum, default_value = "auto")]
+        access: AccessArg,
+    },
+    /// Make a writable volume from a snapshot, at once. It is in the same group, and shares the blocks.
+    Clone {
+        #[arg(value_name = "VOLUME@SNAPSHOT", value_parser = parse_snapshot)]
+        origin: (Name, Name),
+        /// The new volume's name.
+        name: Name,
         /// Who may write it.
         #[arg(long, value_enum, default_value = "auto")]
         access: AccessArg,
@@ -165,6 +175,11 @@ impl From<AccessArg> for Access {
     }
 }
 
+fn parse_snapshot(text: &str) -> anyhow::Result<(Name, Name)> {
+    let (volume, snapshot) = text.split_once('@').context("only a snapshot can be cloned, as VOLUME@SNAPSHOT")?;
+    Ok((volume.parse()?, snapshot.parse()?))
+}
+
 pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Result<()> {
     match command {
         Command::Create { name, group, size, access } => {
@@ -172,6 +187,12 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
             let volume = client.create_volume(&request)?;
             format.print(&volume, |VolumeView { name, group, .. }| {
                 format!("Created volume {name}, of {}, in group {group}.", size::show(size))
+            })
+        }
+        Command::Clone { origin: (volume, snapshot), name, access } => {
+            let request = CloneVolume { snapshot: snapshot.clone(), name, access: Some(access.into()) };
+            format.print(&client.clone_volume(&volume, &request)?, |VolumeView { name, group, size_bytes, .. }| {
+                format!("Cloned {volume}@{snapshot} as volume {name}, of {}, in group {group}.", size::show(*size_bytes))
             })
         }
         Command::Show { name } => volume_show::run(client, &name, format),

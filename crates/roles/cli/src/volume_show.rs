@@ -63,6 +63,9 @@ fn describe(
     text.field("group", [state].into_iter().chain(newest));
     let used = volume.used_bytes.map_or("an unknown part".to_owned(), size::show);
     text.field("size", [format!("{}, of which {used} is used", size::show(volume.size_bytes))]);
+    if let Some(origin) = &volume.clone_of {
+        text.field("clone of", [origin.clone()]);
+    }
     let copies = group.copies.iter().filter(|copy| copy.shard == volume.shard);
     text.field("nodes", [Vec::from_iter(copies.map(|copy| &*copy.node)).join(", ")]);
     text.field("access", [volume::access(volume)]);

@@ -17,10 +17,11 @@ export function render({ volumes }) {
   list.render(volumes, row);
 }
 
-function row({ name, group, size_bytes, used_bytes, writes_per_s, reads_per_s, bytes_per_s, open_at, pending, limits: [own, shared] }) {
+function row({ name, group, size_bytes, used_bytes, writes_per_s, reads_per_s, bytes_per_s, open_at, pending, clone_of, limits: [own, shared] }) {
   const busy = (value, unit) => html("td.number", value >= 0.05 ? unit(value) : "–");
   const notes = [
     open_at.length && `open at ${open_at.join(", ")}`,
+    clone_of && `clone of ${clone_of}`,
     own && `limited to ${own}`,
     shared && `its group is limited to ${shared}`,
     pending && "change pending",

@@ -392,6 +392,24 @@ pub(crate) enum Error {
         "group {group} already has a snapshot {snapshot}; choose another name, or delete that one"
     )]
     SnapshotExists { group: Name, snapshot: Name },
+    #[error("a promotion has given up snapshot {snapshot} of group {group}; choose another")]
+    SnapshotGivenUp { group: Name, snapshot: Name },
+    #[error("volume {volume} is newer than snapshot {snapshot}, which does not have it")]
+    NotInSnapshot { volume: Name, snapshot: Name },
+    #[error("clones depend on snapshot {snapshot} of group {group}: {clones}; delete those first")]
+    SnapshotHasClones { group: Name, snapshot: Name, clones: String },
+    #[error("a rollback of group {0} has yet to end; see `twinsite status`, and try again")]
+    RollbackUnderWay(Name),
+    #[error(
+        "group {group} was not rolled back, and nothing has changed, because its shards were not all ready at \
+         once ({reason}); see `twinsite doctor`, and try again"
+    )]
+    NotRolledBack { group: Name, reason: String },
+    #[error(
+        "it is not known yet whether group {group} has been rolled back ({reason}); once it serves, all its \
+         volumes have been or none, and `twinsite snapshot list` shows {kept_as} as ready only if they have"
+    )]
+    RollbackUndecided { group: Name, kept_as: Name, reason: String },
     #[error("group {0} has no volumes, so a snapshot would hold nothing")]
     NothingToSnapshot(Name),
     #[error("group {0} has {SNAPSHOTS_MAX} snapshots, which is the most; delete one first")]

@@ -21,6 +21,12 @@ pub struct SnapshotView {
     pub state: SnapshotState,
     /// An estimate of the data in each copy that no later snapshot has, nor the volumes.
     pub used_bytes: u64,
+    /// Set if it keeps what a rollback replaced: the snapshot to which that returned.
+    #[serde(default)]
+    pub before_rollback_to: Option<Name>,
+    /// The volumes that depend on it, so that it cannot be deleted.
+    #[serde(default)]
+    pub clones: Vec<Name>,
 }
 
 /// Whether a snapshot can be read.

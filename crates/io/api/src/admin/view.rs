@@ -402,6 +402,9 @@ pub struct VolumeView {
     pub holders: Vec<Holder>,
     /// The writers that have been fenced, each as `GATEWAY: REASON` or `HOST at GATEWAY: REASON`.
     pub fenced: Vec<String>,
+    /// For a clone, the `VOLUME@SNAPSHOT` that it was made from, for as long as that exists.
+    #[serde(default)]
+    pub clone_of: Option<String>,
     /// Its own limit. Its group's applies too.
     pub limit: IoLimit,
     /// Whether a change has been ordered and is not yet known to be committed.

@@ -32,6 +32,8 @@ pub struct SnapshotNames {
     pub revision: u64,
     /// The oldest first.
     pub names: Vec<(Name, SnapshotId)>,
+    /// Those of them that some shard no longer has, after a promotion.
+    pub given_up: Vec<SnapshotId>,
 }
 
 /// What a gateway needs to know to reach one volume. It has no size or access, which could be out of date.
@@ -54,6 +56,10 @@ pub struct Listing {
 impl Directory {
     pub fn snapshots_of(&self, group: GroupId) -> &[(Name, SnapshotId)] {
         self.snapshots.get(&group).map_or(&[], |it| &it.names)
+    }
+
+    pub fn is_given_up(&self, group: GroupId, snapshot: SnapshotId) -> bool {
+        self.snapshots.get(&group).is_some_and(|it| it.given_up.contains(&snapshot))
     }
 
     /// Applies the orders, and returns whether the directory changed. A catalog that has lost a

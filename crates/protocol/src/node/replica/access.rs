@@ -227,6 +227,7 @@ impl Replica {
             lost_blocks: durable.lacking.lost().blocks(),
             unsaved: self.joiner.unsaved(durable),
             snapshots: durable.log.settled_snapshots().collect(),
+            is_rolling_back: durable.log.is_rolling_back(),
         }
     }
 

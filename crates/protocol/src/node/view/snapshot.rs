@@ -96,8 +96,7 @@ impl OpenView {
             && cx.durable.layout.snapshots.take == Some(order)
             && !log.has_snapshot(order)
             && !log.snapshots().is_full()
-            && log.rollbacks().prepared().is_none()
-            && !log.has_rollback_in_tail()
+            && !log.is_rolling_back()
             && cx.durable.layout.snapshots.wanted_rollback().is_none_or(|it| rollback::may_prepare(cx, it))
     }
 

@@ -4,6 +4,7 @@ mod diverged;
 mod options;
 mod promote;
 mod promote_many;
+mod rollback;
 mod show;
 mod switchover;
 mod verify;
@@ -119,6 +120,10 @@ enum Command {
         #[arg(long, value_name = "a|b")]
         site: Site,
     },
+    /// Return every volume of a group to a snapshot, at one instant at both sites.
+    ///
+    /// What it replaces is kept as a new snapshot. All of the group's guests must then be restarted.
+    Rollback(rollback::Args),
     /// Compare a group's copies, online, and repair blocks that fail their checksum. Fails if any
     /// block is still damaged afterwards.
     Verify { name: Name },
@@ -166,6 +171,7 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
         }
         Command::Promote(args) => promote::run(client, args, format),
         Command::Resume { selection, site } => resume(client, &selection, site, format),
+        Command::Rollback(args) => rollback::run(client, args, format),
         Command::Verify { name } => verify::run(client, &name, format),
     }
 }

@@ -15,7 +15,7 @@ use twinsite_protocol::types::ids::{GroupId, GroupKey, NodeId, ShardIndex, Site,
 use twinsite_protocol::types::layout::{Layout, Placement, Resume, ResyncPolicy, VolumeSpec};
 use twinsite_protocol::types::limit::IoLimit;
 
-use super::{Phase, Snapshot};
+use super::{Origin, Phase, Rollback, Snapshot};
 use crate::clock;
 use twinsite_protocol::types::scrub;
 
@@ -78,6 +78,9 @@ pub(crate) struct Group {
     /// How long one pass of the scrub should take. `None` means the default.
     #[serde(default)]
     pub scrub_period_seconds: Option<u64>,
+    /// It stays in the layout, so that a new copy answers the shards that have yet to end it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_rollback: Option<Box<Rollback>>,
     /// The oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub snapshots: Vec<Snapshot>,
@@ -92,6 +95,8 @@ pub(crate) struct Volume {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub name_is_given_up: bool,
     pub spec: VolumeSpec,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub origin: Option<Origin>,
     /// The size in bytes that the shard is known to have committed.
     /// `None` until the volume's creation is committed.
     pub committed: Option<u64>,
@@ -183,6 +188,7 @@ impl Group {
             ignored: BTreeSet::new(),
             acknowledged: [0; 2],
             verify: 0,
+            last_rollback: None,
             scrub_period_seconds: None,
             snapshots: Vec::new(),
             priority: 0,
@@ -348,6 +354,7 @@ impl Volume {
         Volume {
             name,
             name_is_given_up: false,
+            origin: None,
             spec,
             committed: None,
             created_in: 0,

@@ -10,6 +10,7 @@ mod last_known;
 mod maintenance;
 mod node;
 mod records;
+mod restores;
 mod roster;
 mod snapshot;
 #[cfg(test)]
@@ -29,6 +30,7 @@ pub(crate) use maintenance::{Maintenance, Window};
 pub(crate) use node::Node;
 pub(crate) use roster::Roster;
 use serde::{Deserialize, Serialize};
+pub(crate) use restores::{Origin, Rollback};
 pub(crate) use snapshot::{Phase, Snapshot};
 use twinsite_api::Name;
 use twinsite_api::admin::{Event, LoadBalancing, ResyncControl};

@@ -15,6 +15,12 @@ use super::{Group, Volume};
 pub(crate) struct Snapshot {
     pub name: Name,
     pub order: SnapshotOrder,
+    /// Set if it keeps what a rollback replaces: the snapshot to which that returns.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub before_rollback_to: Option<Name>,
+    /// Whether a shard has been seen in service without it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_given_up: bool,
     pub ordered_at: WallTime,
     /// The group's revision in which it was ordered.
     pub ordered_in: u64,
@@ -67,14 +73,19 @@ impl Group {
 
     pub(super) fn snapshot_orders(&self) -> SnapshotOrders {
         let deleted = self.snapshots.iter().filter(|it| it.is_deleted()).map(|it| it.order);
+        let is_withdrawn = self.rollback_under_way().is_some_and(|it| it.withdrawn_in.is_some());
+        let clones = self.volumes.iter().filter_map(|it| Some((it.spec.id, it.origin?.image())));
         SnapshotOrders {
-            take: self.ordered_snapshot().map(|it| it.order),
+            rollback: self.last_rollback.as_ref().map(|it| Box::new(it.order.clone())),
+            clones: clones.collect(),
+            take: self.ordered_snapshot().map(|it| it.order).filter(|_| !is_withdrawn),
             deleted: deleted.collect(),
         }
     }
 
     pub(crate) fn snapshot_names(&self) -> SnapshotNames {
         let names = self.snapshots.iter().filter_map(|it| Some((it.name.clone(), it.mark()?.id)));
-        SnapshotNames { revision: self.revision, names: names.collect() }
+        let given_up = self.snapshots.iter().filter(|it| it.is_given_up).filter_map(|it| Some(it.mark()?.id));
+        SnapshotNames { revision: self.revision, names: names.collect(), given_up: given_up.collect() }
     }
 }

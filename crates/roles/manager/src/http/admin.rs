@@ -19,7 +19,7 @@ use crate::manager::{Manager, joined};
 use crate::ops::backup::{self, Backup};
 use crate::ops::{
     adoption, bulk, diverged, groups, host_sets, hosts, import, inspect, limits, maintenance,
-    nodes, recovery, resync, snapshots, traffic, upgrade, verify, volumes,
+    nodes, recovery, restores, resync, snapshots, traffic, upgrade, verify, volumes,
 };
 
 // Handlers receive the extractors' rejections, so that those get the same JSON body as other
@@ -63,6 +63,8 @@ pub(super) fn routes_that_need_reports() -> ApiRouter<Manager> {
         get_with "/snapshots" list_snapshots: "List the snapshots, the oldest of each group first",
         post_with "/groups/{group}/snapshots" create_snapshot: "Take every volume of a group at one instant",
         delete_with "/groups/{group}/snapshots/{snapshot}" delete_snapshot: "Delete a snapshot",
+        post_with "/groups/{group}/rollback" roll_back: "Return every volume of a group to a snapshot",
+        post_with "/volumes/{volume}/clone" clone_volume: "Make a writable volume from a snapshot of this one",
         get_with "/losses" losses: "What a promotion would give up, for each group that does not serve",
         post_with "/bulk/promote" promote_groups: "Promote many groups, and leave alone those that serve",
         post_with "/bulk/resume" resume_groups: "Let a held site's hosts back into many groups",
@@ -242,6 +244,14 @@ async fn create_snapshot(
 async fn delete_snapshot(Acting(manager): Acting, names: TwoNamePath) -> Answer<()> {
     let Path((group, name)) = names?;
     run_detached(snapshots::delete(manager, group, name)).await
+}
+
+async fn roll_back(Acting(manager): Acting, group: NamePath, body: Body<RollBack>) -> Answer<RolledBack> {
+    run_detached(restores::roll_back(manager, group?.0, body?.0)).await
+}
+
+async fn clone_volume(Acting(manager): Acting, volume: NamePath, body: Body<CloneVolume>) -> Answer<VolumeView> {
+    run_detached(restores::clone(manager, volume?.0, body?.0)).await
 }
 
 async fn losses(State(manager): State<Manager>) -> Json<Vec<GroupLoss>> {

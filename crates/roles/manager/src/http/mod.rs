@@ -100,6 +100,7 @@ fn status_of(error: &Error) -> StatusCode {
         | NoSuchGateway(_)
         | NoSuchSeat { .. }
         | NoSuchSnapshot { .. }
+        | NotInSnapshot { .. }
         | NoSuchHostSet(_)
         | NotInHostSet { .. }
         | UnheardHost(_)
@@ -134,6 +135,9 @@ fn status_of(error: &Error) -> StatusCode {
         | NowhereToGo { .. }
         | VolumeInUse { .. }
         | SnapshotExists { .. }
+        | SnapshotGivenUp { .. }
+        | SnapshotHasClones { .. }
+        | RollbackUnderWay(_)
         | NothingToSnapshot(_)
         | TooManySnapshots(_)
         | SnapshotUnderWay { .. }
@@ -182,6 +186,8 @@ fn status_of(error: &Error) -> StatusCode {
         | ResumeUnheard(_)
         | PreferencePending { .. }
         | NotCompared { .. }
+        | NotRolledBack { .. }
+        | RollbackUndecided { .. }
         | SnapshotNotTaken { .. }
         | NotInSync { .. } => StatusCode::SERVICE_UNAVAILABLE,
         DivergedUnreadable { .. } | Catalog(_) => StatusCode::INTERNAL_SERVER_ERROR,

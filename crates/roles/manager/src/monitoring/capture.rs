@@ -54,6 +54,8 @@ pub(crate) struct Totals {
     pub without_witness: usize,
     pub volumes: usize,
     pub size_bytes: u64,
+    pub clones: usize,
+    pub rollbacks: usize,
     pub snapshots: usize,
     /// In all copies together.
     pub snapshot_bytes: u64,
@@ -107,7 +109,10 @@ impl StatusCapture {
         let state = manager.state();
         let (mut status, metrics) = (inspect::status(&state), inspect::metrics(&state));
         let nodes = nodes::list(&state).nodes;
+        let volumes = state.wanted.groups().flat_map(|group| &group.volumes);
         let mut totals = Totals {
+            clones: volumes.filter(|volume| volume.origin.is_some()).count(),
+            rollbacks: state.wanted.groups().filter_map(|it| it.rollback_under_way()).count(),
             snapshots: state.wanted.groups().map(|group| group.kept_snapshots().count()).sum(),
             snapshot_bytes: state.usage.of_all_snapshots(),
             ..Totals::default()

@@ -276,6 +276,7 @@ fn volume_view(
         writer: holders.iter().find(|it| it.seat.is_none()).and_then(|it| it.gateway.clone()),
         holders,
         fenced: refused.into_iter().chain(barred).collect(),
+        clone_of: group.origin_of(volume).map(|(of, at)| format!("{}@{}", of.name, at.name)),
         limit: volume.limit,
         pending: volume.is_pending(),
     }

@@ -19,6 +19,7 @@ pub(crate) mod mover;
 pub(crate) mod nodes;
 pub(crate) mod preference;
 pub(crate) mod recovery;
+pub(crate) mod restores;
 pub(crate) mod resync;
 pub(crate) mod snapshots;
 pub(crate) mod traffic;

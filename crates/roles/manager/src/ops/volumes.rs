@@ -194,7 +194,7 @@ fn revise(
 
 /// Commits the group that `plan` returns, and waits for the volume's change to take effect. `plan`
 /// is also called once before any waiting, so that a bad request is refused at once.
-async fn change(
+pub(super) async fn change(
     manager: &Manager,
     name: &Name,
     plan: impl Fn(&State) -> Result<Group, Error> + Send + 'static,

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use twinsite_protocol::types::ids::GroupId;
 
-use super::{fences, gateways, relocation, revisions, snapshots, versions, volumes};
+use super::{fences, gateways, relocation, revisions, rollback, snapshots, versions, volumes};
 use crate::catalog::{Edit, Group, Key, LastKnown, Record};
 use crate::state::State;
 
@@ -41,6 +41,7 @@ fn advance(state: &State, group: &Group) -> Option<Group> {
         .or_else(|| confirm_volumes(state, group))
         .or_else(|| fences::follow(state, group))
         .or_else(|| snapshots::follow(state, group))
+        .or_else(|| rollback::follow(state, group))
         .or_else(|| relocation::forget_cancelled(state, group))
 }
 

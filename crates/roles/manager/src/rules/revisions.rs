@@ -121,6 +121,7 @@ pub(super) fn with_layout_of(
         volume.mark_unconfirmed();
         volume.spec.shard = volume.spec.shard.min(last_shard);
     }
+    group.withdraw_rollback();
     group.check().is_ok().then_some(group)
 }
 

@@ -63,11 +63,12 @@ pub(super) fn follow(state: &State, group: &Group) -> Option<Group> {
     });
     let overdue = ordered.filter(|it| {
         let is_heard = it.shards.is_subset(&serving.iter().map(|it| it.placement.shard).collect());
-        let age = Duration::from_millis(clock::wall_time().0.abs_diff(it.ordered_at.0));
-        taken.is_none() && is_heard && age > ORDER_LIFE
+        taken.is_none() && is_heard && is_overdue(it) && group.rollback_under_way().is_none()
     });
     let unlisted = unlisted(group, &serving);
-    let is_news = taken.is_some() || overdue.is_some() || !unlisted.is_empty();
+    let is_given_up = |it: &Snapshot| is_given_up(group, &serving, it);
+    let is_news = taken.is_some() || overdue.is_some() || !unlisted.is_empty()
+        || group.snapshots.iter().any(|it| it.is_given_up != is_given_up(it));
     if !(is_news || group.snapshots.iter().any(is_forgotten))
         || !revisions::is_current(state, group)
     {
@@ -76,6 +77,7 @@ pub(super) fn follow(state: &State, group: &Group) -> Option<Group> {
     let mut next = revisions::raised(group);
     overdue.into_iter().for_each(|snapshot| next.delete_snapshot(snapshot.order));
     for snapshot in &mut next.snapshots {
+        snapshot.is_given_up = is_given_up(snapshot);
         if let Some(mark) = taken.filter(|mark| mark.order == snapshot.order) {
             snapshot.phase = Phase::Taken(mark.id);
         }
@@ -84,6 +86,26 @@ pub(super) fn follow(state: &State, group: &Group) -> Option<Group> {
     let ordered_in = next.revision;
     next.snapshots.extend(unlisted.into_iter().map(|it| Snapshot { ordered_in, ..it }));
     Some(next)
+}
+
+pub(super) fn is_overdue(snapshot: &Snapshot) -> bool {
+    Duration::from_millis(clock::wall_time().0.abs_diff(snapshot.ordered_at.0)) > ORDER_LIFE
+}
+
+/// Whether some shard of the snapshot has copies among these, and none that has it.
+fn is_lost(copies: &[&ReplicaStatus], snapshot: &Snapshot, mark: SnapshotMark) -> bool {
+    snapshot.shards.iter().any(|shard| {
+        let mut copies = copies.iter().filter(|it| it.placement.shard == *shard).peekable();
+        copies.peek().is_some() && copies.all(|copy| !copy.snapshots.contains(&mark))
+    })
+}
+
+/// A report of an older layout may be from before the snapshot.
+fn is_given_up(group: &Group, serving: &[&ReplicaStatus], snapshot: &Snapshot) -> bool {
+    snapshot.mark().is_some_and(|mark| {
+        let current = serving.iter().copied().filter(|it| it.layout_revision >= group.revision);
+        !is_whole_in(serving, snapshot, mark) && (snapshot.is_given_up || is_lost(&Vec::from_iter(current), snapshot, mark))
+    })
 }
 
 /// Whether every copy has been told of the snapshot's deletion, and none has it.
@@ -109,6 +131,8 @@ fn unlisted(group: &Group, serving: &[&ReplicaStatus]) -> Vec<Snapshot> {
         Snapshot {
             name: format!("found-{:016x}", mark.order.0).parse().expect("the name is valid"),
             order: mark.order,
+            before_rollback_to: None,
+            is_given_up: false,
             ordered_at: Default::default(),
             ordered_in: group.revision,
             shards: holders.map(|copy| copy.placement.shard).collect(),
@@ -128,19 +152,15 @@ pub(crate) fn is_served(state: &State, group: &Group, snapshot: &Snapshot) -> bo
 
 pub(crate) fn views(state: &State, group: &Group) -> Vec<SnapshotView> {
     let serving = serving(state, group);
-    let is_lost = |snapshot: &Snapshot, mark| {
-        snapshot.shards.iter().any(|shard| {
-            let mut copies = serving.iter().filter(|it| it.placement.shard == *shard).peekable();
-            copies.peek().is_some() && copies.all(|copy| !copy.snapshots.contains(&mark))
-        })
-    };
     let view = |snapshot: &Snapshot| SnapshotView {
         name: snapshot.name.clone(),
         group: group.name.clone(),
+        before_rollback_to: snapshot.before_rollback_to.clone(),
+        clones: group.clones_of(snapshot.order).map(|it| it.name.clone()).collect(),
         created: Some(snapshot.ordered_at).filter(|at| at.0 > 0).map(clock::rfc3339),
         state: match snapshot.mark() {
             None => SnapshotState::Creating,
-            Some(mark) if is_lost(snapshot, mark) => SnapshotState::GivenUp,
+            Some(mark) if is_lost(&serving, snapshot, mark) => SnapshotState::GivenUp,
             Some(_) => SnapshotState::Ready,
         },
         used_bytes: snapshot.mark().map_or(0, |mark| state.used_by_snapshot(group, mark.id)),

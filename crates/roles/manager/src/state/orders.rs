@@ -133,7 +133,7 @@ impl Orders {
         self.deleted.insert(group, volumes);
         self.withdraw(group, &tombstone.deleted_volumes);
         if self.gateways.get(&(group, None)).is_some() {
-            let none = SnapshotNames { revision: u64::MAX, names: Vec::new() };
+            let none = SnapshotNames { revision: u64::MAX, ..SnapshotNames::default() };
             self.gateways.set((group, None), GatewayOrder::Snapshots(group, none));
         }
         self.seen_serving.remove(&group);

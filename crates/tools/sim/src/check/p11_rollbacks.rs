@@ -77,10 +77,12 @@ pub(crate) fn on_completed(world: &mut World, evidence: &mut Evidence, mark: Sna
 pub(crate) fn may_have_ended(evidence: &Evidence, id: ConnectionId) -> bool {
     let guest = evidence.connections.guest(id);
     let group = evidence.history.volume(guest.volume).address.group;
-    // One that gets its grant late is as old as what the manager had heard.
+    // One that the manager has vouched for is as old as what that had heard.
+    let mut own = evidence.connections.all.iter().filter(|it| it.guest == evidence.connections.get(id).guest);
+    let is_vouched = own.any(|it| it.is_vouched) && !guest.is_anonymous();
     evidence.snapshots.rollbacks.values().filter(|it| it.group == group).any(|it| {
         let was_promoted = evidence.membership(group).newest().id.timeline != it.order.config.timeline;
-        it.ended.is_none_or(|at| at >= guest.started) || guest.granted_late.is_some() || was_promoted
+        it.ended.is_none_or(|at| at >= guest.started) || is_vouched || was_promoted
     })
 }
 

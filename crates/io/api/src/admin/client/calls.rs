@@ -88,6 +88,15 @@ impl Client {
         self.delete(&format!("groups/{group}/snapshots/{name}"))
     }
 
+    /// Returns once every shard has carried it out.
+    pub fn roll_back(&self, group: &Name, request: &RollBack) -> Result<RolledBack, Error> {
+        self.post(&format!("groups/{group}/rollback"), request, Some(CHANGE_TIMEOUT))
+    }
+
+    pub fn clone_volume(&self, volume: &Name, request: &CloneVolume) -> Result<VolumeView, Error> {
+        self.post(&format!("volumes/{volume}/clone"), request, Some(CHANGE_TIMEOUT))
+    }
+
     /// Previews the promotion of each group that does not serve.
     pub fn losses(&self) -> Result<Vec<GroupLoss>, Error> {
         self.get("losses")

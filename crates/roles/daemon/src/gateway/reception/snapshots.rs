@@ -11,6 +11,7 @@ use crate::gateway::backend::{Berth, Target};
 
 const NO_SUCH_SNAPSHOT: &str =
     "the volume's group has no such snapshot; `twinsite snapshot list` shows those that it has";
+const GIVEN_UP: &str = "a promotion has given that snapshot up";
 pub(super) const NO_CLAIM: &str = "a snapshot is read-only, so it needs no grant";
 
 /// The names of a volume and of a snapshot.
@@ -46,6 +47,7 @@ impl Reception {
         let older =
             directory.snapshots_of(address.group).iter().take_while(|it| Some(it.1) != snapshot);
         let bitmaps = older
+            .filter(|(_, id)| !directory.is_given_up(address.group, *id))
             .map(|(name, id)| Bitmap { name: name.to_string(), id: id.image_of(address.volume).0 });
         Ok(bitmaps.collect())
     }
@@ -56,10 +58,12 @@ impl Reception {
         caller: Caller<'_>,
     ) -> Result<Export<Berth>, Refusal> {
         let target = self.resolve_snapshot(name, caller).await?;
+        let is_given_up = |id| self.volumes.current().is_given_up(target.address.group, id);
         match self.connect(&target, Identity::Anonymous, None).await {
             Ok((berth, accepted)) => {
                 Ok(Export { is_read_only: true, ..Export::new(accepted.size, berth) })
             }
+            Err(Failure::OutOfRange) if target.snapshot.is_some_and(is_given_up) => Err(Refusal::Other(GIVEN_UP.into())),
             Err(Failure::OutOfRange) => Err(Refusal::Other(NOT_IN_SNAPSHOT.into())),
             Err(failure) => Err(refusal(failure)),
         }

@@ -79,6 +79,7 @@ pub(crate) fn view_with_unlisted(state: &State, group: &Group, unlisted: usize) 
     if view.state == GroupState::Unavailable && state.is_held_nowhere(group) {
         view.warnings.push(warnings::held_nowhere(&group.name));
     }
+    view.warnings.extend(super::rollback::warnings(state, group));
     view.warnings.extend(super::snapshots::warnings(state, group));
     match unlisted {
         0 => {}

@@ -1,0 +1,56 @@
+//! The catalog's records of rollbacks and clones.
+
+use serde::{Deserialize, Serialize};
+use twinsite_protocol::types::ids::VolumeId;
+use twinsite_protocol::types::snapshot::{RollbackOrder, SnapshotMark, SnapshotOrder};
+
+use super::{Group, Snapshot, Volume};
+
+/// It is under way for as long as the snapshot that it keeps is [ordered](super::Phase::Ordered).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Rollback {
+    pub order: RollbackOrder,
+    /// The revision from which no shard begins it. One that has begun may still finish it.
+    pub withdrawn_in: Option<u64>,
+}
+
+/// What a clone was made from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Origin {
+    pub volume: VolumeId,
+    pub snapshot: SnapshotMark,
+}
+
+impl Origin {
+    pub(super) fn image(self) -> VolumeId {
+        self.snapshot.id.image_of(self.volume)
+    }
+}
+
+impl Group {
+    pub(crate) fn rollback_under_way(&self) -> Option<&Rollback> {
+        let ordered = self.ordered_snapshot()?.order;
+        self.last_rollback.as_deref().filter(|it| it.order.keeps == ordered)
+    }
+
+    pub(crate) fn withdraw_rollback(&mut self) {
+        if let Some(rollback) = &mut self.last_rollback {
+            rollback.withdrawn_in.get_or_insert(self.revision);
+        }
+    }
+
+    /// What a clone was made from, unless that has gone.
+    pub(crate) fn origin_of(&self, clone: &Volume) -> Option<(&Volume, &Snapshot)> {
+        let origin = clone.origin?;
+        let volume = self.volumes.iter().find(|it| it.spec.id == origin.volume);
+        volume.zip(self.kept_snapshots().find(|it| it.order == origin.snapshot.order))
+    }
+
+    pub(crate) fn clones_of(&self, order: SnapshotOrder) -> impl Iterator<Item = &Volume> {
+        self.volumes.iter().filter(move |it| {
+            it.origin.is_some_and(|origin| origin.snapshot.order == order)
+                && !it.is_being_deleted()
+                && self.origin_of(it).is_some()
+        })
+    }
+}

@@ -1,0 +1,145 @@
+//! Rolls groups back to snapshots, and clones volumes from them.
+
+use std::time::Duration;
+
+use twinsite_api::Name;
+use twinsite_api::admin::{CloneVolume, RollBack, RolledBack, SnapshotState, VolumeView};
+use twinsite_protocol::types::extent::SECTOR;
+use twinsite_protocol::types::fence::Access;
+use twinsite_protocol::types::ids::GroupId;
+use twinsite_protocol::types::snapshot::{RollbackOrder, SnapshotMark, SnapshotOrder};
+use twinsite_protocol::types::version::Version;
+
+use super::snapshots::{check_new, find, with_order};
+use super::{await_service, inspect, reason, record, volumes};
+use crate::catalog::{Group, Origin, Phase, Rollback, Snapshot};
+use crate::error::Error;
+use crate::manager::Manager;
+use crate::rules::attachments::Inheritance;
+use crate::rules::{names, revisions, snapshots};
+use crate::state::State;
+
+/// How long the shards have to say what became of a rollback that has been withdrawn.
+const VERDICT_TIME: Duration = Duration::from_secs(2);
+
+/// A snapshot that every shard has.
+fn ready<'a>(state: &State, group: &'a Group, name: &Name) -> Result<(&'a Snapshot, SnapshotMark), Error> {
+    let mut all = group.kept_snapshots().zip(snapshots::views(state, group));
+    let (group, snapshot) = (group.name.clone(), name.clone());
+    match all.find(|(it, _)| it.name == *name).map(|(it, view)| (it, it.mark(), view.state)) {
+        None => Err(Error::NoSuchSnapshot { group, snapshot }),
+        Some((_, None, _)) => Err(Error::SnapshotUnderWay { group, snapshot }),
+        Some((.., SnapshotState::GivenUp)) => Err(Error::SnapshotGivenUp { group, snapshot }),
+        Some((it, Some(mark), _)) => Ok((it, mark)),
+    }
+}
+
+pub(crate) async fn roll_back(manager: Manager, group: Name, request: RollBack) -> Result<RolledBack, Error> {
+    manager.state().versions.require(Version::SNAPSHOTS, "rollbacks")?;
+    check(&manager.state(), &group, &request)?;
+    let _fast_reports = manager.request_fast_reports();
+    await_service(&manager, &group).await?;
+    let has_turn = |state: &State| state.wanted.find(&group).and_then(Group::ordered_snapshot).is_none().then_some(());
+    manager.wait_until(manager.command_timeout() / 2, has_turn).await;
+    let of = group.clone();
+    let plan = move |state: &State| {
+        let (group, outcome) = order(state, &of, &request)?;
+        let keeps = group.ordered_snapshot().expect("it has just been ordered").order;
+        let id = group.id;
+        Ok((vec![group.into()], (id, keeps, outcome)))
+    };
+    let (id, keeps, outcome) = manager.edit(plan).await?;
+    let RolledBack { snapshot, kept_as, .. } = &outcome;
+    record(&manager, Some(&group), format!("rollback to snapshot {snapshot} ordered"));
+    let mut verdict = manager.wait_until(manager.command_timeout(), |it| is_done(it, id, keeps)).await;
+    if verdict.is_none() && withdraw(&manager, id, keeps).await.is_ok() {
+        verdict = manager.wait_until(VERDICT_TIME, |it| is_done(it, id, keeps)).await;
+    }
+    let reason = reason(&manager, &group);
+    match verdict {
+        None => return Err(Error::RollbackUndecided { group, kept_as: outcome.kept_as, reason }),
+        Some(false) => return Err(Error::NotRolledBack { group, reason }),
+        Some(true) => {}
+    }
+    let event = format!("rolled back to snapshot {snapshot}; snapshot {kept_as} has what was replaced");
+    record(&manager, Some(&group), event);
+    volumes::await_gateways(&manager).await;
+    Ok(outcome)
+}
+
+/// Returns the name for the snapshot that is to be kept.
+fn check(state: &State, group: &Name, request: &RollBack) -> Result<Name, Error> {
+    let group = state.wanted.founded_group(group)?;
+    ready(state, group, &request.snapshot)?;
+    let is_free = |name: &Name| group.kept_snapshots().all(|it| it.name != *name);
+    let mut defaults = (1..).filter_map(|number| format!("before-rollback-{number}").parse().ok());
+    let name = request.keep_as.clone().or_else(|| defaults.find(is_free)).expect("some name is free");
+    check_new(group, &name).map(|()| name)
+}
+
+fn order(state: &State, name: &Name, request: &RollBack) -> Result<(Group, RolledBack), Error> {
+    let kept_as = check(state, name, request)?;
+    let mut group = with_order(state, name, kept_as.clone())?;
+    let config = state.config(group.id).ok_or_else(|| Error::MembersUnheard(name.clone()))?.id;
+    let kept = group.snapshots.last_mut().expect("it has just been ordered");
+    kept.before_rollback_to = Some(request.snapshot.clone());
+    let (keeps, shards) = (kept.order, kept.shards.clone());
+    let (target, to) = ready(state, &group, &request.snapshot)?;
+    let names = |are_in_it| {
+        let volumes = group.volumes.iter().filter(|it| !it.is_being_deleted() && target.has(it) == are_in_it);
+        volumes.map(|it| it.name.clone()).collect()
+    };
+    let (snapshot, volumes, unchanged) = (target.name.clone(), names(true), names(false));
+    let order = RollbackOrder { keeps, to, shards, holders: target.shards.clone(), revision: group.revision, config };
+    group.last_rollback = Some(Box::new(Rollback { order, withdrawn_in: None }));
+    Ok((group, RolledBack { group: name.clone(), snapshot, kept_as, volumes, unchanged }))
+}
+
+/// Whether the rollback has been carried out, once that is known.
+fn is_done(state: &State, id: GroupId, keeps: SnapshotOrder) -> Option<bool> {
+    match find(state, id, keeps) {
+        Some((_, Snapshot { phase: Phase::Ordered, .. })) => None,
+        found => Some(found.is_some()),
+    }
+}
+
+async fn withdraw(manager: &Manager, id: GroupId, keeps: SnapshotOrder) -> Result<(), Error> {
+    let plan = move |state: &State| {
+        let Some((group, Snapshot { phase: Phase::Ordered, .. })) = find(state, id, keeps) else {
+            return Ok((Vec::new(), ()));
+        };
+        let mut group = revisions::next(state, group)?;
+        group.withdraw_rollback();
+        Ok((vec![group.into()], ()))
+    };
+    manager.edit(plan).await
+}
+
+pub(crate) async fn clone(manager: Manager, of: Name, request: CloneVolume) -> Result<VolumeView, Error> {
+    manager.state().versions.require(Version::SNAPSHOTS, "clones")?;
+    let CloneVolume { snapshot, name, access } = request;
+    let (event, planned) = (format!("volume {name} cloned from {of}@{snapshot}"), name.clone());
+    let plan = move |state: &State| {
+        // Only the shard knows the size that the volume had then, and reports it as a growth.
+        volumes::check_new(state, &planned, SECTOR)?;
+        let (group, volume) = state.wanted.volume(&of)?;
+        let (taken, mark) = ready(state, group, &snapshot)?;
+        if volume.is_being_deleted() {
+            return Err(Error::BeingDeleted(of.clone()));
+        } else if !taken.has(volume) {
+            return Err(Error::NotInSnapshot { volume: of.clone(), snapshot: snapshot.clone() });
+        } else if volume.unconfirmed {
+            return Err(Error::MembersUnheard(group.name.clone()));
+        }
+        names::require_unused(state, [&planned].into_iter())?;
+        let mut next = revisions::next(state, group)?;
+        let added = next.add_volume(planned.clone(), volume.spec.shard, SECTOR);
+        added.origin = Some(Origin { volume: volume.spec.id, snapshot: mark });
+        added.set_access(access.unwrap_or(Access::Auto), state.promotions(group.id));
+        Inheritance::of(state).pass_to(group.id, added);
+        Ok(next)
+    };
+    volumes::await_directories(&manager).await;
+    volumes::change(&manager, &name, plan, event).await?;
+    inspect::volume(&manager.state(), &name)
+}

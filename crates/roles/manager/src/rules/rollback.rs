@@ -1,0 +1,52 @@
+//! Follows a rollback that is under way. The shards decide it, and [`snapshots::follow`] notes its success.
+
+use twinsite_protocol::types::status::ReplicaState;
+
+use super::{revisions, snapshots};
+use crate::catalog::{Group, Phase, Rollback};
+use crate::state::State;
+
+/// Returns the group's next record, if the reports call for one.
+pub(super) fn follow(state: &State, group: &Group) -> Option<Group> {
+    let (Rollback { order, withdrawn_in }, kept) = (group.rollback_under_way()?, group.ordered_snapshot()?);
+    let config = state.config(group.id).filter(|_| revisions::is_current(state, group))?;
+    let mut next = revisions::raised(group);
+    if let Some(withdrawn_in) = *withdrawn_in {
+        let has_settled = |shard| {
+            let copy = config.sequencer(shard).and_then(|it| state.reports.copy_at(it, group.id));
+            copy.map(|copy| copy.status).is_some_and(|copy| {
+                copy.state == ReplicaState::Serving && copy.layout_revision >= withdrawn_in && !copy.is_rolling_back
+            })
+        };
+        order.shards.iter().copied().all(has_settled).then_some(())?;
+        let at = next.snapshots.iter().position(|it| it.order == kept.order)?;
+        match snapshots::first_mark(state, group, kept) {
+            Some(mark) => next.snapshots[at].phase = Phase::Taken(mark.id),
+            // It is not deleted, so that it is found if a promotion should finish the rollback after all.
+            None => _ = next.snapshots.remove(at),
+        }
+    } else if snapshots::is_overdue(kept) || config.id.timeline != order.config.timeline {
+        next.withdraw_rollback();
+    } else if config.id != order.config {
+        next.last_rollback.as_mut()?.order.config = config.id;
+    } else {
+        return None;
+    }
+    Some(next)
+}
+
+pub(super) fn warnings(state: &State, group: &Group) -> impl Iterator<Item = String> {
+    let mut copies = state.reports.copies(group).filter(|copy| copy.is_fresh(state.now));
+    let is_closed = copies.any(|copy| copy.status.is_rolling_back && copy.status.state != ReplicaState::Out);
+    let closed = is_closed.then(|| {
+        "a rollback has begun, and the group's volumes refuse requests until all its shards serve and have ended it".into()
+    });
+    let given_up = group.kept_snapshots().filter(|it| it.is_given_up);
+    let lost = given_up.flat_map(|it| group.clones_of(it.order)).filter(|clone| {
+        let mut serving = state.reports.copies(group).filter(|it| it.status.state == ReplicaState::Serving);
+        serving.all(|copy| copy.status.volumes.iter().all(|(id, _)| *id != clone.spec.id))
+    });
+    closed.into_iter().chain(lost.map(|clone| {
+        format!("a promotion has given up clone {} with its snapshot; delete them both", clone.name)
+    }))
+}
