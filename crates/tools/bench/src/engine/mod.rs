@@ -32,6 +32,9 @@ const THREAD_START: Duration = Duration::from_millis(20);
 /// A request that has been due for this long is dropped, and counted as unsent.
 const QUEUE_TIME_MAX: Duration = Duration::from_secs(10);
 
+/// About so many connections are being opened at a time.
+const HANDSHAKES: usize = 48;
+
 /// What all threads share.
 #[derive(Clone, Copy)]
 pub(crate) struct Context<'a> {
@@ -101,10 +104,11 @@ pub(crate) fn run(
 }
 
 fn connect<'a>(jobs: &[Job], context: Context<'a>) -> anyhow::Result<Vec<Sockets<'a>>> {
+    let at_once = HANDSHAKES.div_ceil(jobs.len().max(1));
     thread::scope(|scope| {
         let mut threads = Vec::new();
         for Job { connections, .. } in jobs {
-            threads.push(scope.spawn(move || Sockets::open(connections, context)));
+            threads.push(scope.spawn(move || Sockets::open(connections, at_once, context)));
         }
         threads.into_iter().map(join).collect()
     })

@@ -11,7 +11,7 @@ use super::connection::{Completion, Connection, Outcome, Shared};
 use super::poller::{Poller, Ready, TICK};
 use super::schedule::Schedule;
 use super::stats::{Recorder, StatsByClass};
-use super::{Context, Progress, handshake};
+use super::{Context, Progress, handshake, join};
 use crate::load::{Job, Op};
 
 /// When many requests are due, this many are sent before the thread looks for replies.
@@ -78,14 +78,21 @@ pub(super) fn work(
 }
 
 impl<'a> Sockets<'a> {
-    pub(super) fn open(wanted: &[(u32, String)], context: Context<'a>) -> anyhow::Result<Self> {
+    /// Each handshake waits for the other site, so up to `at_once` of them overlap.
+    pub(super) fn open(wanted: &[(u32, String)], at_once: usize, context: Context<'a>) -> anyhow::Result<Self> {
         let poller = Poller::new()?;
-        let mut connections = FxHashMap::default();
-        for (volume, address) in wanted {
+        let open = |(volume, address): &(u32, String)| {
             anyhow::ensure!(!context.stop.load(Relaxed), "interrupted");
             let stream = handshake::open(address, context.volumes.get(*volume))?;
-            connections.insert(*volume, Connection::new(poller.watch(stream, *volume)?));
-        }
+            Ok((*volume, Connection::new(poller.watch(stream, *volume)?)))
+        };
+        let mut connections = FxHashMap::default();
+        std::thread::scope(|scope| {
+            let parts = wanted.chunks(wanted.len().div_ceil(at_once).max(1));
+            let open_all = |part: &[_]| part.iter().map(open).collect::<anyhow::Result<Vec<_>>>();
+            let threads = Vec::from_iter(parts.map(|part| scope.spawn(move || open_all(part))));
+            threads.into_iter().try_for_each(|it| join(it).map(|opened| connections.extend(opened)))
+        })?;
         let buffer = vec![0; BUFFER_BYTES];
         Ok(Sockets {
             context,
