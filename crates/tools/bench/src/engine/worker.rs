@@ -79,7 +79,11 @@ pub(super) fn work(
 
 impl<'a> Sockets<'a> {
     /// Each handshake waits for the other site, so up to `at_once` of them overlap.
-    pub(super) fn open(wanted: &[(u32, String)], at_once: usize, context: Context<'a>) -> anyhow::Result<Self> {
+    pub(super) fn open(
+        wanted: &[(u32, String)],
+        at_once: usize,
+        context: Context<'a>,
+    ) -> anyhow::Result<Self> {
         let poller = Poller::new()?;
         let open = |(volume, address): &(u32, String)| {
             anyhow::ensure!(!context.stop.load(Relaxed), "interrupted");
