@@ -1,7 +1,7 @@
 // The list of snapshots, the newest first. It is hidden while there are none.
 
 import { byId, html } from "./dom.js";
-import { bytes, time } from "./format.js";
+import { bytes, plural, time } from "./format.js";
 import { pager } from "./pager.js";
 
 const TONES = { ready: "good", creating: "idle", "given-up": "warning" };
@@ -14,7 +14,11 @@ export function render({ snapshots }) {
   list.render(snapshots, row);
 }
 
-function row({ name, group, created, state, used_bytes }) {
+function row({ name, group, created, state, used_bytes, before_rollback_to, clones }) {
+  const notes = [
+    before_rollback_to && `what the rollback to ${before_rollback_to} replaced`,
+    clones.length && plural(clones.length, "clone"),
+  ];
   return html(
     "tr",
     html("td", name),
@@ -22,5 +26,6 @@ function row({ name, group, created, state, used_bytes }) {
     html("td", created ? time(created) : "unknown"),
     html("td.number", bytes(used_bytes)),
     html("td", html(`span.pill.${TONES[state]}`, state.replace("-", " "))),
+    html("td", html("p", notes.filter(Boolean).join(" · "))),
   );
 }

@@ -7,18 +7,18 @@ use crate::harness::{Expect, KIB, Lab, MIB, SITES, eventually, noise};
 
 const EPERM: u32 = 1;
 
-fn take(lab: &Lab, name: &str) {
+pub(crate) fn take(lab: &Lab, name: &str) {
     lab.admin(&format!("snapshot create {name} --group g")).succeeds();
 }
 
 /// The name and one field of each snapshot.
-fn listed(lab: &Lab, field: &str) -> Vec<String> {
+pub(crate) fn listed(lab: &Lab, field: &str) -> Vec<String> {
     let snapshots = lab.report("snapshot list")["snapshots"].as_array().unwrap().clone();
     snapshots.iter().map(|it| format!("{} {}", it["name"], it[field]).replace('"', "")).collect()
 }
 
 /// The offset and the length of each run that has been written since `older`.
-fn dirty(lab: &Lab, site: &str, export: &str, older: &str) -> Vec<(u64, u64)> {
+pub(crate) fn dirty(lab: &Lab, site: &str, export: &str, older: &str) -> Vec<(u64, u64)> {
     let args = format!("--json --map=qemu:dirty-bitmap:{older} {}", lab.uri(site, export));
     let runs: Vec<serde_json::Value> =
         serde_json::from_str(&lab.run("nbdinfo", &args).succeeds()).unwrap();
@@ -27,7 +27,7 @@ fn dirty(lab: &Lab, site: &str, export: &str, older: &str) -> Vec<(u64, u64)> {
 }
 
 /// Writes to `v` at site a, and returns all that it then holds.
-fn rewrite(lab: &Lab, image: &[u8], seed: u64, at: u64, len: u64) -> Vec<u8> {
+pub(crate) fn rewrite(lab: &Lab, image: &[u8], seed: u64, at: u64, len: u64) -> Vec<u8> {
     let (mut image, data) = (image.to_vec(), noise(seed, len));
     lab.connect("a", "v").write(at, &data).unwrap();
     image[at as usize..(at + len) as usize].copy_from_slice(&data);
@@ -197,6 +197,10 @@ fn a_promotion_keeps_the_snapshots_from_before_the_split_and_lists_the_others() 
     lab.wait_in_sync();
     lab.expect_contents("a", "v@early", &early);
     assert!(lab.try_connect("a", "v@late").is_err());
+    take(&lab, "after");
+    let offered = lab.run("nbdinfo", &lab.uri("a", "v@after")).succeeds();
+    assert!(offered.contains("bitmap:early") && !offered.contains("bitmap:late"), "{offered}");
+    lab.run("qemu-img", &format!("info {}", lab.uri("a", "v@late"))).fails_saying("given that snapshot up");
 }
 
 #[test]

@@ -56,7 +56,7 @@ pub(crate) async fn create(
             Ok(_) if left().is_zero() => {
                 return Err(Error::SnapshotNotTaken { reason: reason(&manager, &group), group });
             }
-            Err(Error::SnapshotUnderWay { .. }) if !left().is_zero() => {}
+            Err(Error::SnapshotUnderWay { .. } | Error::RollbackUnderWay(_)) if !left().is_zero() => {}
             Err(error) => return Err(error),
             Ok(_) => {}
         }
@@ -67,7 +67,7 @@ pub(crate) async fn create(
     view.ok_or(Error::NoSuchSnapshot { group, snapshot: name })
 }
 
-fn check_new(group: &Group, name: &Name) -> Result<(), Error> {
+pub(super) fn check_new(group: &Group, name: &Name) -> Result<(), Error> {
     if group.kept_snapshots().any(|snapshot| snapshot.name == *name) {
         Err(Error::SnapshotExists { group: group.name.clone(), snapshot: name.clone() })
     } else if group.volumes.iter().all(|volume| volume.is_being_deleted()) {
@@ -82,8 +82,18 @@ fn check_new(group: &Group, name: &Name) -> Result<(), Error> {
 type Planned<T> = Result<(Vec<Edit>, T), Error>;
 
 fn order(state: &State, group: &Name, name: Name) -> Planned<(GroupId, SnapshotOrder)> {
+    let group = with_order(state, group, name)?;
+    let ordered = (group.id, group.ordered_snapshot().expect("it has just been ordered").order);
+    Ok((vec![group.into()], ordered))
+}
+
+/// Returns the group's next record, which orders a snapshot.
+pub(super) fn with_order(state: &State, group: &Name, name: Name) -> Result<Group, Error> {
     let mut group = revisions::next(state, state.wanted.founded_group(group)?)?;
     check_new(&group, &name)?;
+    if group.rollback_under_way().is_some() {
+        return Err(Error::RollbackUnderWay(group.name));
+    }
     if let Some(other) = group.ordered_snapshot() {
         return Err(Error::SnapshotUnderWay { snapshot: other.name.clone(), group: group.name });
     }
@@ -94,21 +104,22 @@ fn order(state: &State, group: &Name, name: Name) -> Planned<(GroupId, SnapshotO
     if !unlisted::volumes(state, &group).is_empty() {
         return Err(Error::UnlistedVolumes(group.name));
     }
-    let (id, order) = (group.id, SnapshotOrder(rand::random()));
     let shards = group.layout().volumes.iter().map(|volume| volume.shard).collect();
     let (ordered_at, ordered_in) = (clock::wall_time(), group.revision);
     group.snapshots.push(Snapshot {
         name,
-        order,
+        order: SnapshotOrder(rand::random()),
+        before_rollback_to: None,
+        is_given_up: false,
         ordered_at,
         ordered_in,
         shards,
         phase: Phase::Ordered,
     });
-    Ok((vec![group.into()], (id, order)))
+    Ok(group)
 }
 
-fn find(state: &State, id: GroupId, order: SnapshotOrder) -> Option<(&Group, &Snapshot)> {
+pub(super) fn find(state: &State, id: GroupId, order: SnapshotOrder) -> Option<(&Group, &Snapshot)> {
     let group = state.wanted.get(id)?;
     Some((group, group.snapshots.iter().find(|snapshot| snapshot.order == order)?))
 }
@@ -145,11 +156,13 @@ pub(crate) async fn delete(manager: Manager, group: Name, name: Name) -> Result<
     let (of, planned) = (group.clone(), name.clone());
     let plan = move |state: &State| {
         let known = state.wanted.founded_group(&of)?;
-        let order = known.kept_snapshots().find(|it| it.name == planned).map(|it| it.order);
-        let order = order.ok_or_else(|| Error::NoSuchSnapshot {
+        let snapshot = known.kept_snapshots().find(|it| it.name == planned);
+        let snapshot = snapshot.ok_or_else(|| Error::NoSuchSnapshot {
             group: of.clone(),
             snapshot: planned.clone(),
         })?;
+        snapshots::require_deletable(known, snapshot)?;
+        let order = snapshot.order;
         let mut group = revisions::next(state, known)?;
         group.delete_snapshot(order);
         Ok((vec![group.into()], (known.id, order)))
@@ -209,7 +222,7 @@ pub(crate) async fn keep_making_room(manager: Manager) {
 fn make_room(state: &State) -> (Vec<Edit>, BTreeMap<Name, String>) {
     let (mut edits, mut events) = (Vec::new(), BTreeMap::new());
     for (node, known) in snapshots::giving_way(state) {
-        let oldest = known.kept_snapshots().next().filter(|_| !events.contains_key(&known.name));
+        let oldest = snapshots::oldest_deletable(known).filter(|_| !events.contains_key(&known.name));
         if let (Some(oldest), Ok(mut group)) = (oldest, revisions::next(state, known)) {
             let (name, node) = (&oldest.name, state.fleet.name(node));
             events.insert(

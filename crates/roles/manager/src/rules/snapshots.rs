@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use twinsite_api::Name;
 use twinsite_api::admin::{SnapshotState, SnapshotView};
-use twinsite_api::words::size;
+use twinsite_api::words::{size, some_of};
 use twinsite_protocol::types::ids::NodeId;
 use twinsite_protocol::types::snapshot::SnapshotMark;
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
@@ -15,6 +15,7 @@ use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 use super::revisions;
 use crate::catalog::{Group, Phase, Snapshot};
 use crate::clock;
+use crate::error::Error;
 use crate::state::State;
 
 /// An order that has not been carried out after this long is withdrawn. Its command has failed by then.
@@ -174,9 +175,26 @@ pub(super) fn lacking_from(group: &Group, copies: &[&ReplicaStatus]) -> Vec<Name
     group.snapshots.iter().filter(is_lacked).map(|snapshot| snapshot.name.clone()).collect()
 }
 
+pub(crate) fn require_deletable(group: &Group, snapshot: &Snapshot) -> Result<(), Error> {
+    let rollback = group.rollback_under_way().map(|it| &it.order);
+    let clones = Vec::from_iter(group.clones_of(snapshot.order).map(|it| it.name.as_str()));
+    if rollback.is_some_and(|it| [it.keeps, it.to.order].contains(&snapshot.order)) {
+        Err(Error::RollbackUnderWay(group.name.clone()))
+    } else if !clones.is_empty() {
+        let (group, snapshot) = (group.name.clone(), snapshot.name.clone());
+        Err(Error::SnapshotHasClones { group, snapshot, clones: some_of(clones.into_iter()) })
+    } else {
+        Ok(())
+    }
+}
+
+pub(crate) fn oldest_deletable(group: &Group) -> Option<&Snapshot> {
+    group.kept_snapshots().find(|it| require_deletable(group, it).is_ok())
+}
+
 /// The members' disks on which the group's snapshots hold data, with how much.
 fn held_on_disks(state: &State, group: &Group) -> impl Iterator<Item = (NodeId, u64)> {
-    let members = state.config(group.id).filter(|_| group.kept_snapshots().next().is_some());
+    let members = state.config(group.id).filter(|_| oldest_deletable(group).is_some());
     let mut disks = BTreeMap::<NodeId, u64>::new();
     for member in members.into_iter().flat_map(|config| &config.members) {
         let held = disks.entry(member.node.disk()).or_default();
