@@ -270,6 +270,8 @@ pub enum Mutant {
     ResyncMissesRollback,
     /// So does a clone.
     ResyncMissesClone,
+    /// So does the loss of a clone's origin.
+    ResyncMissesOrphan,
 }
 
 impl Mutant {
@@ -363,6 +365,7 @@ impl Mutant {
         Mutant::OutliveRollback,
         Mutant::ResyncMissesRollback,
         Mutant::ResyncMissesClone,
+        Mutant::ResyncMissesOrphan,
     ];
 }
 

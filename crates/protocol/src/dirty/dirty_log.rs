@@ -187,6 +187,13 @@ impl DirtyLog {
             // Only the store knows which blocks have changed, and what has been staged of them must not
             // show through. This ends the attempt too.
             Applied::RolledBack(_) => *self = DirtyLog::by_comparison(log),
+            // A clone that the joiner lacks may have been staged as its difference from that origin.
+            Applied::Deleted(..) | Applied::Moved(_)
+                if self.uncompared.is_some() && log.snapshots().orphaned_at() == log.committed().index
+                    && !mutants::active(Mutant::ResyncMissesOrphan) =>
+            {
+                *self = DirtyLog::by_comparison(log)
+            }
             Applied::Deleted(volume, images) => {
                 for image in images.iter().chain([volume]) {
                     self.dirty.remove_volume(*image);
@@ -252,6 +259,8 @@ impl DirtyLog {
         let may_change = |image| is_pending(image) || self.bad_sectors.was_sent(image, block);
         uncompared.is_none_or(|from| block.blocks().end <= *from)
             && !self.levels.contains_key(&volume)
+            // A new clone has nothing beneath it until the admission.
+            && !(self.uncompared.is_some() && snapshots.clones().contains_key(&volume))
             && !is_pending(volume)
             && !snapshots.images_of(volume).any(may_change)
     }

@@ -586,7 +586,7 @@ impl Log {
                 self.deleted.insert(volume);
                 self.fences.remove(&volume);
                 self.deleted_early.remove(&volume);
-                let images = self.snapshots.remove_volume(volume);
+                let images = self.snapshots.delete_volume(self.tail.base.index, volume);
                 self.volumes.remove(&volume).map(|_| Applied::Deleted(volume, images))
             }
             Entry::Snapshot(mark) => {

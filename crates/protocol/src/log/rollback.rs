@@ -169,6 +169,7 @@ impl Log {
         let has_origin = self.snapshots.find(origin).is_some() || self.has_released(origin);
         has_origin.then(|| {
             self.volumes.insert(volume, size);
+            self.snapshots.note_clone(self.tail.base.index, volume, origin);
             Applied::Cloned(volume, origin)
         })
     }

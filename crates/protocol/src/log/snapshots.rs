@@ -6,7 +6,7 @@
 //! the same [`Move`]s: the store, the dirty maps, the lost sectors and a joiner's staged layers.
 //!
 //! A rollback or a clone leaves the chains as they are. It counts as a write of whatever may differ, which
-//! the store carries out by sharing blocks.
+//! the store carries out by sharing blocks. A resync sends a clone as its difference from its origin.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,8 +22,12 @@ use crate::types::validate::{self, VOLUMES_MAX, Validate, Validity, at_most, req
 pub struct Snapshots {
     /// The oldest first.
     taken: Vec<Arc<Snapshot>>,
-    /// The last entry that took or deleted one, or returned to one.
+    /// The last entry that took, deleted, cloned or returned to one.
     version: Index,
+    /// Each clone with its **origin**, the image that it began as, for as long as that exists.
+    clones: BTreeMap<VolumeId, VolumeId>,
+    /// The last entry that took a clone's origin away.
+    orphaned_at: Index,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -139,13 +143,39 @@ impl Snapshots {
     pub(super) fn delete(&mut self, index: Index, order: SnapshotOrder) -> Vec<Move> {
         let Some(at) = self.marks().position(|mark| mark.order == order) else { return Vec::new() };
         self.version = index;
-        let moves = self.release(order);
+        let moves = self.empty(order);
         self.taken.remove(at);
+        if self.forget_origins() {
+            self.orphaned_at = index;
+        }
         moves
     }
 
     pub(super) fn note_rollback(&mut self, index: Index) {
         self.version = index;
+    }
+
+    pub(super) fn note_clone(&mut self, index: Index, clone: VolumeId, origin: VolumeId) {
+        self.version = index;
+        if self.find(origin).is_some() {
+            self.clones.insert(clone, origin);
+        }
+    }
+
+    pub(crate) fn clones(&self) -> &BTreeMap<VolumeId, VolumeId> {
+        &self.clones
+    }
+
+    pub(crate) fn orphaned_at(&self) -> Index {
+        self.orphaned_at
+    }
+
+    /// Forgets the origins that have gone, and says whether any has.
+    fn forget_origins(&mut self) -> bool {
+        let mut clones = std::mem::take(&mut self.clones);
+        let orphans = clones.extract_if(.., |_, origin| self.find(*origin).is_none()).count();
+        self.clones = clones;
+        orphans > 0
     }
 
     pub(crate) fn has_images_of(&self, order: SnapshotOrder) -> bool {
@@ -155,6 +185,12 @@ impl Snapshots {
     /// Takes every volume out of a snapshot. A copy may do that ahead of the log, because the entry that
     /// deletes the snapshot still finds it, and leaves all copies alike.
     pub(super) fn release(&mut self, order: SnapshotOrder) -> Vec<Move> {
+        let moves = self.empty(order);
+        self.forget_origins();
+        moves
+    }
+
+    fn empty(&mut self, order: SnapshotOrder) -> Vec<Move> {
         let Some(snapshot) = self.taken.iter_mut().find(|it| it.mark.order == order) else {
             return Vec::new();
         };
@@ -183,7 +219,17 @@ impl Snapshots {
         for snapshot in self.taken.iter_mut().filter(|it| it.volumes.contains_key(&volume)) {
             Arc::make_mut(snapshot).volumes.remove(&volume);
         }
+        self.clones.remove(&volume);
+        self.forget_origins();
         images
+    }
+
+    /// The same for the entry that deletes it.
+    pub(super) fn delete_volume(&mut self, index: Index, volume: VolumeId) -> Vec<VolumeId> {
+        if self.clones.values().any(|origin| self.volume_of(*origin) == volume) {
+            (self.version, self.orphaned_at) = (index, index);
+        }
+        self.remove_volume(volume)
     }
 
     /// The moves that turn our chains into those of `target`. An image stays only if all that precede
@@ -207,7 +253,8 @@ impl Snapshots {
 
 impl Validate for Snapshots {
     fn validate(&self) -> Validity {
-        let Snapshots { taken, version } = self;
+        let Snapshots { taken, version, clones, orphaned_at: _ } = self;
+        at_most(clones.len(), VOLUMES_MAX)?;
         version.validate().and(at_most(taken.len(), SNAPSHOTS_MAX))?;
         let indexes = [Index(0)].into_iter().chain(taken.iter().map(|it| it.index));
         let ascend = indexes.chain([version.next()]).is_sorted_by(|one, next| one < next);

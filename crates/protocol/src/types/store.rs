@@ -136,6 +136,8 @@ pub enum Change {
     /// Gives the volume the contents of a snapshot, which may be another volume's if this one is new.
     /// They share the blocks, whatever becomes of the snapshot. Nothing may be staged for the volume.
     Restore { volume: ImageId, snapshot: VolumeId },
+    /// Puts another volume's snapshot beneath all that has been written to a volume, in place of zeros.
+    Rebase { volume: ImageId, snapshot: VolumeId },
     /// Ends the volume's staged layer and begins another above it. Once admitted, `snapshot` is the
     /// image with all that has been staged up to here.
     PinStaged { volume: ImageId, snapshot: VolumeId },

@@ -620,6 +620,8 @@ pub enum ResyncMessage {
         gives_up: bool,
         /// The snapshots' images that it has already.
         shared: BTreeSet<VolumeId>,
+        /// The clones that it lacks, and will put on top of their origins.
+        new_clones: BTreeSet<VolumeId>,
     },
     Room(u64),
     /// The dirty map says nothing about my image.

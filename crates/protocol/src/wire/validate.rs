@@ -246,7 +246,7 @@ impl Validate for ResyncMessage {
             }
             ResyncMessage::Deleted(volumes) => at_most(volumes.len(), VOLUMES_MAX),
             ResyncMessage::Seal(_, state) => state.validate().and(encodable(&**state)),
-            ResyncMessage::Begun { reached: id, room: _, set_aside: _, gives_up: _, shared: _ }
+            ResyncMessage::Begun { reached: id, room: _, set_aside: _, gives_up: _, shared: _, new_clones: _ }
             | ResyncMessage::Staged { id, room: _ } => id.validate(),
             ResyncMessage::Surveyed(digests) => digests.validate(),
             ResyncMessage::MapPart(part) => part.validate().and(encodable(part)),

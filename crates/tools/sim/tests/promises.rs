@@ -64,6 +64,19 @@ fn snapshots_are_instants_and_survive_every_fault() {
     }
 }
 
+fn with_restores() -> Options {
+    Options { snapshots: true, restores: true, lanes: Lanes { most: 2, ..LANES }, ..only(Family::Mixed) }
+}
+
+#[test]
+fn rollbacks_and_clones_survive_every_fault() {
+    let summary = sweep(0..SEEDS / 10, with_restores(), 20);
+    assert_eq!(summary.failed(), 0, "{summary}");
+    for state in ["snapshot RolledBack", "snapshot Cloned"] {
+        assert!(summary.reach.seeds(state) > 0, "no seed reached {state}\n{}", summary.reach);
+    }
+}
+
 #[test]
 fn every_promise_holds_through_an_upgrade() {
     let summary = sweep(0..SEEDS / 10, Options { upgrade: true, ..Options::default() }, 20);
@@ -350,6 +363,12 @@ fn every_deliberate_bug_is_caught() {
             | Mutant::ScrubOnlyVolumes => {
                 Options { snapshots: true, lanes: Lanes { most: 2, ..LANES }, ..only(family) }
             }
+            Mutant::RollBackAlone
+            | Mutant::ServeWhilePrepared
+            | Mutant::OutliveRollback
+            | Mutant::ResyncMissesRollback
+            | Mutant::ResyncMissesClone
+            | Mutant::ResyncMissesOrphan => with_restores(),
             _ => Options { lanes, upgrade: *bug == Mutant::SwitchUnasked, ..only(family) },
         };
         let summary = sweep(0..SEEDS_MAX, Options { bug: Some(*bug), ..sound }, 1);

@@ -26,6 +26,9 @@ pub struct PromotionPlan {
     /// The snapshots that those images lack.
     #[serde(default)]
     pub snapshots_given_up: Vec<Name>,
+    /// The rollbacks that they lack, each by the snapshot to which it returned.
+    #[serde(default)]
+    pub rollbacks_given_up: Vec<Name>,
 }
 
 /// What a promotion would do to one shard and its volumes.
@@ -138,6 +141,7 @@ impl PromotionPlan {
             let names = Vec::from_iter(self.snapshots_given_up.iter().map(Name::as_str));
             clauses.push(format!("these snapshots are given up: {}", names.join(", ")));
         }
+        clauses.extend(self.rollbacks_given_up.iter().map(|to| format!("the rollback to {to} is undone, unless every image had begun it")));
         if self.needs_link() {
             let link = "the group serves only while the link works, until one site has every shard";
             clauses.push(link.to_owned());

@@ -177,6 +177,7 @@ impl Store {
                 self.unsaved_drop = true;
                 self.stacks_mut().unpin(snapshot);
             }
+            Change::Rebase { volume, snapshot } => self.stacks_mut().rebase(volume, snapshot),
             Change::Restore { volume, snapshot } => self.stacks_mut().restore(volume, snapshot),
             Change::PinStaged { volume, snapshot } => {
                 self.stacks_mut().pin_staged(volume, snapshot)

@@ -30,11 +30,9 @@ impl Store {
 
 impl Usage {
     /// An estimate of the volume's bytes of data, without the writes since the last checkpoint. It
-    /// includes overwritten blocks that have not been freed yet, and those that a clone shares with its origin.
+    /// includes overwritten blocks that have not been freed yet, but not those that a clone shares with its origin.
     pub fn estimate_bytes(&self, volume: ImageId) -> u64 {
-        let (own, read) = (self.0.stacks.stack(volume), self.0.stacks.image(volume));
-        let inherited = read.iter().take_while(|layer| !own.contains(layer));
-        inherited.chain(own).map(|layer| self.blocks_in(*layer) * BLOCK).sum()
+        self.0.stacks.stack(volume).iter().map(|layer| self.blocks_in(*layer) * BLOCK).sum()
     }
 
     /// The volumes that have been written, in order.

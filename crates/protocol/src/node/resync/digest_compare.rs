@@ -7,6 +7,7 @@
 //! with the joiner's volume. Each later one differs from its parent by its layer, which the source lists
 //! from its index. It does those first, the newest first. A deletion can then join two layers at any
 //! time, since no block is staged beneath a layer that has yet to be listed.
+//! The oldest image of a clone that the joiner lacks is listed too, as its difference from its origin.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -47,6 +48,8 @@ pub(super) fn next_link(
 pub(super) struct DigestCompare {
     volume: VolumeId,
     from: u64,
+    /// Whether the volume is done once this image is.
+    is_oldest: bool,
     /// Set while the source has not asked its store, because it expects the joiner to have nothing.
     unasked_from: Option<u64>,
     pub(super) began: Instant,
@@ -67,6 +70,7 @@ impl DigestCompare {
         let step = DigestCompare {
             volume,
             from,
+            is_oldest: true,
             unasked_from,
             began: now,
             ours: None,
@@ -79,7 +83,7 @@ impl DigestCompare {
     /// The same for a step that lists an image's layer, which the joiner takes no part in.
     pub(super) fn list(
         now: Instant,
-        (volume, from): (VolumeId, u64),
+        (Link { image: volume, parent, .. }, from): (Link, u64),
         since: VolumeId,
     ) -> (DigestCompare, Option<Query<VolumeId>>) {
         let query = Query::Written {
@@ -87,7 +91,8 @@ impl DigestCompare {
             extent: Extent::of_blocks(from..LAYER_END),
             bitmaps: Bitmaps::since(since),
         };
-        (DigestCompare::begin(now, (volume, from), false).0, Some(query))
+        let step = DigestCompare::begin(now, (volume, from), false).0;
+        (DigestCompare { is_oldest: parent.is_none(), ..step }, Some(query))
     }
 
     /// Takes the joiner's answer. Returns the source's query, if that has waited for it.
@@ -115,7 +120,7 @@ impl DigestCompare {
             return Some(DirtyLogStep::Compared {
                 volume: self.volume,
                 differing,
-                next: offset / BLOCK,
+                next: if self.is_oldest && offset / BLOCK >= LAYER_END { Digests::END } else { offset / BLOCK },
             });
         }
         let (ours, theirs) = (self.ours.as_ref()?, self.theirs.as_ref()?);

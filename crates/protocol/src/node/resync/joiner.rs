@@ -522,9 +522,10 @@ impl CurrentAttempt {
         let staging = cx.durable.staging.as_ref()?;
         let (set_aside, shared) = (staging.set_aside_bytes, staging.snapshots.shared.clone());
         let gives_up = diverged_export.is_some();
+        let new_clones = cx.durable.new_clones(snapshots).map(|(clone, _)| clone).collect();
         let answers = VecDeque::from([(
             lsn,
-            ResyncMessage::Begun { reached, room, set_aside, gives_up, shared },
+            ResyncMessage::Begun { reached, room, set_aside, gives_up, shared, new_clones },
         )]);
         // An image of lost volumes has been exported whole already.
         if let Some(diverged_export) = diverged_export.as_mut().filter(|_| !has_lost_volumes(cx)) {

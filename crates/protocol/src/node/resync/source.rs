@@ -121,6 +121,7 @@ pub(super) struct Source {
     /// The version of the snapshots that the joiner has been told, and the images that it has of them.
     snapshots: Index,
     shared: BTreeSet<VolumeId>,
+    new_clones: BTreeSet<VolumeId>,
     /// How many deleted volumes the joiner has been told of.
     deletions_sent: usize,
     last_turn: Option<Instant>,
@@ -166,6 +167,7 @@ impl Source {
             joiner_is_held_out: false,
             snapshots: cx.durable.log.snapshots().version(),
             shared: BTreeSet::new(),
+            new_clones: BTreeSet::new(),
             deletions_sent: 0,
             last_turn: None,
             lockstep: None,
@@ -458,8 +460,9 @@ impl Source {
             from = 0;
         }
         cx.shared.resync.window.take(COMPARISON_COST);
-        let (step, query) = match link.parent {
-            Some(parent) => DigestCompare::list(cx.now, (link.image, from), parent),
+        let origin = self.new_clones.get(&volume).and_then(|it| cx.durable.log.snapshots().clones().get(it));
+        let (step, query) = match link.parent.or(origin.copied()) {
+            Some(since) => DigestCompare::list(cx.now, (link, from), since),
             None => {
                 self.send(cx, ResyncMessage::Survey { volume, from });
                 DigestCompare::begin(cx.now, (link.image, from), self.expects_blank)
@@ -611,9 +614,9 @@ impl Source {
         match (self.phase, message) {
             (
                 Phase::Handshake,
-                ResyncMessage::Begun { reached, room, set_aside, gives_up, shared },
+                ResyncMessage::Begun { reached, room, set_aside, gives_up, shared, new_clones },
             ) => {
-                (self.joiner_set_aside, self.shared) = (set_aside, shared);
+                (self.joiner_set_aside, self.shared, self.new_clones) = (set_aside, shared, new_clones);
                 (self.phase, self.last_chunk, self.joiner_exports) =
                     (Phase::Copying, reached, gives_up);
                 let remaining = self.dirty_log(cx).data_bytes();

@@ -257,6 +257,12 @@ impl DurableReplica {
         })
     }
 
+    /// The source's clones that the old image lacks, each with its origin.
+    pub(super) fn new_clones(&self, source: &Snapshots) -> impl Iterator<Item = (VolumeId, VolumeId)> {
+        let clones = source.clones().iter().map(|(clone, origin)| (*clone, *origin));
+        clones.filter(|(clone, _)| !self.log.volumes().contains_key(clone))
+    }
+
     /// Whether the old image or the staged layer may hold something of `volume`.
     pub(super) fn stores(&self, volume: VolumeId) -> bool {
         self.log.volumes().contains_key(&volume)
@@ -332,6 +338,8 @@ impl DurableReplica {
         let replaced = self.log.snapshots().images().filter(|it| !snapshots.shared.contains(it));
         changes.extend(replaced.map(|it| Change::Unpin { snapshot: self.image(it) }));
         changes.push(Change::AdmitStaged { group: self.layout.group });
+        let clones = self.new_clones(log.snapshots()).filter(|(clone, _)| log.volumes().contains_key(clone));
+        changes.extend(clones.map(|(clone, snapshot)| Change::Rebase { volume: self.image(clone), snapshot }));
         volumes.extend(self.log.volumes().keys());
         let gone = volumes.into_iter().filter(|volume| !log.volumes().contains_key(volume));
         changes.extend(gone.map(|volume| Change::DropVolume { volume: self.image(volume) }));

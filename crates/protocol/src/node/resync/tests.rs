@@ -81,6 +81,7 @@ fn queued_chunks_are_dropped_when_their_attempt_ends() {
         let mut source = Source::start(cx, OTHER, view_nonce);
         let begun = ResyncMessage::Begun {
             shared: Default::default(),
+            new_clones: Default::default(),
             reached: ChunkId(0),
             room: u64::MAX,
             set_aside: 0,
@@ -105,6 +106,7 @@ fn a_range_that_was_trimmed_block_by_block_is_sent_in_valid_chunks() {
         let mut source = Source::start(cx, OTHER, view_nonce);
         let begun = ResyncMessage::Begun {
             shared: Default::default(),
+            new_clones: Default::default(),
             reached: ChunkId(0),
             room: u64::MAX,
             set_aside: 0,
@@ -139,6 +141,7 @@ fn a_lost_range_of_blocks_that_were_written_in_part_is_sent_in_valid_chunks() {
         let mut source = Source::start(cx, OTHER, view_nonce);
         let begun = ResyncMessage::Begun {
             shared: Default::default(),
+            new_clones: Default::default(),
             reached: ChunkId(0),
             room: u64::MAX,
             set_aside: 0,
@@ -171,6 +174,7 @@ fn a_chunk_that_follows_one_with_checksums_takes_no_more_blocks_than_one_of_data
         let mut source = Source::start(cx, OTHER, view_nonce);
         let begun = ResyncMessage::Begun {
             shared: Default::default(),
+            new_clones: Default::default(),
             reached: ChunkId(0),
             room: u64::MAX,
             set_aside: 0,
@@ -337,6 +341,7 @@ fn a_joiner_that_cannot_save_diverged_data_gives_the_window_back() {
         let mut source = Source::start(cx, OTHER, view_nonce);
         let begun = ResyncMessage::Begun {
             shared: Default::default(),
+            new_clones: Default::default(),
             reached: ChunkId(0),
             room: u64::MAX,
             set_aside: 0,

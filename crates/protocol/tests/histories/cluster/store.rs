@@ -62,6 +62,8 @@ impl Store {
             | Change::Unpin { .. }
             | Change::PinStaged { .. }
             | Change::UnpinStaged { .. }
+            | Change::Restore { .. }
+            | Change::Rebase { .. }
             | Change::StageSnapshot { .. } => unreachable!("no history takes a snapshot"),
         }
     }

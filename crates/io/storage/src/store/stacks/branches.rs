@@ -68,7 +68,7 @@ impl Stacks {
         mut stack: &'a [LayerId],
     ) -> Cow<'a, [LayerId]> {
         let (branches, mut runs) = (&self.pins.branches, Vec::new());
-        while !branches.bases.is_empty() && let Some(first) = stack.iter().rposition(|layer| branches.begins_at(*layer)) {
+        while runs.len() < branches.bases.len() && let Some(first) = stack.iter().rposition(|layer| branches.begins_at(*layer)) {
             runs.push(&stack[first..]);
             let (volume, base) = branches.bases[&stack[first]];
             let all = self.stack(ImageId { group, volume });
@@ -98,6 +98,16 @@ impl Stacks {
         self.images.entry(volume).or_default().push(self.last);
         self.pins.branches.insert(self.last, base);
         self.prune(volume);
+    }
+
+    pub(in crate::store) fn rebase(&mut self, volume: ImageId, snapshot: VolumeId) {
+        let snapshot = ImageId { volume: snapshot, ..volume };
+        let Some(&base) = self.pins.snapshots.get(&snapshot) else { return };
+        let lowest = self.images.get(&volume).map(|stack| stack[0]);
+        let lowest = lowest.unwrap_or_else(|| self.begin_image(volume));
+        if !self.pins.branches.begins_at(lowest) && !self.image(snapshot).contains(&lowest) {
+            self.pins.branches.insert(lowest, base);
+        }
     }
 
     /// Takes the layers that no image reads out of a stack, and out of those that they lay on.
@@ -151,14 +161,13 @@ impl Stacks {
         due.into_iter().for_each(|other| self.prune(ImageId { volume: other, ..volume }));
     }
 
-    /// Each branch is in a stack, and lies on an older layer of its group.
+    /// Each branch is in a stack, and lies on a layer of its group.
     pub(super) fn has_valid_branches(&self) -> bool {
         let Branches { bases, users } = &self.pins.branches;
         let layers = self.images.iter().flat_map(|(of, all)| all.iter().map(|it| (of.group, *it)));
         let sound = layers.filter(|&(group, layer)| {
             bases.get(&layer).is_some_and(|&(volume, base)| {
-                base < layer
-                    && users.contains(&(base, layer))
+                users.contains(&(base, layer))
                     && self.images.get(&ImageId { group, volume }).is_some_and(|it| it.contains(&base))
             })
         });
