@@ -276,7 +276,7 @@ impl Reports {
     }
 
     /// The lane's latest report of its copy of the group, however old.
-    pub(super) fn copy_at(
+    pub(crate) fn copy_at(
         &self,
         node: NodeId,
         group: GroupId,
