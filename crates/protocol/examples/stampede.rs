@@ -26,6 +26,7 @@ const WITNESS: Peer = Peer::Witness(WitnessId(0));
 const TO_WITNESS: Duration = Duration::from_millis(5);
 const ACROSS_LINK: Duration = Duration::from_micros(750);
 const SYNC: Duration = Duration::from_millis(2);
+const PATIENCE: Duration = Duration::from_secs(20);
 const EVENTS_PER_TURN: usize = 1024;
 
 /// A machine whose writes to its disk are numbered.
@@ -228,6 +229,10 @@ impl Deployment {
         let began = self.network.now;
         for lane in Vec::from_iter(self.lanes.keys().copied().take(self.lanes.len() / 2)) {
             while !self.lanes[&lane].status(self.network.now).iter().all(is_done) {
+                if self.network.now.since(began) > PATIENCE {
+                    let copies = self.lanes[&lane].status(self.network.now);
+                    panic!("{what} never ends for {:?}", copies.iter().find(|it| !is_done(it)));
+                }
                 self.run(TICK.max(self.network.now.since(began) / 50));
             }
         }

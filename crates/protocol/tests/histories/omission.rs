@@ -6,9 +6,11 @@ use twinsite_protocol::log::Entry;
 use twinsite_protocol::membership::AcceptorStep;
 use twinsite_protocol::mutants::Mutant;
 use twinsite_protocol::node::{Record, Step};
-use twinsite_protocol::types::ids::Peer;
+use twinsite_protocol::types::ids::{Lane, NodeId, Peer, ShardIndex, Site};
+use twinsite_protocol::types::layout::{Layout, Placement};
 
 use crate::cluster::{A0, A1, B0, B1, Cluster, NODES, STANDBY, WITNESS};
+use crate::common::layout;
 
 const SITE_A: &[Peer] = &[A0, A1];
 const SITE_B: &[Peer] = &[B0, B1];
@@ -242,4 +244,34 @@ fn a_member_that_missed_no_entry_is_not_kept_out() {
     cluster.heal(&[B1], &NODES);
     cluster.heal(&NODES, &[WITNESS]);
     cluster.run_until("the other two serve", |it| it.serving_nodes() == [A0, B1]);
+}
+
+/// Three shards each go on without a lane of another disk. The witness returns just before those do.
+#[test]
+fn brief_omissions_do_not_part_the_lanes_of_a_disk() {
+    let lane = |disk: u32, lane: u8| NodeId::new(disk, Lane(lane));
+    let placement = |at: u8| Placement {
+        shard: ShardIndex((at / 4).into()),
+        site: Site::BOTH[usize::from(at % 4 / 2)],
+        node: lane((at % 4).into(), at / 4),
+    };
+    let layout = Layout { placements: (0..12).map(placement).collect(), ..layout() };
+    let mut cluster = Cluster::new(&layout, 1);
+    cluster.run_until("the group serves", |it| it.serving_nodes() == NODES);
+    let (all, omitted) = (cluster.all_nodes(), [0, 1, 2].map(|it| Peer::Node(lane(it.into(), it))));
+    cluster.cut(&all, &[WITNESS]);
+    cluster.run_for(2000);
+    cluster.cut(&omitted, &all);
+    let omits = |it: &Cluster, at| {
+        it.live_status(Peer::Node(lane(3, at))).is_some_and(|it| !it.omitted.is_empty())
+    };
+    cluster.run_until("each shard omits a lane", |it| (0..3).all(|at| omits(it, at)));
+
+    let whole = cluster.newest_config();
+    cluster.heal(&all, &[WITNESS]);
+    cluster.run_for(200);
+    cluster.heal(&omitted, &all);
+    cluster.run_for(3000);
+    assert_eq!(cluster.newest_config(), whole);
+    assert_eq!(cluster.serving_nodes(), NODES);
 }

@@ -71,8 +71,7 @@ impl Proposer {
             self.is_troubled()
                 && self.is_worth_proposing(choice)
                 && self.promises_cover(&choice.members, answered)
-                // The gateways may not yet have reached the copy that has just made a site whole.
-                && (choice.rule != Rule::Uncrossed || context.timeout != Timeout::None)
+                && (context.timeout != Timeout::None || !self.may_be_hasty(choice))
         });
         match (choice, &self.active_config) {
             (Some(choice), Some(base)) => {
@@ -96,6 +95,12 @@ impl Proposer {
             _ if self.is_troubled() && context.timeout == Timeout::None => {}
             _ => self.phase = Phase::Stable,
         }
+    }
+
+    /// The gateways may not yet have reached the copy that has just made a site whole. An omitted lane
+    /// is often about to catch up.
+    fn may_be_hasty(&self, choice: &Choice) -> bool {
+        choice.rule == Rule::Uncrossed || self.parts_a_sound_lane(&choice.members)
     }
 
     /// Whether nothing is wrong except that `site` is leaving, and its hosts will have no stale

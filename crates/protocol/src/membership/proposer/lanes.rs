@@ -32,6 +32,17 @@ impl Proposer {
         offers.iter().copied().filter(|(joiner, _)| is_whole(joiner.node)).collect()
     }
 
+    /// Whether a disk would stay without a member that does not know itself to be out of date.
+    pub(super) fn parts_a_sound_lane(&self, kept: &[Placement]) -> bool {
+        self.members_present().any(|(node, report)| {
+            !report.is_out()
+                && !kept.contains(&report.placement)
+                && kept
+                    .iter()
+                    .any(|it| it.node.shares_disk_with(node) && it.shard != report.placement.shard)
+        })
+    }
+
     /// Whether some disk is out that can return only with every shard.
     pub(super) fn awaits_a_whole_disk(&self, config: &Config) -> bool {
         let is_awaited = |it: &Report| {

@@ -84,6 +84,7 @@ struct WitnessHost {
 }
 
 struct Host {
+    id: NodeId,
     node: Node,
     journal: Disk,
     store: Store,
@@ -171,13 +172,13 @@ fn site_of(peer: Peer) -> Option<Site> {
 fn start(id: NodeId, journal: &[Record], witnesses: usize, now: Instant) -> Node {
     let mut durable_state = DurableState::default();
     journal.iter().for_each(|record| durable_state.apply(record, &mut Vec::new()));
-    let (witnesses, seed) = ((0..witnesses as u8).map(WitnessId).collect(), now.0 + id.0);
+    let (witnesses, seed) = ((0..witnesses as u8).map(WitnessId).collect(), now.0 + id.disk().0);
     Node::new(NodeOptions { id, witnesses, seed }, durable_state, Lsn(0), now)
 }
 
 fn index(peer: Peer) -> usize {
     match peer {
-        Peer::Node(node) => node.0 as usize,
+        Peer::Node(node) => node.number() as usize + NODES.len() * usize::from(node.lane().0),
         Peer::Witness(witness) => witness.0.into(),
         Peer::Gateway(gateway) => gateway.0 as usize,
     }
@@ -207,7 +208,7 @@ impl Cluster {
             patience: Duration::from_secs(60),
             has_stores: true,
             gateways: [0, 1].map(gateway).into(),
-            ..Cluster::on(layout(), vec![Disk::new(); WITH_SPARES.len()], 1)
+            ..Cluster::on(layout(), WITH_SPARES.map(|id| (id, Disk::new())).into(), 1)
         };
         cluster.place(&[A, B], &[]);
         cluster.await_members(&[A, B]);
@@ -230,15 +231,17 @@ impl Cluster {
     /// Starts so many witnesses, and a node for each placement, numbered from 0. It has no gateways
     /// and no stores.
     pub(crate) fn new(layout: &Layout, witnesses: u8) -> Cluster {
-        let disk = |id| vec![Record::Layout(NodeId(id), layout.clone().into())];
-        let disks = (0..layout.placements.len() as u64).map(disk).collect();
+        let disk = |id| (id, vec![Record::Layout(id, layout.clone().into())]);
+        let mut disks = Vec::from_iter(layout.placements.iter().map(|it| disk(it.node)));
+        disks.sort_by_key(|(id, _)| index(id.peer()));
         Cluster::on(layout.clone(), disks, witnesses)
     }
 
-    fn on(layout: Layout, disks: Vec<Disk>, witnesses: u8) -> Cluster {
+    fn on(layout: Layout, disks: Vec<(NodeId, Disk)>, witnesses: u8) -> Cluster {
         let now = Instant(0);
-        let host = |(id, journal): (u64, Disk)| Host {
-            node: start(NodeId(id), &journal, witnesses.into(), now),
+        let host = |(id, journal): (NodeId, Disk)| Host {
+            id,
+            node: start(id, &journal, witnesses.into(), now),
             journal,
             store: Store::default(),
             fails_reads: false,
@@ -276,7 +279,7 @@ impl Cluster {
             patience: Duration::from_secs(20),
             has_stores: false,
             layout,
-            hosts: (0..).zip(disks).map(host).collect(),
+            hosts: disks.into_iter().map(host).collect(),
             witnesses: (0..witnesses).map(witness).collect(),
             gateways: Vec::new(),
             stopped: BTreeSet::new(),

@@ -21,11 +21,11 @@ impl Cluster {
     }
 
     pub(crate) fn all_nodes(&self) -> Vec<Peer> {
-        (0..self.hosts.len() as u64).map(|node| Peer::Node(NodeId(node))).collect()
+        self.hosts.iter().map(|it| Peer::Node(it.id)).collect()
     }
 
     pub(super) fn running_nodes(&self) -> Vec<NodeId> {
-        let all = (0..self.hosts.len() as u64).map(NodeId);
+        let all = self.hosts.iter().map(|it| it.id);
         all.filter(|it| !self.stopped.contains(&it.peer())).collect()
     }
 
@@ -73,7 +73,7 @@ impl Cluster {
         let host = &mut self.hosts[index(node)];
         host.answers.clear();
         (host.syncing, host.unsynced) = (None, None);
-        let fresh = start(NodeId(index(node) as u64), &disk, self.witnesses.len(), self.now);
+        let fresh = start(host.id, &disk, self.witnesses.len(), self.now);
         self.wake(node, (fresh, disk))
     }
 
@@ -154,7 +154,7 @@ impl Cluster {
     }
 
     pub(super) fn poll_node(&mut self, id: NodeId) {
-        let host = &mut self.hosts[id.0 as usize];
+        let host = &mut self.hosts[index(Peer::Node(id))];
         while let Some((_, answer)) = host.answers.pop_front_if(|(ready, _)| *ready <= self.now) {
             host.node.handle(self.now, Event::Local(answer));
         }
@@ -164,9 +164,9 @@ impl Cluster {
         if host.syncing.is_none() {
             host.syncing = host.unsynced.take().map(|lsn| (self.now + host.sync_time, lsn));
         }
-        for effect in poll(&mut self.hosts[id.0 as usize].node, self.now) {
+        for effect in poll(&mut self.hosts[index(Peer::Node(id))].node, self.now) {
             let output = self.carry_out(Peer::Node(id), effect);
-            let host = &mut self.hosts[id.0 as usize];
+            let host = &mut self.hosts[index(Peer::Node(id))];
             match output {
                 Some(NodeOutput::Journal(lsn, record)) => {
                     host.journal.push(record);
