@@ -22,9 +22,9 @@ impl Cluster {
             match (site_of(from), to) {
                 (None, _) | (_, Peer::Witness(_)) => {}
                 (site, _) if site == site_of(to) => {}
-                (_, Peer::Node(id)) => {
-                    self.hosts[index(Peer::Node(id))].node.handle(self.now, Event::Disconnected(from))
-                }
+                (_, Peer::Node(id)) => self.hosts[index(Peer::Node(id))]
+                    .node
+                    .handle(self.now, Event::Disconnected(from)),
                 (_, Peer::Gateway(id)) => {
                     self.gateways[id.0 as usize].handle(self.now, Event::Disconnected(from))
                 }
@@ -185,7 +185,9 @@ impl Cluster {
             }
         }
         match to {
-            Peer::Node(id) => self.hosts[index(Peer::Node(id))].node.handle(self.now, event(from, message)),
+            Peer::Node(id) => {
+                self.hosts[index(Peer::Node(id))].node.handle(self.now, event(from, message))
+            }
             Peer::Gateway(id) => {
                 self.gateways[id.0 as usize].handle(self.now, event(from, message))
             }
