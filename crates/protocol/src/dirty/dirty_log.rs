@@ -182,14 +182,17 @@ impl DirtyLog {
                 _ = self.uncompared.as_mut().map(|it| it.insert(*volume, 0))
             }
             Applied::Cloned(..) if mutants::active(Mutant::ResyncMissesClone) => {}
-            Applied::Cloned(volume, _) => _ = self.uncompared.get_or_insert_default().insert(*volume, 0),
+            Applied::Cloned(volume, _) => {
+                _ = self.uncompared.get_or_insert_default().insert(*volume, 0)
+            }
             Applied::RolledBack(_) if mutants::active(Mutant::ResyncMissesRollback) => {}
             // Only the store knows which blocks have changed, and what has been staged of them must not
             // show through. This ends the attempt too.
             Applied::RolledBack(_) => *self = DirtyLog::by_comparison(log),
             // A clone that the joiner lacks may have been staged as its difference from that origin.
             Applied::Deleted(..) | Applied::Moved(_)
-                if self.uncompared.is_some() && log.snapshots().orphaned_at() == log.committed().index
+                if self.uncompared.is_some()
+                    && log.snapshots().orphaned_at() == log.committed().index
                     && !mutants::active(Mutant::ResyncMissesOrphan) =>
             {
                 *self = DirtyLog::by_comparison(log)

@@ -562,7 +562,9 @@ impl Log {
             Entry::Change(update) => self
                 .apply_change(view, &update)
                 .map_or_else(refused, |it| it.map(Applied::Described)),
-            Entry::Resize { volume, .. } | Entry::Clone { volume, .. } | Entry::Fence { volume, .. }
+            Entry::Resize { volume, .. }
+            | Entry::Clone { volume, .. }
+            | Entry::Fence { volume, .. }
                 if self.is_deleted(volume) =>
             {
                 None

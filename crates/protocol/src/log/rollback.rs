@@ -106,7 +106,8 @@ impl Log {
 
     /// The size of a snapshot's image. The manager may have heard of it while it is still in our tail.
     pub(crate) fn size_of_origin(&self, image: VolumeId) -> Option<u64> {
-        let takes_it = |(_, entry): &(_, &Entry)| matches!(entry, Entry::Snapshot(_) | Entry::Rollback(_));
+        let takes_it =
+            |(_, entry): &(_, &Entry)| matches!(entry, Entry::Snapshot(_) | Entry::Rollback(_));
         self.snapshots.find(image).map(|it| it.2).or_else(|| {
             let (last, _) = self.unapplied().rfind(takes_it)?;
             let mut ahead = self.clone();

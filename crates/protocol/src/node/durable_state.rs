@@ -534,7 +534,10 @@ impl DurableReplica {
             Applied::Moved(moves) => {
                 // After a rollback, a repair of the image that takes a layer over may not reach all that share it.
                 let is_repairing = self.rescrub == Rescrub::Running || self.lacking.has_unasked();
-                if is_repairing && self.log.rollbacks().has_any() && moves.iter().any(|it| it.from != it.volume) {
+                if is_repairing
+                    && self.log.rollbacks().has_any()
+                    && moves.iter().any(|it| it.from != it.volume)
+                {
                     self.apply(&Step::BlocksLost, changes);
                 }
                 for it @ Move { volume, from, to } in moves {

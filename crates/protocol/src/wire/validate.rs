@@ -246,7 +246,14 @@ impl Validate for ResyncMessage {
             }
             ResyncMessage::Deleted(volumes) => at_most(volumes.len(), VOLUMES_MAX),
             ResyncMessage::Seal(_, state) => state.validate().and(encodable(&**state)),
-            ResyncMessage::Begun { reached: id, room: _, set_aside: _, gives_up: _, shared: _, new_clones: _ }
+            ResyncMessage::Begun {
+                reached: id,
+                room: _,
+                set_aside: _,
+                gives_up: _,
+                shared: _,
+                new_clones: _,
+            }
             | ResyncMessage::Staged { id, room: _ } => id.validate(),
             ResyncMessage::Surveyed(digests) => digests.validate(),
             ResyncMessage::MapPart(part) => part.validate().and(encodable(part)),
@@ -284,7 +291,9 @@ impl Validate for Entry {
                 require(is_writable, "no host can write this")?;
                 extents([piece.extent()], SPAN_MAX)
             }
-            Entry::Resize { volume: _, size } | Entry::Clone { volume: _, origin: _, size } => volume_size(*size),
+            Entry::Resize { volume: _, size } | Entry::Clone { volume: _, origin: _, size } => {
+                volume_size(*size)
+            }
             Entry::Rollback(RollbackStep::Prepare(rollback)) => rollback.validate(),
             Entry::Rollback(RollbackStep::Commit(_) | RollbackStep::Abort(_)) => Ok(()),
             Entry::Snapshot(_) | Entry::DeleteSnapshot(_) => Ok(()),

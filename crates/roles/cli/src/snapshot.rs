@@ -68,19 +68,28 @@ fn list(snapshots: &[SnapshotView]) -> String {
     if snapshots.is_empty() {
         return "No snapshots. Take one with `twinsite snapshot create NAME --group GROUP`.".into();
     }
-    let rows = snapshots.iter().map(|SnapshotView { name, group, created, state, used_bytes, before_rollback_to, clones }| {
-        let state = match state {
-            SnapshotState::Creating => "creating",
-            SnapshotState::Ready => "ready",
-            SnapshotState::GivenUp => "given up",
-        };
-        let created = created.as_deref().map_or("-".into(), moment);
-        let notes = [
-            before_rollback_to.as_ref().map(|to| format!("before the rollback to {to}")),
-            (!clones.is_empty()).then(|| count(clones.len() as u64, "clone")),
-        ];
-        let notes = Vec::from_iter(notes.into_iter().flatten()).join("; ");
-        [name.to_string(), group.to_string(), created, state.into(), size::show(*used_bytes), notes]
-    });
+    let rows = snapshots.iter().map(
+        |SnapshotView { name, group, created, state, used_bytes, before_rollback_to, clones }| {
+            let state = match state {
+                SnapshotState::Creating => "creating",
+                SnapshotState::Ready => "ready",
+                SnapshotState::GivenUp => "given up",
+            };
+            let created = created.as_deref().map_or("-".into(), moment);
+            let notes = [
+                before_rollback_to.as_ref().map(|to| format!("before the rollback to {to}")),
+                (!clones.is_empty()).then(|| count(clones.len() as u64, "clone")),
+            ];
+            let notes = Vec::from_iter(notes.into_iter().flatten()).join("; ");
+            [
+                name.to_string(),
+                group.to_string(),
+                created,
+                state.into(),
+                size::show(*used_bytes),
+                notes,
+            ]
+        },
+    );
     table(["SNAPSHOT", "GROUP", "CREATED", "STATE", "HOLDS", "NOTES"], rows)
 }

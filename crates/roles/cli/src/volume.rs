@@ -8,7 +8,8 @@ use indicatif::ProgressBar;
 use serde_json::json;
 use twinsite_api::Name;
 use twinsite_api::admin::{
-    Bulk, Client, CloneVolume, CreateVolume, Holder, Import, Imported, ReleaseVolume, SetVolume, VolumeView,
+    Bulk, Client, CloneVolume, CreateVolume, Holder, Import, Imported, ReleaseVolume, SetVolume,
+    VolumeView,
 };
 use twinsite_protocol::types::fence::Access;
 
@@ -176,7 +177,8 @@ impl From<AccessArg> for Access {
 }
 
 fn parse_snapshot(text: &str) -> anyhow::Result<(Name, Name)> {
-    let (volume, snapshot) = text.split_once('@').context("only a snapshot can be cloned, as VOLUME@SNAPSHOT")?;
+    let (volume, snapshot) =
+        text.split_once('@').context("only a snapshot can be cloned, as VOLUME@SNAPSHOT")?;
     Ok((volume.parse()?, snapshot.parse()?))
 }
 
@@ -190,10 +192,17 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
             })
         }
         Command::Clone { origin: (volume, snapshot), name, access } => {
-            let request = CloneVolume { snapshot: snapshot.clone(), name, access: Some(access.into()) };
-            format.print(&client.clone_volume(&volume, &request)?, |VolumeView { name, group, size_bytes, .. }| {
-                format!("Cloned {volume}@{snapshot} as volume {name}, of {}, in group {group}.", size::show(*size_bytes))
-            })
+            let request =
+                CloneVolume { snapshot: snapshot.clone(), name, access: Some(access.into()) };
+            format.print(
+                &client.clone_volume(&volume, &request)?,
+                |VolumeView { name, group, size_bytes, .. }| {
+                    format!(
+                        "Cloned {volume}@{snapshot} as volume {name}, of {}, in group {group}.",
+                        size::show(*size_bytes)
+                    )
+                },
+            )
         }
         Command::Show { name } => volume_show::run(client, &name, format),
         Command::Top { limit } => top::run(client, limit, format),

@@ -288,7 +288,10 @@ impl Referee {
             world.coverage.count(Mark::new("promotion", "Crossed"));
         }
         let has_unknown = config.members.iter().any(is_unknown);
-        evidence.snapshots.uneven.extend((left_early || has_unknown && accepted_older).then_some(group));
+        evidence
+            .snapshots
+            .uneven
+            .extend((left_early || has_unknown && accepted_older).then_some(group));
         if !has_unknown {
             let (history, splits) = (evidence.history.clone(), splits.clone());
             let (config, images) = (config.clone(), Vec::new());

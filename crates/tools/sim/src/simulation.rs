@@ -17,7 +17,8 @@ use crate::agenda::{Time, ms};
 use crate::campaign::Options;
 use crate::check::p9_aftershocks::{self, Situation};
 use crate::check::{
-    Verdict, Violation, p2_exposure, p6_short_stall, p9_recovery, p11_rollbacks, p11_snapshots, require,
+    Verdict, Violation, p2_exposure, p6_short_stall, p9_recovery, p11_rollbacks, p11_snapshots,
+    require,
 };
 use crate::coverage::{self, Mark};
 use crate::evidence::{Evidence, Verb};
@@ -423,7 +424,9 @@ impl Simulation {
                         let left = clients.failovers.on_success(evidence, tag, world.now);
                         left.into_iter().for_each(|write| clients.rewrite(world.now, write));
                     }
-                    Err(Failure::Fenced(Fenced::Promoted | Fenced::RolledBack)) => sockets::close(world, evidence, id),
+                    Err(Failure::Fenced(Fenced::Promoted | Fenced::RolledBack)) => {
+                        sockets::close(world, evidence, id)
+                    }
                     Err(_) => {}
                 }
             }

@@ -65,7 +65,12 @@ fn snapshots_are_instants_and_survive_every_fault() {
 }
 
 fn with_restores() -> Options {
-    Options { snapshots: true, restores: true, lanes: Lanes { most: 2, ..LANES }, ..only(Family::Mixed) }
+    Options {
+        snapshots: true,
+        restores: true,
+        lanes: Lanes { most: 2, ..LANES },
+        ..only(Family::Mixed)
+    }
 }
 
 #[test]

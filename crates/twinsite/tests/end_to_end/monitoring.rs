@@ -29,7 +29,7 @@ impl Lab {
     }
 
     #[track_caller]
-    fn wait_for_metric(&self, process: &str, series: &str, value: u64) {
+    pub(crate) fn wait_for_metric(&self, process: &str, series: &str, value: u64) {
         let what = format!("{process} has {series} {value}");
         eventually(&what, || self.metric(process, series) == Some(value as f64));
     }

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use serde_json::json;
 
 use crate::harness::{Expect, KIB, Lab, MIB, SITES, eventually, noise};
-use crate::snapshots::{dirty, listed, rewrite, take};
+use crate::snapshots::{dirty, rewrite, take};
 
 #[test]
 fn a_rollback_ends_every_connection_keeps_what_it_replaces_and_is_backed_up_as_a_change() {
@@ -59,7 +59,10 @@ fn a_rollback_and_a_clone_from_a_split_reach_the_other_site_and_a_new_disk() {
         for (export, image) in [("v@bad", &bad), ("clone", &bad), ("v@after", &now), ("v", &now)] {
             lab.expect_contents(site, export, image);
         }
-        assert_eq!(dirty(&lab, site, "v@after", "bad"), [(MIB, MIB), (4 * MIB, MIB), (6 * MIB, 4 * KIB)]);
+        assert_eq!(
+            dirty(&lab, site, "v@after", "bad"),
+            [(MIB, MIB), (4 * MIB, MIB), (6 * MIB, 4 * KIB)]
+        );
     };
 
     lab.control("heal").succeeds();
@@ -83,7 +86,8 @@ fn a_rollback_under_load_is_one_instant_in_all_shards_and_outlasts_a_loss_of_pow
         lab.admin(&format!("volume create {volume} --group g --size 1MiB")).succeeds();
     }
     take(&lab, "blank");
-    let (mut hosts, acknowledged) = (volumes.map(|volume| lab.connect("a", volume)), AtomicU64::new(0));
+    let (mut hosts, acknowledged) =
+        (volumes.map(|volume| lab.connect("a", volume)), AtomicU64::new(0));
     std::thread::scope(|scope| {
         scope.spawn(|| {
             (1_u64..1 << 16).try_for_each(|count| {
@@ -102,7 +106,8 @@ fn a_rollback_under_load_is_one_instant_in_all_shards_and_outlasts_a_loss_of_pow
         u64::from_le_bytes(*lab.connect("b", export).read(0, 512).unwrap().first_chunk().unwrap())
     };
     assert_eq!(volumes.map(count), [0; 4]);
-    let (mut kept, last) = (volumes.map(|it| count(&format!("{it}@kept"))), acknowledged.into_inner());
+    let (mut kept, last) =
+        (volumes.map(|it| count(&format!("{it}@kept"))), acknowledged.into_inner());
     kept.sort_unstable();
     assert_eq!(kept, [last - 3, last - 2, last - 1, last]);
 }
@@ -145,13 +150,17 @@ fn a_clone_shares_its_blocks_holds_its_snapshot_and_outlives_its_volume() {
     lab.admin("volume grow v --size 20MiB").succeeds();
     for name in ["c0", "c1", "c2", "c3"] {
         let clone = lab.report(&format!("volume clone v@golden {name}"));
-        assert_eq!((&clone["size_bytes"], &clone["clone_of"]), (&json!(16 * MIB), &json!("v@golden")));
+        assert_eq!(
+            (&clone["size_bytes"], &clone["clone_of"]),
+            (&json!(16 * MIB), &json!("v@golden"))
+        );
     }
     lab.wait_for_metric("manager-0", "twinsite_clones", 4);
     let mut own = golden.clone();
     own[512..1024].copy_from_slice(&noise(2, 512));
     lab.connect("b", "c0").write(512, &own[512..1024]).unwrap();
-    lab.run("qemu-img", &format!("compare {} {}", lab.uri("a", "c1"), lab.uri("b", "v@golden"))).succeeds();
+    lab.run("qemu-img", &format!("compare {} {}", lab.uri("a", "c1"), lab.uri("b", "v@golden")))
+        .succeeds();
     for (command, words) in [
         ("snapshot delete golden --group g", "clones depend on snapshot golden"),
         ("volume clone v new", "as VOLUME@SNAPSHOT"),
@@ -169,7 +178,9 @@ fn a_clone_shares_its_blocks_holds_its_snapshot_and_outlives_its_volume() {
     lab.admin("volume delete v --force").succeeds();
     lab.admin("snapshot delete golden --group g").succeeds();
     for node in ["a-node-0", "b-node-0"] {
-        eventually("the blocks are stored once", || (16 * MIB..24 * MIB).contains(&lab.stored_bytes(node)));
+        eventually("the blocks are stored once", || {
+            (16 * MIB..24 * MIB).contains(&lab.stored_bytes(node))
+        });
     }
     for site in SITES {
         lab.expect_contents(site, "c0", &own);

@@ -12,7 +12,7 @@ pub(crate) fn take(lab: &Lab, name: &str) {
 }
 
 /// The name and one field of each snapshot.
-pub(crate) fn listed(lab: &Lab, field: &str) -> Vec<String> {
+fn listed(lab: &Lab, field: &str) -> Vec<String> {
     let snapshots = lab.report("snapshot list")["snapshots"].as_array().unwrap().clone();
     snapshots.iter().map(|it| format!("{} {}", it["name"], it[field]).replace('"', "")).collect()
 }
@@ -200,7 +200,8 @@ fn a_promotion_keeps_the_snapshots_from_before_the_split_and_lists_the_others() 
     take(&lab, "after");
     let offered = lab.run("nbdinfo", &lab.uri("a", "v@after")).succeeds();
     assert!(offered.contains("bitmap:early") && !offered.contains("bitmap:late"), "{offered}");
-    lab.run("qemu-img", &format!("info {}", lab.uri("a", "v@late"))).fails_saying("given that snapshot up");
+    lab.run("qemu-img", &format!("info {}", lab.uri("a", "v@late")))
+        .fails_saying("given that snapshot up");
 }
 
 #[test]

@@ -141,7 +141,11 @@ impl PromotionPlan {
             let names = Vec::from_iter(self.snapshots_given_up.iter().map(Name::as_str));
             clauses.push(format!("these snapshots are given up: {}", names.join(", ")));
         }
-        clauses.extend(self.rollbacks_given_up.iter().map(|to| format!("the rollback to {to} is undone, unless every image had begun it")));
+        clauses.extend(
+            self.rollbacks_given_up.iter().map(|to| {
+                format!("the rollback to {to} is undone, unless every image had begun it")
+            }),
+        );
         if self.needs_link() {
             let link = "the group serves only while the link works, until one site has every shard";
             clauses.push(link.to_owned());

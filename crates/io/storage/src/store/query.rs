@@ -97,7 +97,8 @@ impl PendingRead {
                 stack.clear();
             }
         }
-        let difference = |older| store.stacks.difference(&stack, ImageId { volume: older, ..volume });
+        let difference =
+            |older| store.stacks.difference(&stack, ImageId { volume: older, ..volume });
         let mut since = Vec::from_iter(older.into_iter().map(difference));
         if let (QueryKind::Digest { .. }, [it]) = (&kind, &mut since[..]) {
             (it.shared, it.undone) = (store.stacks.pinned_depth(&stack[..it.shared]), Vec::new());
@@ -199,12 +200,12 @@ impl PendingRead {
             QueryKind::Written { extent, has_all_holes } => {
                 let bytes = extent.offset..extent.end().min(self.extents[0].end());
                 let undone = self.since.iter().enumerate().filter(|(_, it)| !it.undone.is_empty());
-                let mut uppers = Vec::from_iter(undone.map(|(bit, it)| (bit, self.lookup_in(&it.undone))));
+                let mut uppers =
+                    Vec::from_iter(undone.map(|(bit, it)| (bit, self.lookup_in(&it.undone))));
                 // A layer that has been undone says nothing of what the image has there.
                 let whole = (has_all_holes || !uppers.is_empty()).then_some(lookup);
                 uppers.extend(upper.enumerate());
-                written(disk, whole, uppers, bytes)
-                    .map(Answer::Map)
+                written(disk, whole, uppers, bytes).map(Answer::Map)
             }
             QueryKind::Digest { limit } | QueryKind::Inventory { limit } => {
                 let trusts_index = matches!(self.kind, QueryKind::Inventory { .. });

@@ -230,7 +230,9 @@ impl Forest {
         let (volume, snapshot) = (image(of), VolumeId(id));
         let has_snapshots = self.images.values().filter(|it| it.0 == of).count() > 1;
         let (changed, change) = match (id == of, random(10)) {
-            (true, 0..3) => ((self.last, of), Change::Pin { volume, snapshot: VolumeId(self.last) }),
+            (true, 0..3) => {
+                ((self.last, of), Change::Pin { volume, snapshot: VolumeId(self.last) })
+            }
             (true, 3..5) if !has_snapshots => {
                 self.images.remove(&id);
                 return Change::DropVolume { volume };
@@ -261,7 +263,8 @@ impl Forest {
             let of_volume = self.images.range(of + 1..).filter(|(_, it)| it.0 == *of);
             for (older, (_, before)) in of_volume.take_while(|(older, _)| *older != id) {
                 let (volume, bitmaps) = (image(*id), Bitmaps::since(VolumeId(*older)));
-                let Answer::Map(runs) = ask(Query::Written { volume, extent: WHOLE, bitmaps }) else {
+                let Answer::Map(runs) = ask(Query::Written { volume, extent: WHOLE, bitmaps })
+                else {
                     panic!("no map")
                 };
                 let halves = runs.iter().flat_map(|run| vec![run; (run.len / HALF) as usize]);

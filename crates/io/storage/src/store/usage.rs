@@ -53,7 +53,8 @@ impl Usage {
             let mut blocks: u64 = above.iter().map(|layer| self.hidden_by(layer, &beneath)).sum();
             beneath.clear();
             for layer in saved(&undone) {
-                blocks += estimate_entries(&layer.zones).saturating_sub(self.hidden_by(layer, &beneath));
+                blocks +=
+                    estimate_entries(&layer.zones).saturating_sub(self.hidden_by(layer, &beneath));
                 beneath.push(layer);
             }
             (snapshot, volume, blocks * BLOCK)

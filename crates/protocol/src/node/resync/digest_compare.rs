@@ -120,7 +120,11 @@ impl DigestCompare {
             return Some(DirtyLogStep::Compared {
                 volume: self.volume,
                 differing,
-                next: if self.is_oldest && offset / BLOCK >= LAYER_END { Digests::END } else { offset / BLOCK },
+                next: if self.is_oldest && offset / BLOCK >= LAYER_END {
+                    Digests::END
+                } else {
+                    offset / BLOCK
+                },
             });
         }
         let (ours, theirs) = (self.ours.as_ref()?, self.theirs.as_ref()?);

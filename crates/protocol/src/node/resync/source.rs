@@ -460,7 +460,8 @@ impl Source {
             from = 0;
         }
         cx.shared.resync.window.take(COMPARISON_COST);
-        let origin = self.new_clones.get(&volume).and_then(|it| cx.durable.log.snapshots().clones().get(it));
+        let origin =
+            self.new_clones.get(&volume).and_then(|it| cx.durable.log.snapshots().clones().get(it));
         let (step, query) = match link.parent.or(origin.copied()) {
             Some(since) => DigestCompare::list(cx.now, (link, from), since),
             None => {
@@ -616,7 +617,8 @@ impl Source {
                 Phase::Handshake,
                 ResyncMessage::Begun { reached, room, set_aside, gives_up, shared, new_clones },
             ) => {
-                (self.joiner_set_aside, self.shared, self.new_clones) = (set_aside, shared, new_clones);
+                (self.joiner_set_aside, self.shared, self.new_clones) =
+                    (set_aside, shared, new_clones);
                 (self.phase, self.last_chunk, self.joiner_exports) =
                     (Phase::Copying, reached, gives_up);
                 let remaining = self.dirty_log(cx).data_bytes();

@@ -253,12 +253,17 @@ impl DurableReplica {
     pub(super) fn snapshot_to_release(&self) -> Option<SnapshotOrder> {
         let staging = self.staging.as_ref().filter(|_| self.acceptor.seal.is_none())?;
         self.layout.snapshots.deleted.iter().copied().find(|&order| {
-            self.log.snapshots().has_images_of(order) && !staging.snapshots.followed.has(order) && !self.log.will_restore_from(order)
+            self.log.snapshots().has_images_of(order)
+                && !staging.snapshots.followed.has(order)
+                && !self.log.will_restore_from(order)
         })
     }
 
     /// The source's clones that the old image lacks, each with its origin.
-    pub(super) fn new_clones(&self, source: &Snapshots) -> impl Iterator<Item = (VolumeId, VolumeId)> {
+    pub(super) fn new_clones(
+        &self,
+        source: &Snapshots,
+    ) -> impl Iterator<Item = (VolumeId, VolumeId)> {
         let clones = source.clones().iter().map(|(clone, origin)| (*clone, *origin));
         clones.filter(|(clone, _)| !self.log.volumes().contains_key(clone))
     }
@@ -338,8 +343,11 @@ impl DurableReplica {
         let replaced = self.log.snapshots().images().filter(|it| !snapshots.shared.contains(it));
         changes.extend(replaced.map(|it| Change::Unpin { snapshot: self.image(it) }));
         changes.push(Change::AdmitStaged { group: self.layout.group });
-        let clones = self.new_clones(log.snapshots()).filter(|(clone, _)| log.volumes().contains_key(clone));
-        changes.extend(clones.map(|(clone, snapshot)| Change::Rebase { volume: self.image(clone), snapshot }));
+        let clones =
+            self.new_clones(log.snapshots()).filter(|(clone, _)| log.volumes().contains_key(clone));
+        changes.extend(
+            clones.map(|(clone, snapshot)| Change::Rebase { volume: self.image(clone), snapshot }),
+        );
         volumes.extend(self.log.volumes().keys());
         let gone = volumes.into_iter().filter(|volume| !log.volumes().contains_key(volume));
         changes.extend(gone.map(|volume| Change::DropVolume { volume: self.image(volume) }));

@@ -422,11 +422,15 @@ impl OpenView {
             .filter(|spec| {
                 !log.is_deleted(spec.id) && log.volumes().get(&spec.id) < Some(&spec.size)
             })
-            .filter_map(|&VolumeSpec { id: volume, size, .. }| match layout.snapshots.clones.get(&volume) {
-                Some(&origin) if !log.volumes().contains_key(&volume) => {
-                    Some(Entry::Clone { volume, origin, size: size.max(log.size_of_origin(origin)?) })
+            .filter_map(|&VolumeSpec { id: volume, size, .. }| {
+                match layout.snapshots.clones.get(&volume) {
+                    Some(&origin) if !log.volumes().contains_key(&volume) => Some(Entry::Clone {
+                        volume,
+                        origin,
+                        size: size.max(log.size_of_origin(origin)?),
+                    }),
+                    _ => Some(Entry::Resize { volume, size }),
                 }
-                _ => Some(Entry::Resize { volume, size }),
             });
         let to_delete = layout
             .deleted_volumes

@@ -40,7 +40,13 @@ pub(super) fn preparation(cx: &Cx, order: &RollbackOrder, keeps: SnapshotMark) -
     let contents = cx.durable.log.snapshots().contents();
     let volumes = contents.filter(|(mark, ..)| *mark == order.to).map(|it| it.1).collect();
     let RollbackOrder { to, revision, shards, .. } = order.clone();
-    Entry::Rollback(RollbackStep::Prepare(Box::new(Rollback { keeps, to, shards, revision, volumes })))
+    Entry::Rollback(RollbackStep::Prepare(Box::new(Rollback {
+        keeps,
+        to,
+        shards,
+        revision,
+        volumes,
+    })))
 }
 
 impl OpenView {
@@ -79,7 +85,13 @@ impl OpenView {
         }
     }
 
-    pub(super) fn handle_vote(&mut self, cx: &mut Cx, from: NodeId, mark: SnapshotMark, is_yes: bool) {
+    pub(super) fn handle_vote(
+        &mut self,
+        cx: &mut Cx,
+        from: NodeId,
+        mark: SnapshotMark,
+        is_yes: bool,
+    ) {
         let Some(poll) = self.poll.as_mut().filter(|it| it.mark == mark) else { return };
         let mut members = cx.membership().into_iter().flat_map(|config| &config.members);
         match members.find(|it| it.node == from) {

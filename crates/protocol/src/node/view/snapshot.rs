@@ -97,7 +97,12 @@ impl OpenView {
             && !log.has_snapshot(order)
             && !log.snapshots().is_full()
             && !log.is_rolling_back()
-            && cx.durable.layout.snapshots.wanted_rollback().is_none_or(|it| rollback::may_prepare(cx, it))
+            && cx
+                .durable
+                .layout
+                .snapshots
+                .wanted_rollback()
+                .is_none_or(|it| rollback::may_prepare(cx, it))
     }
 
     /// Begins a try if that is this member's task, or asks again those that have not been ready.
@@ -191,7 +196,8 @@ impl OpenView {
             // An order that has been withdrawn meanwhile would not be deleted again.
             if cx.durable.layout.snapshots.take == Some(mark.order) {
                 let wanted = cx.durable.layout.snapshots.wanted_rollback();
-                let entry = wanted.map_or(Entry::Snapshot(mark), |it| rollback::preparation(cx, it, mark));
+                let entry =
+                    wanted.map_or(Entry::Snapshot(mark), |it| rollback::preparation(cx, it, mark));
                 self.append(cx, entry);
             }
             self.end_hold(cx);

@@ -98,7 +98,9 @@ impl Fenced {
             Fenced::Promoted => {
                 "a promotion may have given up writes that this client has seen; restart the client"
             }
-            Fenced::RolledBack => "the group has been rolled back to a snapshot; restart the client",
+            Fenced::RolledBack => {
+                "the group has been rolled back to a snapshot; restart the client"
+            }
             Fenced::Replaced => {
                 "another writer has taken the volume, or it has been released; restart the client"
             }

@@ -85,7 +85,12 @@ impl Group {
 
     pub(crate) fn snapshot_names(&self) -> SnapshotNames {
         let names = self.snapshots.iter().filter_map(|it| Some((it.name.clone(), it.mark()?.id)));
-        let given_up = self.snapshots.iter().filter(|it| it.is_given_up).filter_map(|it| Some(it.mark()?.id));
-        SnapshotNames { revision: self.revision, names: names.collect(), given_up: given_up.collect() }
+        let given_up =
+            self.snapshots.iter().filter(|it| it.is_given_up).filter_map(|it| Some(it.mark()?.id));
+        SnapshotNames {
+            revision: self.revision,
+            names: names.collect(),
+            given_up: given_up.collect(),
+        }
     }
 }

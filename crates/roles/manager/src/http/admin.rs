@@ -246,11 +246,19 @@ async fn delete_snapshot(Acting(manager): Acting, names: TwoNamePath) -> Answer<
     run_detached(snapshots::delete(manager, group, name)).await
 }
 
-async fn roll_back(Acting(manager): Acting, group: NamePath, body: Body<RollBack>) -> Answer<RolledBack> {
+async fn roll_back(
+    Acting(manager): Acting,
+    group: NamePath,
+    body: Body<RollBack>,
+) -> Answer<RolledBack> {
     run_detached(restores::roll_back(manager, group?.0, body?.0)).await
 }
 
-async fn clone_volume(Acting(manager): Acting, volume: NamePath, body: Body<CloneVolume>) -> Answer<VolumeView> {
+async fn clone_volume(
+    Acting(manager): Acting,
+    volume: NamePath,
+    body: Body<CloneVolume>,
+) -> Answer<VolumeView> {
     run_detached(restores::clone(manager, volume?.0, body?.0)).await
 }
 

@@ -35,8 +35,10 @@ fn groups(page: &mut Page, totals: &Totals) {
         .set(&[], totals.without_witness as f64);
     page.gauge("volumes", "How many there are.").set(&[], totals.volumes as f64);
     page.gauge("provisioned_bytes", "The sizes of all volumes.").set(&[], totals.size_bytes as f64);
-    page.gauge("clones", "The volumes that were made from snapshots.").set(&[], totals.clones as f64);
-    page.gauge("rollbacks", "Those that have been ordered and have yet to end.").set(&[], totals.rollbacks as f64);
+    page.gauge("clones", "The volumes that were made from snapshots.")
+        .set(&[], totals.clones as f64);
+    page.gauge("rollbacks", "Those that have been ordered and have yet to end.")
+        .set(&[], totals.rollbacks as f64);
     page.gauge("snapshots", "How many there are.").set(&[], totals.snapshots as f64);
     page.gauge("snapshot_bytes", "An estimate of what only snapshots hold, in all copies.")
         .set(&[], totals.snapshot_bytes as f64);

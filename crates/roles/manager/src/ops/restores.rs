@@ -23,7 +23,11 @@ use crate::state::State;
 const VERDICT_TIME: Duration = Duration::from_secs(2);
 
 /// A snapshot that every shard has.
-fn ready<'a>(state: &State, group: &'a Group, name: &Name) -> Result<(&'a Snapshot, SnapshotMark), Error> {
+fn ready<'a>(
+    state: &State,
+    group: &'a Group,
+    name: &Name,
+) -> Result<(&'a Snapshot, SnapshotMark), Error> {
     let mut all = group.kept_snapshots().zip(snapshots::views(state, group));
     let (group, snapshot) = (group.name.clone(), name.clone());
     match all.find(|(it, _)| it.name == *name).map(|(it, view)| (it, it.mark(), view.state)) {
@@ -34,12 +38,18 @@ fn ready<'a>(state: &State, group: &'a Group, name: &Name) -> Result<(&'a Snapsh
     }
 }
 
-pub(crate) async fn roll_back(manager: Manager, group: Name, request: RollBack) -> Result<RolledBack, Error> {
+pub(crate) async fn roll_back(
+    manager: Manager,
+    group: Name,
+    request: RollBack,
+) -> Result<RolledBack, Error> {
     manager.state().versions.require(Version::SNAPSHOTS, "rollbacks")?;
     check(&manager.state(), &group, &request)?;
     let _fast_reports = manager.request_fast_reports();
     await_service(&manager, &group).await?;
-    let has_turn = |state: &State| state.wanted.find(&group).and_then(Group::ordered_snapshot).is_none().then_some(());
+    let has_turn = |state: &State| {
+        state.wanted.find(&group).and_then(Group::ordered_snapshot).is_none().then_some(())
+    };
     manager.wait_until(manager.command_timeout() / 2, has_turn).await;
     let of = group.clone();
     let plan = move |state: &State| {
@@ -51,7 +61,8 @@ pub(crate) async fn roll_back(manager: Manager, group: Name, request: RollBack) 
     let (id, keeps, outcome) = manager.edit(plan).await?;
     let RolledBack { snapshot, kept_as, .. } = &outcome;
     record(&manager, Some(&group), format!("rollback to snapshot {snapshot} ordered"));
-    let mut verdict = manager.wait_until(manager.command_timeout(), |it| is_done(it, id, keeps)).await;
+    let mut verdict =
+        manager.wait_until(manager.command_timeout(), |it| is_done(it, id, keeps)).await;
     if verdict.is_none() && withdraw(&manager, id, keeps).await.is_ok() {
         verdict = manager.wait_until(VERDICT_TIME, |it| is_done(it, id, keeps)).await;
     }
@@ -61,7 +72,8 @@ pub(crate) async fn roll_back(manager: Manager, group: Name, request: RollBack) 
         Some(false) => return Err(Error::NotRolledBack { group, reason }),
         Some(true) => {}
     }
-    let event = format!("rolled back to snapshot {snapshot}; snapshot {kept_as} has what was replaced");
+    let event =
+        format!("rolled back to snapshot {snapshot}; snapshot {kept_as} has what was replaced");
     record(&manager, Some(&group), event);
     volumes::await_gateways(&manager).await;
     Ok(outcome)
@@ -73,7 +85,8 @@ fn check(state: &State, group: &Name, request: &RollBack) -> Result<Name, Error>
     ready(state, group, &request.snapshot)?;
     let is_free = |name: &Name| group.kept_snapshots().all(|it| it.name != *name);
     let mut defaults = (1..).filter_map(|number| format!("before-rollback-{number}").parse().ok());
-    let name = request.keep_as.clone().or_else(|| defaults.find(is_free)).expect("some name is free");
+    let name =
+        request.keep_as.clone().or_else(|| defaults.find(is_free)).expect("some name is free");
     check_new(group, &name).map(|()| name)
 }
 
@@ -86,11 +99,19 @@ fn order(state: &State, name: &Name, request: &RollBack) -> Result<(Group, Rolle
     let (keeps, shards) = (kept.order, kept.shards.clone());
     let (target, to) = ready(state, &group, &request.snapshot)?;
     let names = |are_in_it| {
-        let volumes = group.volumes.iter().filter(|it| !it.is_being_deleted() && target.has(it) == are_in_it);
+        let volumes =
+            group.volumes.iter().filter(|it| !it.is_being_deleted() && target.has(it) == are_in_it);
         volumes.map(|it| it.name.clone()).collect()
     };
     let (snapshot, volumes, unchanged) = (target.name.clone(), names(true), names(false));
-    let order = RollbackOrder { keeps, to, shards, holders: target.shards.clone(), revision: group.revision, config };
+    let order = RollbackOrder {
+        keeps,
+        to,
+        shards,
+        holders: target.shards.clone(),
+        revision: group.revision,
+        config,
+    };
     group.last_rollback = Some(Box::new(Rollback { order, withdrawn_in: None }));
     Ok((group, RolledBack { group: name.clone(), snapshot, kept_as, volumes, unchanged }))
 }
@@ -115,7 +136,11 @@ async fn withdraw(manager: &Manager, id: GroupId, keeps: SnapshotOrder) -> Resul
     manager.edit(plan).await
 }
 
-pub(crate) async fn clone(manager: Manager, of: Name, request: CloneVolume) -> Result<VolumeView, Error> {
+pub(crate) async fn clone(
+    manager: Manager,
+    of: Name,
+    request: CloneVolume,
+) -> Result<VolumeView, Error> {
     manager.state().versions.require(Version::SNAPSHOTS, "clones")?;
     let CloneVolume { snapshot, name, access } = request;
     let (event, planned) = (format!("volume {name} cloned from {of}@{snapshot}"), name.clone());

@@ -56,7 +56,8 @@ pub(crate) async fn create(
             Ok(_) if left().is_zero() => {
                 return Err(Error::SnapshotNotTaken { reason: reason(&manager, &group), group });
             }
-            Err(Error::SnapshotUnderWay { .. } | Error::RollbackUnderWay(_)) if !left().is_zero() => {}
+            Err(Error::SnapshotUnderWay { .. } | Error::RollbackUnderWay(_))
+                if !left().is_zero() => {}
             Err(error) => return Err(error),
             Ok(_) => {}
         }
@@ -119,7 +120,11 @@ pub(super) fn with_order(state: &State, group: &Name, name: Name) -> Result<Grou
     Ok(group)
 }
 
-pub(super) fn find(state: &State, id: GroupId, order: SnapshotOrder) -> Option<(&Group, &Snapshot)> {
+pub(super) fn find(
+    state: &State,
+    id: GroupId,
+    order: SnapshotOrder,
+) -> Option<(&Group, &Snapshot)> {
     let group = state.wanted.get(id)?;
     Some((group, group.snapshots.iter().find(|snapshot| snapshot.order == order)?))
 }
@@ -222,7 +227,8 @@ pub(crate) async fn keep_making_room(manager: Manager) {
 fn make_room(state: &State) -> (Vec<Edit>, BTreeMap<Name, String>) {
     let (mut edits, mut events) = (Vec::new(), BTreeMap::new());
     for (node, known) in snapshots::giving_way(state) {
-        let oldest = snapshots::oldest_deletable(known).filter(|_| !events.contains_key(&known.name));
+        let oldest =
+            snapshots::oldest_deletable(known).filter(|_| !events.contains_key(&known.name));
         if let (Some(oldest), Ok(mut group)) = (oldest, revisions::next(state, known)) {
             let (name, node) = (&oldest.name, state.fleet.name(node));
             events.insert(

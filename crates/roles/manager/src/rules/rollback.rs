@@ -8,14 +8,17 @@ use crate::state::State;
 
 /// Returns the group's next record, if the reports call for one.
 pub(super) fn follow(state: &State, group: &Group) -> Option<Group> {
-    let (Rollback { order, withdrawn_in }, kept) = (group.rollback_under_way()?, group.ordered_snapshot()?);
+    let (Rollback { order, withdrawn_in }, kept) =
+        (group.rollback_under_way()?, group.ordered_snapshot()?);
     let config = state.config(group.id).filter(|_| revisions::is_current(state, group))?;
     let mut next = revisions::raised(group);
     if let Some(withdrawn_in) = *withdrawn_in {
         let has_settled = |shard| {
             let copy = config.sequencer(shard).and_then(|it| state.reports.copy_at(it, group.id));
             copy.map(|copy| copy.status).is_some_and(|copy| {
-                copy.state == ReplicaState::Serving && copy.layout_revision >= withdrawn_in && !copy.is_rolling_back
+                copy.state == ReplicaState::Serving
+                    && copy.layout_revision >= withdrawn_in
+                    && !copy.is_rolling_back
             })
         };
         order.shards.iter().copied().all(has_settled).then_some(())?;
@@ -37,13 +40,15 @@ pub(super) fn follow(state: &State, group: &Group) -> Option<Group> {
 
 pub(super) fn warnings(state: &State, group: &Group) -> impl Iterator<Item = String> {
     let mut copies = state.reports.copies(group).filter(|copy| copy.is_fresh(state.now));
-    let is_closed = copies.any(|copy| copy.status.is_rolling_back && copy.status.state != ReplicaState::Out);
+    let is_closed =
+        copies.any(|copy| copy.status.is_rolling_back && copy.status.state != ReplicaState::Out);
     let closed = is_closed.then(|| {
         "a rollback has begun, and the group's volumes refuse requests until all its shards serve and have ended it".into()
     });
     let given_up = group.kept_snapshots().filter(|it| it.is_given_up);
     let lost = given_up.flat_map(|it| group.clones_of(it.order)).filter(|clone| {
-        let mut serving = state.reports.copies(group).filter(|it| it.status.state == ReplicaState::Serving);
+        let mut serving =
+            state.reports.copies(group).filter(|it| it.status.state == ReplicaState::Serving);
         serving.all(|copy| copy.status.volumes.iter().all(|(id, _)| *id != clone.spec.id))
     });
     closed.into_iter().chain(lost.map(|clone| {

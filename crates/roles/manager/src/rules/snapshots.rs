@@ -68,7 +68,9 @@ pub(super) fn follow(state: &State, group: &Group) -> Option<Group> {
     });
     let unlisted = unlisted(group, &serving);
     let is_given_up = |it: &Snapshot| is_given_up(group, &serving, it);
-    let is_news = taken.is_some() || overdue.is_some() || !unlisted.is_empty()
+    let is_news = taken.is_some()
+        || overdue.is_some()
+        || !unlisted.is_empty()
         || group.snapshots.iter().any(|it| it.is_given_up != is_given_up(it));
     if !(is_news || group.snapshots.iter().any(is_forgotten))
         || !revisions::is_current(state, group)
@@ -105,7 +107,8 @@ fn is_lost(copies: &[&ReplicaStatus], snapshot: &Snapshot, mark: SnapshotMark) -
 fn is_given_up(group: &Group, serving: &[&ReplicaStatus], snapshot: &Snapshot) -> bool {
     snapshot.mark().is_some_and(|mark| {
         let current = serving.iter().copied().filter(|it| it.layout_revision >= group.revision);
-        !is_whole_in(serving, snapshot, mark) && (snapshot.is_given_up || is_lost(&Vec::from_iter(current), snapshot, mark))
+        !is_whole_in(serving, snapshot, mark)
+            && (snapshot.is_given_up || is_lost(&Vec::from_iter(current), snapshot, mark))
     })
 }
 

@@ -150,8 +150,8 @@ impl Manager {
                         .add(world.now + world.rng.spread(ms(60)..=ms(2000)), Task::Snapshot);
                     if let Some(group) = snapshots::chore(world, evidence) {
                         if self.restores {
- restores::chore(world, evidence, group);
-}
+                            restores::chore(world, evidence, group);
+                        }
                         self.publish(world, evidence, group);
                     }
                 }

@@ -17,7 +17,11 @@ const VOLUMES_MAX: usize = 6;
 /// May turn the snapshot that has just been ordered into a rollback, or else order a clone.
 pub(super) fn chore(world: &mut World, evidence: &mut Evidence, group: GroupId) {
     let orders = &evidence.layout(group).snapshots;
-    let kept = evidence.snapshots.ordered.iter().filter(|(order, it)| it.group == group && !orders.deleted.contains(order));
+    let kept = evidence
+        .snapshots
+        .ordered
+        .iter()
+        .filter(|(order, it)| it.group == group && !orders.deleted.contains(order));
     let marks = kept.filter_map(|(&order, it)| Some(SnapshotMark { order, id: it.taken?.1 }));
     let known = Vec::from_iter(marks.filter_map(|mark| Some((mark, contents(evidence, mark)?))));
     let is_new = orders.take.is_some_and(|it| evidence.snapshots.ordered[&it].at == world.now);
@@ -28,7 +32,8 @@ pub(super) fn chore(world: &mut World, evidence: &mut Evidence, group: GroupId) 
         && world.rng.chance(0.1)
         && let Some((of, values)) = world.rng.pick(contents)
     {
-        let (shard, size) = (evidence.history.volume(of).address.shard, values.len() as u64 * SECTOR);
+        let (shard, size) =
+            (evidence.history.volume(of).address.shard, values.len() as u64 * SECTOR);
         let clone = create_volume(evidence, group, shard, size);
         evidence.layouts[group.0 as usize].snapshots.clones.insert(clone, mark.id.image_of(of));
         evidence.history.order_restore(clone, tag_of(clone), values, world.now);

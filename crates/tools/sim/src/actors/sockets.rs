@@ -91,7 +91,9 @@ pub(crate) fn close(world: &mut World, evidence: &mut Evidence, id: ConnectionId
 /// Closes what a promotion or a rollback has ended, as an operator does who restarts the guests.
 pub(crate) fn close_outdated(world: &mut World, evidence: &mut Evidence) {
     let all = evidence.connections.in_use().map(|it| it.id);
-    for id in Vec::from_iter(all.filter(|id| p10_fences::may_be_outdated(evidence, *id) || p11_rollbacks::may_have_ended(evidence, *id))) {
+    for id in Vec::from_iter(all.filter(|id| {
+        p10_fences::may_be_outdated(evidence, *id) || p11_rollbacks::may_have_ended(evidence, *id)
+    })) {
         close(world, evidence, id);
     }
 }

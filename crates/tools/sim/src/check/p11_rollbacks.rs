@@ -9,8 +9,8 @@ use twinsite_protocol::types::status::ReplicaStatus;
 use super::{Verdict, require, unless};
 use crate::agenda::NEVER;
 use crate::coverage::Mark;
-use crate::evidence::{Evidence, Request};
 use crate::evidence::sector::{Value, sectors};
+use crate::evidence::{Evidence, Request};
 use crate::world::World;
 
 pub(crate) fn on_copy(world: &mut World, evidence: &mut Evidence, copy: &ReplicaStatus) {
@@ -28,7 +28,9 @@ pub(crate) fn on_success(evidence: &mut Evidence, request: &Request) -> Verdict 
     let (group, volume) = (request.address.group, request.address.volume);
     let timeline = evidence.membership(group).newest().id.timeline;
     let all = evidence.snapshots.rollbacks.iter();
-    for (order, it) in all.filter(|(_, it)| (it.group, it.order.config.timeline) == (group, timeline)) {
+    for (order, it) in
+        all.filter(|(_, it)| (it.group, it.order.config.timeline) == (group, timeline))
+    {
         let began = it.began.filter(|at| *at < request.issued && it.volumes.contains(&volume));
         let Some(began) = began else { continue };
         let ordered = evidence.snapshots.ordered[order].at;
@@ -36,7 +38,10 @@ pub(crate) fn on_success(evidence: &mut Evidence, request: &Request) -> Verdict 
             other.connection == request.connection
                 && matches!(other.answer, Some((at, Ok(()))) if at < ordered)
         });
-        unless("P11 a connection outlived a rollback", earlier.map(|it| format!("{it}, and {request}")))?;
+        unless(
+            "P11 a connection outlived a rollback",
+            earlier.map(|it| format!("{it}, and {request}")),
+        )?;
         evidence.history.confirm_restore(volume, it.tag, began);
     }
     Ok(())
@@ -44,7 +49,11 @@ pub(crate) fn on_success(evidence: &mut Evidence, request: &Request) -> Verdict 
 
 /// The operator is told that the rollback is done. The snapshot that it keeps has every write that was
 /// acknowledged to a connection which it has ended.
-pub(crate) fn on_completed(world: &mut World, evidence: &mut Evidence, mark: SnapshotMark) -> Verdict {
+pub(crate) fn on_completed(
+    world: &mut World,
+    evidence: &mut Evidence,
+    mark: SnapshotMark,
+) -> Verdict {
     let Evidence { snapshots, history, memberships, .. } = evidence;
     let Some(rollback) = snapshots.rollbacks.get_mut(&mark.order) else { return Ok(()) };
     world.coverage.count(Mark::new("snapshot", "RolledBack"));
@@ -53,22 +62,31 @@ pub(crate) fn on_completed(world: &mut World, evidence: &mut Evidence, mark: Sna
         history.confirm_restore(*volume, rollback.tag, world.now);
     }
     let rollback = &snapshots.rollbacks[&mark.order];
-    if memberships[rollback.group.0 as usize].newest().id.timeline != rollback.order.config.timeline {
+    if memberships[rollback.group.0 as usize].newest().id.timeline != rollback.order.config.timeline
+    {
         return Ok(());
     }
     let ordered = snapshots.ordered[&mark.order].at;
     let is_old = |write: &&Request| {
-        history.writes(rollback.group).any(|it| it.connection == write.connection && it.acknowledged_before(ordered))
+        history
+            .writes(rollback.group)
+            .any(|it| it.connection == write.connection && it.acknowledged_before(ordered))
     };
-    let late = history.writes(rollback.group).filter(|it| it.issued > ordered && it.acknowledged_before(NEVER));
+    let late = history
+        .writes(rollback.group)
+        .filter(|it| it.issued > ordered && it.acknowledged_before(NEVER));
     for write in late.filter(is_old) {
-        let Some(kept) = snapshots.seen.get(&mark.id.image_of(write.address.volume)) else { continue };
-        let is_older = |value: &Value| {
-            matches!(value, Value::Written(tag) if history.request(*tag).acknowledged_before(write.issued))
+        let Some(kept) = snapshots.seen.get(&mark.id.image_of(write.address.volume)) else {
+            continue;
         };
+        let is_older = |value: &Value| matches!(value, Value::Written(tag) if history.request(*tag).acknowledged_before(write.issued));
         let mut values = sectors(write.extent).filter_map(|sector| kept.get(sector));
         let has_rivals = snapshots.rollbacks.values().any(|it| it.ended.is_none());
-        require!(has_rivals || !values.any(is_older), "P11 a rollback did not keep a write", "{mark:?} {write}");
+        require!(
+            has_rivals || !values.any(is_older),
+            "P11 a rollback did not keep a write",
+            "{mark:?} {write}"
+        );
     }
     Ok(())
 }
@@ -78,10 +96,12 @@ pub(crate) fn may_have_ended(evidence: &Evidence, id: ConnectionId) -> bool {
     let guest = evidence.connections.guest(id);
     let group = evidence.history.volume(guest.volume).address.group;
     // One that the manager has vouched for is as old as what that had heard.
-    let mut own = evidence.connections.all.iter().filter(|it| it.guest == evidence.connections.get(id).guest);
+    let mut own =
+        evidence.connections.all.iter().filter(|it| it.guest == evidence.connections.get(id).guest);
     let is_vouched = own.any(|it| it.is_vouched) && !guest.is_anonymous();
     evidence.snapshots.rollbacks.values().filter(|it| it.group == group).any(|it| {
-        let was_promoted = evidence.membership(group).newest().id.timeline != it.order.config.timeline;
+        let was_promoted =
+            evidence.membership(group).newest().id.timeline != it.order.config.timeline;
         it.ended.is_none_or(|at| at >= guest.started) || is_vouched || was_promoted
     })
 }
@@ -90,8 +110,10 @@ pub(crate) fn may_have_ended(evidence: &Evidence, id: ConnectionId) -> bool {
 pub(crate) fn at_end(evidence: &Evidence, group: GroupId) -> Verdict {
     for (order, it) in evidence.snapshots.rollbacks.iter().filter(|(_, it)| it.group == group) {
         let copies = evidence.copies.iter().flatten();
-        let copies = copies.filter(|copy| copy.group == group && it.order.shards.contains(&copy.placement.shard));
-        let mut kept = Vec::from_iter(copies.map(|copy| copy.snapshots.iter().find(|it| it.order == *order)));
+        let copies = copies
+            .filter(|copy| copy.group == group && it.order.shards.contains(&copy.placement.shard));
+        let mut kept =
+            Vec::from_iter(copies.map(|copy| copy.snapshots.iter().find(|it| it.order == *order)));
         kept.dedup();
         require!(
             kept.len() <= 1 || evidence.snapshots.uneven.contains(&group),

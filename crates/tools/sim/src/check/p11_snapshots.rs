@@ -181,8 +181,10 @@ fn shares_blocks(
         let child = children.insert(parent.volume, parent.id).unwrap_or(address.image());
         // A rollback changes what has been written since its target, which may follow another.
         let at = |order| evidence.snapshots.ordered[order].at;
-        let rollbacks = evidence.snapshots.rollbacks.values().filter(|it| it.group == address.group);
-        let since = rollbacks.map(|it| at(&it.order.to.order)).fold(at(&parent.mark.order), Ord::min);
+        let rollbacks =
+            evidence.snapshots.rollbacks.values().filter(|it| it.group == address.group);
+        let since =
+            rollbacks.map(|it| at(&it.order.to.order)).fold(at(&parent.mark.order), Ord::min);
         let is_written = |block: &u64| {
             let ends_in_it =
                 (parent.volume, block * BLOCK + SECTOR)..(parent.volume, (block + 1) * BLOCK);

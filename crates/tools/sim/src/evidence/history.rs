@@ -146,7 +146,13 @@ impl History {
         }
     }
 
-    pub(crate) fn order_restore(&mut self, volume: VolumeId, tag: Tag, values: Vec<Value>, now: Time) {
+    pub(crate) fn order_restore(
+        &mut self,
+        volume: VolumeId,
+        tag: Tag,
+        values: Vec<Value>,
+        now: Time,
+    ) {
         let restore = Restore { volume, tag, ordered: now, values };
         restore.issue(&mut self.volume_mut(volume).registers, 0);
         self.restores.push(restore);

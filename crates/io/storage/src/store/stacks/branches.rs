@@ -68,7 +68,9 @@ impl Stacks {
         mut stack: &'a [LayerId],
     ) -> Cow<'a, [LayerId]> {
         let (branches, mut runs) = (&self.pins.branches, Vec::new());
-        while runs.len() < branches.bases.len() && let Some(first) = stack.iter().rposition(|layer| branches.begins_at(*layer)) {
+        while runs.len() < branches.bases.len()
+            && let Some(first) = stack.iter().rposition(|layer| branches.begins_at(*layer))
+        {
             runs.push(&stack[first..]);
             let (volume, base) = branches.bases[&stack[first]];
             let all = self.stack(ImageId { group, volume });
@@ -168,7 +170,10 @@ impl Stacks {
         let sound = layers.filter(|&(group, layer)| {
             bases.get(&layer).is_some_and(|&(volume, base)| {
                 users.contains(&(base, layer))
-                    && self.images.get(&ImageId { group, volume }).is_some_and(|it| it.contains(&base))
+                    && self
+                        .images
+                        .get(&ImageId { group, volume })
+                        .is_some_and(|it| it.contains(&base))
             })
         });
         bases.len() == users.len() && (bases.is_empty() || sound.count() == bases.len())

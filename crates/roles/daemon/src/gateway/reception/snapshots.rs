@@ -63,7 +63,9 @@ impl Reception {
             Ok((berth, accepted)) => {
                 Ok(Export { is_read_only: true, ..Export::new(accepted.size, berth) })
             }
-            Err(Failure::OutOfRange) if target.snapshot.is_some_and(is_given_up) => Err(Refusal::Other(GIVEN_UP.into())),
+            Err(Failure::OutOfRange) if target.snapshot.is_some_and(is_given_up) => {
+                Err(Refusal::Other(GIVEN_UP.into()))
+            }
             Err(Failure::OutOfRange) => Err(Refusal::Other(NOT_IN_SNAPSHOT.into())),
             Err(failure) => Err(refusal(failure)),
         }

@@ -19,9 +19,16 @@ impl GroupHealth<'_> {
                 |copy: &&ReplicaStatus| images.iter().any(|it| it.placement == copy.placement);
             let chosen = Vec::from_iter(self.copies.iter().copied().filter(is_chosen));
             let snapshots_given_up = snapshots::lacking_from(self.group, &chosen);
-            let given_up = self.group.kept_snapshots().filter(|it| snapshots_given_up.contains(&it.name));
-            let rollbacks_given_up = given_up.filter_map(|it| it.before_rollback_to.clone()).collect();
-            Some(PromotionPlan { site, shards: self.shard_plans(images), snapshots_given_up, rollbacks_given_up })
+            let given_up =
+                self.group.kept_snapshots().filter(|it| snapshots_given_up.contains(&it.name));
+            let rollbacks_given_up =
+                given_up.filter_map(|it| it.before_rollback_to.clone()).collect();
+            Some(PromotionPlan {
+                site,
+                shards: self.shard_plans(images),
+                snapshots_given_up,
+                rollbacks_given_up,
+            })
         };
         Site::BOTH.into_iter().filter_map(plan).collect()
     }

@@ -72,7 +72,7 @@ impl Fixture {
                 slowness: None,
                 within_reach: Vec::new(),
                 snapshots: Vec::new(),
-is_rolling_back: false,
+                is_rolling_back: false,
                 unvouched: false,
                 repaired_bytes: 0,
                 completeness: Completeness::Whole,
