@@ -140,6 +140,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [audit-checks-a-record](audit-checks-a-record.md): linearizability from outside, without a search.
 - [testing-the-claims](testing-the-claims.md): destroying a site whenever `status` or `doctor` allows it.
 - [separate-machines](separate-machines.md): the audit with real losses of power.
+- [lanes-on-separate-machines](lanes-on-separate-machines.md): the whole peak, with the load and the mirror on machines of their own.
 - [fuzzing-the-decoders](fuzzing-the-decoders.md): getting past checksums and magic numbers.
 - [guests-for-tests](guests-for-tests.md): QEMU and PostgreSQL, unpacked and not installed.
 - [lab-processes](lab-processes.md): how the lab keeps track of processes and ports.
