@@ -118,3 +118,8 @@ fn judge(history: &Path, notes: Option<&Path>) -> Result<bool> {
     println!("{verdict}");
     Ok(verdict.violations.is_empty())
 }
+
+#[test]
+fn the_command_line_is_consistent() {
+    <Command as clap::CommandFactory>::command().debug_assert();
+}

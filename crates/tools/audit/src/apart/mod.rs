@@ -20,6 +20,7 @@ use crate::record::{BUSY_SECTORS, Load, MIB, Pattern, Recorder, Request};
 use crate::stage::{Sampler, status_from};
 
 #[derive(Args)]
+#[group(skip)]
 pub struct Record {
     /// The NBD address of a gateway at site a.
     #[arg(long)]
