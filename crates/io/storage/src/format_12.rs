@@ -16,7 +16,7 @@ use twinsite_protocol::types::config::ConfigId;
 use twinsite_protocol::types::fence::{Era, FencePolicy, FencingToken};
 use twinsite_protocol::types::ids::VolumeId;
 use twinsite_protocol::types::position::Index;
-use twinsite_protocol::types::snapshot::SnapshotOrders;
+use twinsite_protocol::types::snapshot::{Locks, SnapshotOrders};
 use twinsite_protocol::types::status::Exposure;
 
 use crate::store::Pins;
@@ -26,6 +26,7 @@ pub const CONVERSIONS: &[Conversion] = &[
     Conversion::new_field::<Era>("ConfigInner"),
     Conversion::new_field::<Option<(ConfigId, Exposure)>>("DurableReplica"),
     Conversion::new_field::<Index>("Log"),
+    Conversion::new_field::<Locks>("Log"),
     Conversion::new_field::<LogVersion>("Log"),
     Conversion::new_field::<Snapshots>("Log"),
     Conversion::new_field::<SnapshotOrders>("Layout"),

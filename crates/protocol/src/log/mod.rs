@@ -24,8 +24,9 @@ use crate::types::ids::{NodeId, VolumeId};
 use crate::types::outcome::{Description, Failure};
 use crate::types::position::{Index, Origin, Position, View};
 use crate::types::scrub::ScrubState;
-use crate::types::snapshot::{SnapshotMark, SnapshotOrder};
+use crate::types::snapshot::{Locks, SnapshotMark, SnapshotOrder};
 use crate::types::summed::Summed;
+use crate::types::time::WallTime;
 use crate::types::validate::{self, RECORD_LEN_MAX, VOLUMES_MAX, Validate, Validity, at_most};
 use crate::types::version::Version;
 
@@ -69,6 +70,7 @@ pub enum Entry {
     Version(Version),
     /// Takes a snapshot of every volume, unless the log has one for the same order.
     Snapshot(SnapshotMark),
+    LockSnapshot(SnapshotOrder, WallTime),
     DeleteSnapshot(SnapshotOrder),
     /// Like [`Entry::Compare`], but each member fingerprints only what it has in the image's layer.
     CompareLayer {
@@ -140,6 +142,7 @@ impl Entry {
             | Entry::Fence { volume, .. }
             | Entry::Format12(volume, _) => *volume == target,
             Entry::Snapshot(_)
+            | Entry::LockSnapshot(..)
             | Entry::DeleteSnapshot(_)
             | Entry::CompareLayer { .. }
             | Entry::Compare { .. }
@@ -250,6 +253,7 @@ pub struct Log {
     /// The last entry that changed any fences, or was a whole write and yet changed nothing. No write
     /// goes beneath an entry up to there, which may not have taken effect, or be a former holder's.
     last_void: Index,
+    locks: Locks,
     version: LogVersion,
     snapshots: Snapshots,
 }
@@ -355,6 +359,10 @@ impl Log {
                 _ => false,
             })
         })
+    }
+
+    pub(crate) fn locks(&self) -> &Locks {
+        &self.locks
     }
 
     /// Whether a snapshot for `order` has been committed, or is in the tail.
@@ -570,7 +578,14 @@ impl Log {
             Entry::Snapshot(mark) => {
                 Some(Applied::Moved(self.snapshots.take(self.tail.base.index, mark, &self.volumes)))
             }
+            Entry::LockSnapshot(order, until) => {
+                if self.snapshots.has(order) && self.locks.get(&order) < Some(&until) {
+                    self.locks.insert(order, until);
+                }
+                None
+            }
             Entry::DeleteSnapshot(order) => {
+                self.locks.remove(&order);
                 Some(Applied::Moved(self.snapshots.delete(self.tail.base.index, order)))
             }
             Entry::Compare { .. } | Entry::CompareLayer { .. } => None,
@@ -676,6 +691,7 @@ impl Validate for Log {
             tail_limits,
             reservations,
             last_void: _,
+            locks: _,
             snapshots,
             version: _,
         } = self;

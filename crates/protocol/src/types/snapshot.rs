@@ -1,8 +1,11 @@
 //! The names of a group's snapshots.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::types::ids::{VolumeId, newtype};
+use crate::types::time::WallTime;
 
 /// The most snapshots that a shard holds. A read may have to search a layer for each.
 pub const SNAPSHOTS_MAX: usize = 64;
@@ -60,9 +63,15 @@ impl Bitmaps {
     }
 }
 
+/// Until when each snapshot is locked. A date only ever gets later.
+pub type Locks = BTreeMap<SnapshotOrder, WallTime>;
+
 /// What the manager wants of a group's snapshots. One that it does not mention stays.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SnapshotOrders {
     pub take: Option<SnapshotOrder>,
     pub deleted: Vec<SnapshotOrder>,
+    /// A deletion counts only if the snapshot's lock is here too, which shows that the manager knew of
+    /// it and has seen it end. So no node needs to know the date.
+    pub locks: Locks,
 }

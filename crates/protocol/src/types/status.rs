@@ -8,7 +8,7 @@ use crate::types::ids::{GroupId, GroupKey, NodeId, ShardIndex, VolumeId};
 use crate::types::layout::{LayoutSettings, Placement};
 use crate::types::position::Index;
 use crate::types::scrub::Completeness;
-use crate::types::snapshot::SnapshotMark;
+use crate::types::snapshot::{Locks, SnapshotMark};
 use crate::types::store::KeptId;
 use crate::types::time::WallTime;
 use crate::types::version::Version;
@@ -80,6 +80,7 @@ pub struct ReplicaStatus {
     pub unsaved: Option<Unsaved>,
     /// The committed snapshots, the oldest first.
     pub snapshots: Vec<SnapshotMark>,
+    pub locks: Locks,
 }
 
 /// Sectors that a copy should save as diverged data, and keeps on its disk until it can read them.

@@ -10,7 +10,7 @@ newtype! {
     Instant(u64)
 }
 newtype! {
-    /// Milliseconds since 1970. It is shown to operators and decides nothing.
+    /// Milliseconds since 1970. No state machine compares it with a clock.
     WallTime(u64)
 }
 

@@ -284,7 +284,7 @@ impl Validate for Entry {
                 extents([piece.extent()], SPAN_MAX)
             }
             Entry::Resize { volume: _, size } => volume_size(*size),
-            Entry::Snapshot(_) | Entry::DeleteSnapshot(_) => Ok(()),
+            Entry::Snapshot(_) | Entry::DeleteSnapshot(_) | Entry::LockSnapshot(..) => Ok(()),
             Entry::Compare { volume: _, from }
             | Entry::CompareLayer { image: _, parent: _, from } => block_or_end(*from),
             Entry::Scrubbed(state) => state.validate(),

@@ -86,6 +86,12 @@ pub(crate) fn moment(rfc3339: &str) -> String {
     format!("{} ({} ago)", time_of_day.unwrap_or(&full), roughly(age))
 }
 
+/// Formats a time from the manager that may lie ahead, to the second.
+pub(crate) fn date(rfc3339: &str) -> String {
+    let time = humantime::parse_rfc3339(rfc3339);
+    time.map_or(rfc3339.to_owned(), |it| humantime::format_rfc3339_seconds(it).to_string())
+}
+
 pub(crate) fn milliseconds(seconds: f64) -> String {
     format!("{:.1} ms", seconds * 1e3)
 }

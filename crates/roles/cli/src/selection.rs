@@ -23,6 +23,26 @@ pub(crate) struct Selection {
     pub dry_run: bool,
 }
 
+/// The same, for a command whose argument is something else.
+#[derive(Debug, clap::Args)]
+pub(crate) struct Groups {
+    /// A group, or a pattern such as 'vm-*'. It may be repeated.
+    #[arg(long, required_unless_present = "all", value_parser = parse)]
+    group: Vec<Selector>,
+    /// Act on every group.
+    #[arg(long, conflicts_with = "group")]
+    all: bool,
+    /// Say what would be done, and change nothing.
+    #[arg(long)]
+    dry_run: bool,
+}
+
+impl From<Groups> for Selection {
+    fn from(Groups { group, all, dry_run }: Groups) -> Selection {
+        Selection { selectors: group, all, dry_run }
+    }
+}
+
 #[derive(Clone, Debug)]
 enum Selector {
     Name(Name),

@@ -8,7 +8,7 @@ use indicatif::ProgressBar;
 use serde_json::json;
 use twinsite_api::Name;
 use twinsite_api::admin::{
-    Bulk, Client, CreateVolume, Holder, Import, Imported, ReleaseVolume, SetVolume, VolumeView,
+    Bulk, Client, CreateVolume, DeleteVolume, Holder, Import, Imported, ReleaseVolume, SetVolume, VolumeView,
 };
 use twinsite_protocol::types::fence::Access;
 
@@ -16,7 +16,7 @@ use crate::confirm::Confirmation;
 use crate::output::{Format, count, some_of, table};
 use crate::progress::{self, BAR};
 use crate::selection::Selection;
-use crate::{group, import, limit, size, top, volume_show};
+use crate::{deleted, group, import, limit, size, top, volume_show};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -46,6 +46,9 @@ enum Command {
         /// List only the volumes of this group.
         #[arg(long)]
         group: Option<Name>,
+        /// List those that have been deleted, and can still be undeleted.
+        #[arg(long)]
+        deleted: bool,
     },
     /// Show a volume: its used space, its traffic, and who has it open.
     Show { name: Name },
@@ -116,7 +119,7 @@ enum Command {
         #[command(flatten)]
         confirmation: Confirmation,
     },
-    /// Delete a volume and all its data, at both sites.
+    /// Delete a volume. Its name is free at once, and its data is kept for a day if there is room.
     Delete {
         name: Name,
         /// Delete it even if it is attached, or a client is connected to it.
@@ -124,6 +127,26 @@ enum Command {
         // gain was measured. See `journal/grants-for-operators.md`.
         #[arg(long)]
         force: bool,
+        /// Erase its data now, so that it cannot be undeleted.
+        // It frees the space a day sooner, and is off because a mistake is then final. Use it for
+        // scratch volumes. See `journal/undelete-and-locks.md`.
+        #[arg(long)]
+        purge: bool,
+        #[command(flatten)]
+        confirmation: Confirmation,
+    },
+    /// Bring a deleted volume back, with its data and without its grants.
+    Undelete {
+        /// The name that it had, or its handle from `volume list --deleted`.
+        name: Name,
+        /// Give it another name.
+        #[arg(long = "as", value_name = "NAME")]
+        new_name: Option<Name>,
+    },
+    /// Erase a deleted volume now.
+    Purge {
+        /// The name that it had, or its handle from `volume list --deleted`.
+        name: Name,
         #[command(flatten)]
         confirmation: Confirmation,
     },
@@ -176,7 +199,11 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
         }
         Command::Show { name } => volume_show::run(client, &name, format),
         Command::Top { limit } => top::run(client, limit, format),
-        Command::List { group } => {
+        Command::List { group, deleted: true } => {
+            let volumes = client.deleted_volumes(group.as_ref())?;
+            format.print(&json!({"volumes": volumes}), |_| deleted::list(&volumes))
+        }
+        Command::List { group, deleted: false } => {
             let volumes = client.volumes(group.as_ref())?;
             format.print(&json!({"volumes": volumes}), |_| list(&volumes))
         }
@@ -228,13 +255,18 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
                 )
             })
         }
-        Command::Delete { name, force, confirmation } => {
-            confirmation.ask(&name, || Ok(describe_loss(&client.volume(&name)?)))?;
-            match force {
-                true => client.delete_volume_in_use(&name)?,
-                false => client.delete_volume(&name)?,
-            }
-            format.print(&json!({"deleted": name}), |_| format!("Deleted volume {name}."))
+        Command::Delete { name, force, purge, confirmation } => {
+            deleted::delete(client, &name, DeleteVolume { force, purge }, confirmation, format)
+        }
+        Command::Undelete { name, new_name } => {
+            format.print(&client.undelete_volume(&name, new_name)?, |VolumeView { name, .. }| {
+                format!("Volume {name} is back. It is attached only to its group's hosts, and its clients must be started anew.")
+            })
+        }
+        Command::Purge { name, confirmation } => {
+            confirmation.ask(&name, || Ok(format!("The deleted volume {name} will be erased at both sites now.")))?;
+            client.purge_volume(&name)?;
+            format.print(&json!({"purged": name}), |_| format!("Purged volume {name}."))
         }
         Command::Import { file, access, options } => {
             let rows = std::fs::read(&file)
@@ -248,15 +280,6 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
             })
         }
     }
-}
-
-fn describe_loss(VolumeView { name, group, size_bytes, hosts, .. }: &VolumeView) -> String {
-    let users = match some_of(hosts.iter().map(Name::as_str)) {
-        hosts if hosts.is_empty() => hosts,
-        hosts => format!(" It is attached to {hosts}."),
-    };
-    let size = size::show(*size_bytes);
-    format!("Volume {name} ({size}, in group {group}) will be erased at both sites.{users}")
 }
 
 fn create_all(client: &Client, request: &Import, format: Format) -> anyhow::Result<Imported> {

@@ -27,5 +27,6 @@ export function time(when) {
   const date = new Date(when);
   const clock = date.toLocaleTimeString("en-GB");
   if (date.toDateString() === new Date().toDateString()) return clock;
-  return `${date.toLocaleDateString("en-GB", { day: "numeric", month: "short" })} ${clock}`;
+  const year = date.getFullYear() === new Date().getFullYear() ? undefined : "numeric";
+  return `${date.toLocaleDateString("en-GB", { day: "numeric", month: "short", year })} ${clock}`;
 }

@@ -1,17 +1,20 @@
 // Signs in, asks the manager for an overview every second, and hands it to the panels.
 
 import * as capacity from "./capacity.js";
+import * as deleted from "./deleted.js";
 import { byId, html, prose, show } from "./dom.js";
 import { bytes, plural, span, time } from "./format.js";
 import * as groups from "./groups.js";
 import * as panels from "./panels.js";
 import * as plots from "./plots.js";
+import * as schedules from "./schedules.js";
 import * as snapshots from "./snapshots.js";
 import * as volumes from "./volumes.js";
 
 const PERIOD_MS = 1000;
 const TIMEOUT_MS = 4000;
 
+const lists = [groups, volumes, snapshots, schedules, deleted];
 const main = document.querySelector("main");
 let asking, timer, lastHeard;
 
@@ -29,7 +32,7 @@ async function refresh() {
   if (!sessionStorage.token) return askForToken(false);
   const mine = (asking = new AbortController());
   try {
-    const query = new URLSearchParams({ ...groups.query(), ...volumes.query(), ...snapshots.query(), ...plots.query() });
+    const query = new URLSearchParams(Object.assign({}, plots.query(), ...lists.map((list) => list.query())));
     const response = await fetch(`/console/overview?${query}`, {
       headers: { authorization: `Bearer ${sessionStorage.token}` },
       signal: AbortSignal.any([mine.signal, AbortSignal.timeout(TIMEOUT_MS)]),
@@ -56,7 +59,7 @@ function render(overview) {
   byId("pulse").textContent = `Live, as of ${time(overview.now)}`;
   byId("inventory").textContent =
     [plural(totals.groups, "group"), plural(totals.volumes, "volume"), bytes(totals.size_bytes)].join(" · ");
-  for (const part of [panels, plots, groups, volumes, capacity, snapshots]) part.render(overview);
+  for (const part of [panels, plots, capacity, ...lists]) part.render(overview);
 }
 
 /** An old picture of health must never pass for a current one. */
@@ -89,5 +92,5 @@ byId("sign-in").addEventListener("submit", (event) => {
   refresh();
 });
 addEventListener("hashchange", takeTokenFromAddress);
-for (const list of [groups, volumes, snapshots]) list.onChange(refresh);
+for (const list of lists) list.onChange(refresh);
 takeTokenFromAddress();

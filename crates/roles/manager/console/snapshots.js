@@ -14,13 +14,13 @@ export function render({ snapshots }) {
   list.render(snapshots, row);
 }
 
-function row({ name, group, created, state, used_bytes }) {
+function row({ name, group, created, state, used_bytes, locked_until }) {
   return html(
     "tr",
     html("td", name),
     html("td.muted", group),
     html("td", created ? time(created) : "unknown"),
     html("td.number", bytes(used_bytes)),
-    html("td", html(`span.pill.${TONES[state]}`, state.replace("-", " "))),
+    html("td", html(`span.pill.${TONES[state]}`, state.replace("-", " ")), locked_until && ` locked until ${time(locked_until)}`),
   );
 }

@@ -15,6 +15,10 @@ pub(crate) fn wall_time_of(time: SystemTime) -> WallTime {
     WallTime(time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64)
 }
 
+pub(crate) fn after(time: WallTime, span: Duration) -> WallTime {
+    WallTime(time.0.saturating_add(span.as_millis().try_into().unwrap_or(u64::MAX)))
+}
+
 pub(crate) fn rfc3339(time: WallTime) -> String {
     let time = SystemTime::UNIX_EPOCH + Duration::from_millis(time.min(WALL_TIME_MAX).0);
     humantime::format_rfc3339_millis(time).to_string()

@@ -404,6 +404,33 @@ pub(crate) enum Error {
     )]
     SnapshotNotTaken { group: Name, reason: String },
 
+    #[error(
+        "nothing was changed: snapshot {snapshot} of group {group} is locked until {until}, and no \
+         command ends a lock sooner"
+    )]
+    SnapshotLocked { group: Name, snapshot: Name, until: String },
+    #[error(
+        "the lock is in the catalog, but not every shard of group {group} has committed it ({reason}), \
+         so it could be lost with the catalog; see `twinsite snapshot list`, and lock it again"
+    )]
+    LockUncommitted { group: Name, reason: String },
+    #[error(
+        "nothing was changed: group {group} has no schedule {schedule}; see `twinsite snapshot \
+         schedule list`"
+    )]
+    NoSuchSchedule { group: Name, schedule: Name },
+    #[error("no deleted volume is called {0}; `twinsite volume list --deleted` shows those that are kept")]
+    NoSuchDeletedVolume(Name),
+    #[error(
+        "{count} deleted volumes were called {name}; give the handle of one, from `twinsite volume \
+         list --deleted`"
+    )]
+    SeveralDeleted { name: Name, count: usize },
+    #[error("{0} is a deleted volume; `twinsite volume undelete {0}` brings it back")]
+    VolumeDeleted(Name),
+    #[error("another volume is called {0} now; give this one a new name, with --as")]
+    NameReused(Name),
+
     #[error("volume {volume} is in use: {how}; add --force to delete it all the same")]
     VolumeInUse { volume: Name, how: String },
     #[error(

@@ -123,7 +123,7 @@ fn start_leader(
     let repair_after = settings.repair_after_seconds.map_or(REPAIR_AFTER, Duration::from_secs);
     tasks.spawn_on(mover::run(manager.clone(), repair_after), runtime);
     tasks.spawn_on(preference::keep_following_writers(manager.clone()), runtime);
-    tasks.spawn_on(crate::ops::snapshots::keep_making_room(manager.clone()), runtime);
+    tasks.spawn_on(crate::ops::housekeeping::run(manager.clone()), runtime);
     let captures = CaptureCache::new(manager.clone());
     let routes = http::router(manager.clone(), captures.clone())
         .merge(http::joining::routes(&manager, settings.joining.clone()));

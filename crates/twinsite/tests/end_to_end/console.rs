@@ -69,6 +69,12 @@ fn it_follows_a_cut_from_the_split_to_the_end_of_the_resync() {
     lab.admin("snapshot create nightly --group dispatch").succeeds();
     page.wait_for("#snapshot-rows", "nightly\tdispatch");
     assert!(lab.admin("volume show w").succeeds().contains("the newest being nightly"));
+    lab.admin("snapshot lock nightly --group dispatch --until 1d").succeeds();
+    lab.admin("snapshot schedule set weekly --group fares --every 7d --keep 4").succeeds();
+    lab.admin("volume delete w --force").succeeds();
+    page.wait_for("#snapshot-rows", "locked until");
+    page.wait_for("#schedule-rows", "weekly\tfares\tevery 7days, keep 4");
+    page.wait_for("#deleted-rows", "w\tdispatch\t64 MiB");
     load.finish(&lab);
 
     lab.admin("maintenance begin b").succeeds();

@@ -37,6 +37,7 @@ mod rolling_upgrade;
 mod rotation;
 mod scrub;
 mod siblings;
+mod retention;
 mod snapshots;
 mod space;
 mod splits;

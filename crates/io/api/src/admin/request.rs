@@ -141,6 +141,9 @@ pub struct DeleteVolume {
     /// Delete it even if it is attached, or a client is connected to it.
     #[serde(default)]
     pub force: bool,
+    /// Erase it at once, so that it cannot be undeleted.
+    #[serde(default)]
+    pub purge: bool,
 }
 
 /// The query string of an attachment.

@@ -7,8 +7,33 @@ use crate::Name;
 
 /// A request to take a snapshot of every volume of a group, at one instant.
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
 pub struct CreateSnapshot {
     pub name: Name,
+    /// Nobody can delete it before this time.
+    #[serde(default)]
+    pub locked_until: Option<String>,
+}
+
+/// A request to lock a snapshot, or to make its lock last longer.
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct LockSnapshot {
+    pub until: String,
+}
+
+/// A request about the snapshots of one name in many groups. Each group has an instant of its own.
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct ChangeSnapshots {
+    pub act: SnapshotAct,
+}
+
+/// What to do in each group.
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "lowercase", deny_unknown_fields)]
+pub enum SnapshotAct {
+    Create(CreateSnapshot),
+    Lock { name: Name, until: String },
+    Delete { name: Name },
 }
 
 /// One state of a group's volumes. Each is the read-only export `VOLUME@NAME`.
@@ -19,6 +44,10 @@ pub struct SnapshotView {
     /// It has every write that was acknowledged before this time. Null if the catalog had lost it.
     pub created: Option<String>,
     pub state: SnapshotState,
+    /// Null unless it is locked now.
+    pub locked_until: Option<String>,
+    /// The schedule that took it, and will delete it.
+    pub schedule: Option<Name>,
     /// An estimate of the data in each copy that no later snapshot has, nor the volumes.
     pub used_bytes: u64,
 }

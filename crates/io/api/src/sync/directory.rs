@@ -68,7 +68,7 @@ impl Directory {
         let mut changed = false;
         for order in orders {
             let (ordered_name, group, volume) = match &order {
-                GatewayOrder::Publish(name, listing) | GatewayOrder::Refresh(name, listing) => {
+                GatewayOrder::Publish(name, listing) | GatewayOrder::Refresh(name, listing) | GatewayOrder::Revive(name, listing) => {
                     (name, listing.address.group, listing.address.volume)
                 }
                 GatewayOrder::Withdraw(name, group, volume) => (name, *group, *volume),
@@ -79,7 +79,7 @@ impl Directory {
             };
             // A volume never changes its group, so the catalog has adopted a false claim.
             let mut known = names.get(&volume).into_iter().flatten();
-            if matches!(order, GatewayOrder::Publish(..))
+            if matches!(order, GatewayOrder::Publish(..) | GatewayOrder::Revive(..))
                 && known.any(|name| {
                     let old = self.volumes.get(name).map(|it| it.address);
                     old.is_some_and(|old| old.volume == volume && old.group != group)
@@ -92,6 +92,7 @@ impl Directory {
                     let mut order = order.clone();
                     if let GatewayOrder::Publish(renamed, _)
                     | GatewayOrder::Withdraw(renamed, ..)
+                    | GatewayOrder::Revive(renamed, _)
                     | GatewayOrder::Refresh(renamed, _) = &mut order
                     {
                         renamed.clone_from(name);
@@ -127,6 +128,12 @@ impl Directory {
                 }
                 self.volumes.insert(name, listing);
                 true
+            }
+            GatewayOrder::Revive(name, listing) => {
+                self.volumes.get(&name).is_none_or(|known| known.address == listing.address) && {
+                    self.deleted.remove(&(listing.address.group, listing.address.volume));
+                    self.apply(GatewayOrder::Publish(name, listing))
+                }
             }
             GatewayOrder::Refresh(name, listing) => {
                 let known = self.volumes.get(&name).filter(|it| it.address == listing.address);

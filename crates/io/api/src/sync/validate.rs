@@ -4,6 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use twinsite_protocol::types::fence::{FencePolicy, FenceStatus};
 use twinsite_protocol::types::layout::LayoutSettings;
+use twinsite_protocol::types::snapshot::SNAPSHOTS_MAX;
 use twinsite_protocol::types::status::{
     Arbitration, GroupStatus, ReplicaState, ReplicaStatus, Wait,
 };
@@ -91,6 +92,7 @@ pub fn validate_copy(status: &ReplicaStatus) -> Validity {
     let ReplicaStatus { volumes, omitted, resyncs, .. } = status;
     let LayoutSettings { placements, vacating, verify, .. } = settings;
     placement.validate().and(config.validate())?;
+    at_most(status.locks.len(), SNAPSHOTS_MAX)?;
     validate::counters([*layout_revision, *verify])?;
     per_copy(placements).and(per_copy(vacating)).and(per_copy(omitted)).and(per_copy(resyncs))?;
     validate::placements(placements.iter().chain(vacating).copied())?;
@@ -105,9 +107,9 @@ pub fn validate_copy(status: &ReplicaStatus) -> Validity {
 /// Each fence of a status is validated by itself. A hostile member can put an invalid one into the
 /// log for good, which must not hide the honest copies of its group.
 pub fn validate_fence(status: &FenceStatus) -> Validity {
-    let FencePolicy { revoked, access, has_detached_host: _, release, barred: _, barred_as_of: _ } =
+    let FencePolicy { revoked, access, has_detached_host: _, release, barred: _, barred_as_of: _, presence } =
         &status.policy;
-    validate::counters([revoked.bound().0, access.epoch.0, release.serial])?;
+    validate::counters([revoked.bound().0, access.epoch.0, release.serial, presence.serial])?;
     status.validate()
 }
 

@@ -208,6 +208,9 @@ pub enum GatewayOrder {
     Refresh(Name, Listing),
     /// All of a group's snapshots that can be read.
     Snapshots(GroupId, SnapshotNames),
+    /// Stands in for `Publish` once a volume has been undeleted. It undoes a `Withdraw`, but takes no
+    /// name from another volume.
+    Revive(Name, Listing),
 }
 
 /// An instruction from the manager to a witness.

@@ -51,6 +51,8 @@ pub struct Fences {
     policy: FencePolicy,
     /// When each host or gateway was last detached. To attach it again revives no older token.
     detached: BTreeMap<NameHash, Index>,
+    /// When every token was last ended.
+    ended: Index,
     seats: Seats,
     /// When the plain seat was last taken or released. Older anonymous connections never write again.
     anonymous_floor: Index,
@@ -89,7 +91,7 @@ impl Fences {
     /// There is none for a volume that has nothing to report.
     pub(crate) fn status(&self) -> Option<FenceStatus> {
         let refused = self.refused.map(|(_, refusal)| refusal);
-        let last_fence = self.detached.values().copied().fold(self.seats.highest_floor(), Ord::max);
+        let last_fence = self.detached.values().copied().fold(self.seats.highest_floor().max(self.ended), Ord::max);
         let (policy, seats) = (self.policy.clone(), self.seats.status());
         Some(FenceStatus { policy, seats, refused, last_fence })
             .filter(|status| *status != FenceStatus::default())
@@ -99,6 +101,12 @@ impl Fences {
         self.format_12.iter_mut().for_each(|old| old.note_promotion());
         self.seats.note_new_era();
         (self.last_writes, self.refused) = Default::default();
+    }
+
+    /// Ends every token, as a new era does.
+    pub(crate) fn end_all(&mut self, now: Index) {
+        self.note_new_era();
+        self.ended = now;
     }
 
     /// Takes in whatever `wanted` has that is new. It undoes nothing, however old `wanted` is.
@@ -111,6 +119,9 @@ impl Fences {
             .filter(|_| !self.is_shared() && self.policy.release == before.release);
         let detached = self.policy.revoked.detached_since(&before.revoked);
         self.detached.extend(detached.map(|name| (name, now)));
+        if self.policy.presence != before.presence {
+            self.end_all(now);
+        }
         if self.policy.release != before.release {
             let was_held = self.seats.plain.has_holder();
             self.seats.release(&self.policy.release.grants, now);
@@ -134,6 +145,11 @@ impl Fences {
             if grant.max(path) > now.index);
         if is_ahead || era != now.era && !mutants::active(Mutant::OutlivePromotion) {
             return Err(Fenced::Promoted.into());
+        }
+        if self.policy.presence.is_deleted() {
+            return Err(Failure::OutOfRange);
+        } else if authority.since() < self.ended {
+            return Err(Fenced::Ended.into());
         }
         let is_detached_since = |name: NameHash| {
             self.detached.get(&name).is_some_and(|at| *at > authority.since())
@@ -409,6 +425,7 @@ impl Validate for Fences {
             policy,
             detached,
             seats,
+            ended: _,
             anonymous_floor: _,
             stamp,
             last_writes,

@@ -24,6 +24,8 @@ impl WantedFences {
         if mutants::active(Mutant::ReviveAttachment) {
             self.0.clear();
         }
+        // The manager may withdraw a deletion that no log has.
+        self.0.values_mut().for_each(|policy| policy.presence = Default::default());
         for (volume, policy) in &layout.fences {
             self.0.entry(*volume).or_default().merge(policy);
         }

@@ -226,6 +226,7 @@ impl Replica {
             version: durable.log.version(),
             lost_blocks: durable.lacking.lost().blocks(),
             unsaved: self.joiner.unsaved(durable),
+            locks: durable.log.locks().clone(),
             snapshots: durable.log.snapshots().marks().collect(),
         }
     }

@@ -426,9 +426,15 @@ impl OpenView {
             .filter(|volume| !log.is_deleted(**volume));
         let deletions = to_delete.map(|volume| Entry::Delete { volume: *volume });
         let snapshots = layout.snapshots.deleted.iter().filter(|order| log.has_snapshot(**order));
+        let known_locks = &layout.snapshots.locks;
+        let snapshots = snapshots.filter(|order| log.locks().get(order) <= known_locks.get(order));
         let deletions = deletions.chain(snapshots.copied().map(Entry::DeleteSnapshot));
+        let locks = known_locks.iter().filter(|(order, until)| {
+            log.has_snapshot(**order) && log.locks().get(order) < Some(until)
+        });
+        let locks = locks.map(|(order, until)| Entry::LockSnapshot(*order, *until));
         // Fences come first, so that a volume that is created exclusive is never shared.
-        for entry in fences.chain(resizes).chain(deletions).collect::<Vec<_>>() {
+        for entry in fences.chain(resizes).chain(deletions).chain(locks).collect::<Vec<_>>() {
             self.append(cx, entry);
         }
     }

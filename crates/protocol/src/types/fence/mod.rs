@@ -17,7 +17,7 @@ pub use self::change::{Applicant, FenceChange, QUIET, Taker};
 pub use self::grant::{BadGrant, Grant, GrantId, ProcessRecord, SEAT_NAME_MAX, SEATS_MAX, SeatId};
 pub use self::policy::{
     Access, AccessEpoch, AccessSetting, Attachment, AttachmentEpoch, BarsVersion, Detachment,
-    FencePolicy, NameHash, Release, Revocations,
+    FencePolicy, NameHash, Presence, Release, Revocations,
 };
 pub use self::stamp::{ConnectionNonce, StampHold, WriterStamp};
 pub use self::status::{FenceStatus, Refusal, SeatStatus, Tenant};
@@ -85,6 +85,7 @@ pub enum Fenced {
     NeedsCertificate,
     NoSeats,
     Locked,
+    Ended,
 }
 
 impl Fenced {
@@ -115,6 +116,9 @@ impl Fenced {
             Fenced::NeedsCertificate => {
                 "a host has been detached from the volume, so a writer must show a certificate or use the \
                  gateway's Unix socket, until `twinsite volume release`"
+            }
+            Fenced::Ended => {
+                "the volume has been deleted and undeleted since the client began to use it; restart the client"
             }
             Fenced::NoSeats => "only a shared volume has seats",
             Fenced::Locked => {

@@ -221,6 +221,22 @@ pub struct Release {
     pub grants: Vec<GrantId>,
 }
 
+/// Whether a volume whose data is still there has been deleted. Of two the greater holds, and each
+/// change ends every token.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Presence {
+    /// Zero if it has never been deleted.
+    pub serial: u64,
+    /// The name under which it has been undeleted. An older catalog may have it under another.
+    pub undeleted_as: Option<NameHash>,
+}
+
+impl Presence {
+    pub fn is_deleted(self) -> bool {
+        self.serial > 0 && self.undeleted_as.is_none()
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FencePolicy {
     pub revoked: Revocations,
@@ -233,6 +249,8 @@ pub struct FencePolicy {
     /// claimed grant, or from a process that has started since the upgrade.
     pub barred: BTreeSet<Client>,
     pub barred_as_of: BarsVersion,
+    #[serde(default)]
+    pub presence: Presence,
 }
 
 /// Orders the lists of fenced clients that 0.3 has left. A later one lacks those that have gone since.
@@ -260,6 +278,7 @@ impl FencePolicy {
             self.needs_certificates_despite(other) || other.needs_certificates_despite(self);
         self.revoked.merge(&other.revoked);
         self.access = self.access.max(other.access);
+        self.presence = self.presence.max(other.presence);
         let order =
             other.release.cmp(&self.release).then(other.barred_as_of.cmp(&self.barred_as_of));
         if order.is_gt() {
@@ -294,6 +313,7 @@ impl Validate for FencePolicy {
             release,
             barred,
             barred_as_of: _,
+            presence: _,
         } = self;
         at_most(release.grants.len(), 2 * (SEATS_MAX + 1))?;
         at_most(barred.len(), FENCE_ITEMS_MAX).and(revoked.validate())?;

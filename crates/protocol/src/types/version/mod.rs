@@ -18,6 +18,7 @@ pub const ADDITIONS: &[Addition] = &[
     (Version(18), "LogVersion", "Raised"),
     (Version(18), "ViewMessage", "Version"),
     (Version::SNAPSHOTS, "Entry", "Snapshot"),
+    (Version::SNAPSHOTS, "Entry", "LockSnapshot"),
     (Version::SNAPSHOTS, "Entry", "DeleteSnapshot"),
     (Version::SNAPSHOTS, "Entry", "CompareLayer"),
     (Version::SNAPSHOTS, "DirtyLogStep", "CompareLevel"),
@@ -25,6 +26,7 @@ pub const ADDITIONS: &[Addition] = &[
     (Version::SNAPSHOTS, "GroupMessage", "Snapshot"),
     (Version::SNAPSHOTS, "Request", "MapWritten"),
     (Version::SNAPSHOTS, "GatewayOrder", "Snapshots"),
+    (Version::SNAPSHOTS, "GatewayOrder", "Revive"),
 ];
 
 pub type Addition = (Version, &'static str, &'static str);

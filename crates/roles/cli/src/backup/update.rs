@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
 use serde::Serialize;
 use twinsite_api::Name;
-use twinsite_api::admin::{Client, SnapshotState, VolumeView};
+use twinsite_api::admin::{Client, CreateSnapshot, SnapshotState, VolumeView};
 use twinsite_api::words::NOT_IN_SNAPSHOT;
 use twinsite_extents::{create_private_folder, sync_folder};
 use twinsite_nbd_client::{Export, Gateway};
@@ -133,7 +133,7 @@ fn begin(
         fs::remove_dir_all(&images)?;
     }
     create_private_folder(&images).and_then(|()| sync_folder(&folder.path))?;
-    client.create_snapshot(&folder.group, snapshot.clone())?;
+    client.create_snapshot(&folder.group, &CreateSnapshot { name: snapshot.clone(), locked_until: None })?;
     let point = folder.unfinished.as_mut().expect("it has just been begun");
     // A volume may have been created since they were listed.
     for volume in client.volumes(Some(&folder.group))? {
@@ -145,13 +145,18 @@ fn begin(
     Ok(())
 }
 
+/// One that somebody has locked is left for a later run.
 fn delete_obsolete(client: &Client, folder: &mut Folder) -> Result<()> {
+    let mut locked = Vec::new();
     for snapshot in client.snapshots(Some(&folder.group))? {
         if folder.obsolete.contains(&snapshot.name) {
-            client.delete_snapshot(&folder.group, &snapshot.name)?;
+            match snapshot.locked_until {
+                Some(_) => locked.push(snapshot.name),
+                None => client.delete_snapshot(&folder.group, &snapshot.name)?,
+            }
         }
     }
-    folder.obsolete.clear();
+    folder.obsolete = locked;
     Ok(())
 }
 

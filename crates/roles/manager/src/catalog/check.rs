@@ -6,7 +6,7 @@ use twinsite_api::Name;
 use twinsite_identity::group_id_of;
 use twinsite_protocol::types::layout::{InvalidLayout, Layout};
 
-use super::{Group, SCRUB_SECONDS};
+use super::{Group, SCRUB_SECONDS, check_rule};
 
 /// The reason why a group's record is not one that the manager could have written.
 #[derive(Debug, thiserror::Error)]
@@ -19,6 +19,8 @@ pub(crate) enum InvalidGroup {
     Revision,
     #[error("its scrub period is out of range")]
     ScrubPeriod,
+    #[error("a schedule is out of range")]
+    Schedule,
     #[error("it has two volumes called {0}")]
     RepeatedName(Name),
     #[error("volume {0} is recorded as larger than it was ever made")]
@@ -38,6 +40,9 @@ impl Group {
         }
         if self.scrub_period_seconds.is_some_and(|seconds| !SCRUB_SECONDS.contains(&seconds)) {
             return Err(InvalidGroup::ScrubPeriod);
+        }
+        if self.schedules.values().any(|schedule| check_rule(schedule.rule).is_err()) {
+            return Err(InvalidGroup::Schedule);
         }
         let volumes = self.volumes.iter().map(|volume| volume.spec).collect();
         let deleted_volumes = self.deleted_volumes.iter().map(|(id, _)| *id).collect();

@@ -8,14 +8,14 @@ use twinsite_api::Name;
 use twinsite_api::admin::{GroupOptions, Preference, ResumeMode};
 use twinsite_identity::group_id_of;
 use twinsite_protocol::types::fence::{
-    Access, AccessEpoch, AccessSetting, AttachmentEpoch, FencePolicy, NameHash, Release,
+    Access, AccessEpoch, AccessSetting, AttachmentEpoch, FencePolicy, NameHash, Presence, Release,
     Revocations,
 };
 use twinsite_protocol::types::ids::{GroupId, GroupKey, NodeId, ShardIndex, Site, VolumeId};
 use twinsite_protocol::types::layout::{Layout, Placement, Resume, ResyncPolicy, VolumeSpec};
 use twinsite_protocol::types::limit::IoLimit;
 
-use super::{Phase, Snapshot};
+use super::{Deleted, Phase, Schedule, Snapshot};
 use crate::clock;
 use twinsite_protocol::types::scrub;
 
@@ -78,6 +78,8 @@ pub(crate) struct Group {
     /// How long one pass of the scrub should take. `None` means the default.
     #[serde(default)]
     pub scrub_period_seconds: Option<u64>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub schedules: BTreeMap<Name, Schedule>,
     /// The oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub snapshots: Vec<Snapshot>,
@@ -123,6 +125,12 @@ pub(crate) struct Volume {
     /// The hosts whose detachment is part of the pending change to `fence`.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub detaching: BTreeSet<Name>,
+    /// Set once the shard has committed a deletion that keeps the data. `deleted_in` orders the purge.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub deleted: Option<Deleted>,
+    /// Such a deletion, until it is committed. It is never saved, so a restart withdraws it.
+    #[serde(skip)]
+    pub ordered_deletion: Option<Presence>,
 }
 
 /// The record of a deleted group. Nodes are ordered to delete a group only if it has a tombstone,
@@ -184,6 +192,7 @@ impl Group {
             acknowledged: [0; 2],
             verify: 0,
             scrub_period_seconds: None,
+            schedules: BTreeMap::new(),
             snapshots: Vec::new(),
             priority: 0,
             limit: IoLimit::default(),
@@ -201,6 +210,8 @@ impl Group {
             volume.mark_unconfirmed();
             // A restore lifts no fence, since a promotion may have given that up. If not, a log has it.
             volume.fence.release = Release::default();
+            // Nor does it delete a volume.
+            volume.fence.presence = Presence::default();
             if volume.fence.access.access == Access::Shared {
                 volume.fence.access = AccessSetting::default();
             }
@@ -309,7 +320,7 @@ impl Group {
         // Unconfirmed volumes keep their fences. An old fence policy is harmless, and a promoted
         // copy needs the fences before it serves, which is before it can confirm a volume.
         let fenced = self.volumes.iter().filter(|it| !it.is_being_deleted());
-        let fenced = fenced.filter(|volume| !volume.fence.is_default());
+        let fences = fenced.map(|volume| (volume.spec.id, volume.wanted_fence()));
         Layout {
             group: self.id,
             key: self.key,
@@ -322,7 +333,7 @@ impl Group {
             volumes: kept.map(|volume| volume.spec).collect(),
             deleted_volumes,
             given_up_volumes,
-            fences: fenced.map(|volume| (volume.spec.id, volume.fence.clone())).collect(),
+            fences: fences.filter(|(_, fence)| !fence.is_default()).collect(),
             verify: self.verify,
             scrub_period: self.scrub_period(),
             resync: ResyncPolicy { priority: self.priority, paused: self.resync_paused },
@@ -352,6 +363,8 @@ impl Volume {
             committed: None,
             created_in: 0,
             deleted_in: None,
+            deleted: None,
+            ordered_deletion: None,
             has_returned: false,
             unconfirmed: false,
             hosts: BTreeMap::new(),
@@ -375,12 +388,12 @@ impl Volume {
 
     /// Whether a change to the volume has been ordered and is not known to be committed.
     pub(crate) fn is_pending(&self) -> bool {
-        self.is_being_deleted() || self.committed != Some(self.spec.size) || self.fence_pending
+        self.is_being_deleted() || self.committed != Some(self.spec.size) || self.fence_pending || self.ordered_deletion.is_some()
     }
 
     /// Returns an epoch higher than any in this record. It is at least the wall-clock time in
     /// milliseconds, so that a catalog that was rolled back does not reuse an epoch.
-    fn next_epoch(&self) -> AttachmentEpoch {
+    pub(super) fn next_epoch(&self) -> AttachmentEpoch {
         let unused = self.hosts.values().map(|epoch| epoch.0.saturating_add(1));
         AttachmentEpoch(
             unused.fold(self.fence.revoked.bound().0.max(clock::wall_time().0), u64::max),

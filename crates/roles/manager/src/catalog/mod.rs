@@ -2,6 +2,7 @@
 
 mod bundles;
 mod check;
+mod deleted;
 mod embedded;
 mod etcd;
 mod group;
@@ -11,6 +12,7 @@ mod maintenance;
 mod node;
 mod records;
 mod roster;
+mod schedule;
 mod snapshot;
 #[cfg(test)]
 mod tests;
@@ -20,6 +22,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub(crate) use bundles::Bundles;
+pub(crate) use deleted::Deleted;
 pub(crate) use embedded::Embedded;
 pub(crate) use etcd::{Etcd, HeadTracker, LEADER_KEY};
 pub(crate) use group::{Group, SCRUB_SECONDS, Tombstone, Volume};
@@ -28,8 +31,9 @@ pub(crate) use last_known::{Finding, Fork, LastKnown};
 pub(crate) use maintenance::{Maintenance, Window};
 pub(crate) use node::Node;
 pub(crate) use roster::Roster;
+pub(crate) use schedule::{Schedule, check_rule};
 use serde::{Deserialize, Serialize};
-pub(crate) use snapshot::{Phase, Snapshot};
+pub(crate) use snapshot::{LOCK_MAX, Phase, Snapshot};
 use twinsite_api::Name;
 use twinsite_api::admin::{Event, LoadBalancing, ResyncControl};
 use twinsite_protocol::types::ids::{GroupId, NodeId, Site};

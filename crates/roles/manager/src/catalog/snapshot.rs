@@ -1,6 +1,7 @@
 //! The catalog's records of a group's snapshots.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use twinsite_api::Name;
@@ -10,6 +11,10 @@ use twinsite_protocol::types::snapshot::{SnapshotId, SnapshotMark, SnapshotOrder
 use twinsite_protocol::types::time::WallTime;
 
 use super::{Group, Volume};
+use crate::clock;
+
+/// The longest lock. Nobody can take back a slip of the finger.
+pub(crate) const LOCK_MAX: Duration = Duration::from_secs(3660 * 24 * 3600);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Snapshot {
@@ -20,6 +25,11 @@ pub(crate) struct Snapshot {
     pub ordered_in: u64,
     /// Those that had volumes then.
     pub shards: BTreeSet<ShardIndex>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub locked_until: Option<WallTime>,
+    /// The schedule that took it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub schedule: Option<Name>,
     pub phase: Phase,
 }
 
@@ -45,6 +55,12 @@ impl Snapshot {
 
     pub(crate) fn has(&self, volume: &Volume) -> bool {
         volume.created_in < self.ordered_in
+            && volume.deleted.as_ref().is_none_or(|it| self.ordered_in <= it.revision)
+    }
+
+    /// The end of its lock, unless that has passed. An order can be withdrawn until it is carried out.
+    pub(crate) fn lock(&self) -> Option<WallTime> {
+        self.locked_until.filter(|until| self.mark().is_some() && *until > clock::wall_time())
     }
 }
 
@@ -67,9 +83,11 @@ impl Group {
 
     pub(super) fn snapshot_orders(&self) -> SnapshotOrders {
         let deleted = self.snapshots.iter().filter(|it| it.is_deleted()).map(|it| it.order);
+        let taken = self.snapshots.iter().filter(|it| it.phase != Phase::Ordered);
         SnapshotOrders {
             take: self.ordered_snapshot().map(|it| it.order),
             deleted: deleted.collect(),
+            locks: taken.filter_map(|it| Some((it.order, it.locked_until?))).collect(),
         }
     }
 

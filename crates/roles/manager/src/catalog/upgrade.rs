@@ -73,6 +73,7 @@ impl From<OldPolicy> for FencePolicy {
                 takeover: (last.promotions, last.view, last.count),
                 is_from_log: false,
             },
+            presence: Default::default(),
         }
     }
 }

@@ -18,7 +18,7 @@ use crate::error::Error;
 use crate::manager::{Manager, joined};
 use crate::ops::backup::{self, Backup};
 use crate::ops::{
-    adoption, bulk, diverged, groups, host_sets, hosts, import, inspect, limits, maintenance,
+    adoption, bulk, deletion, schedules, diverged, groups, host_sets, hosts, import, inspect, limits, maintenance,
     nodes, recovery, resync, snapshots, traffic, upgrade, verify, volumes,
 };
 
@@ -63,6 +63,8 @@ pub(super) fn routes_that_need_reports() -> ApiRouter<Manager> {
         get_with "/snapshots" list_snapshots: "List the snapshots, the oldest of each group first",
         post_with "/groups/{group}/snapshots" create_snapshot: "Take every volume of a group at one instant",
         delete_with "/groups/{group}/snapshots/{snapshot}" delete_snapshot: "Delete a snapshot",
+        post_with "/groups/{group}/snapshots/{snapshot}/lock" lock_snapshot: "Keep anyone from deleting a snapshot until some time",
+        get_with "/schedules" list_schedules: "List the schedules for snapshots",
         get_with "/losses" losses: "What a promotion would give up, for each group that does not serve",
         post_with "/bulk/promote" promote_groups: "Promote many groups, and leave alone those that serve",
         post_with "/bulk/resume" resume_groups: "Let a held site's hosts back into many groups",
@@ -71,6 +73,8 @@ pub(super) fn routes_that_need_reports() -> ApiRouter<Manager> {
         post_with "/bulk/set-volumes" set_volumes: "Change who may write many volumes",
         post_with "/bulk/limit-groups" limit_groups: "Limit the requests and bytes a second of groups",
         post_with "/bulk/limit-volumes" limit_volumes: "Limit the requests and bytes a second of volumes",
+        post_with "/bulk/snapshots" change_snapshots: "Take, lock or delete a snapshot in many groups",
+        post_with "/bulk/schedule" set_schedule: "Set or remove a schedule of groups",
         get_with "/host-sets" list_host_sets: "List the sets of hosts",
         post_with "/host-sets/{set}" change_host_set: "Change a set's hosts, or the groups that are attached to it",
         delete_with "/host-sets/{set}" delete_host_set: "Delete a set that has no hosts or no groups",
@@ -92,12 +96,15 @@ pub(super) fn routes_that_need_reports() -> ApiRouter<Manager> {
         get_with "/volumes" volumes: "List the volumes",
         post_with "/volumes" create_volume: "Create a volume",
         get_with "/volumes/{volume}" volume: "Show a volume",
-        delete_with "/volumes/{volume}" delete_volume: "Delete a volume and all its data",
+        delete_with "/volumes/{volume}" delete_volume: "Delete a volume, whose data is kept for a day unless it is purged",
         post_with "/volumes/{volume}/grow" grow_volume: "Make a volume larger",
         post_with "/volumes/{volume}/set" set_volume: "Change who may write a volume",
         post_with "/volumes/{volume}/release" release: "Take a volume, or one of its seats, from its holder",
         post_with "/volumes/{volume}/hosts/{host}" attach: "Let a host use a volume",
         delete_with "/volumes/{volume}/hosts/{host}" detach: "Stop a host from using a volume",
+        get_with "/deleted-volumes" deleted_volumes: "List the volumes that can be undeleted, the latest first",
+        post_with "/deleted-volumes/{volume}/undelete" undelete_volume: "Bring a deleted volume back, by its former name or its handle",
+        delete_with "/deleted-volumes/{volume}" purge_volume: "Erase a deleted volume",
         delete_with "/gateways/{gateway}" forget_gateway: "Stop missing a gateway that has been retired",
         get_with "/upgrade" upgrade_status: "The version in force, and what each process runs",
         post_with "/upgrade/finalize" finalize: "Put the newest version in force, for good",
@@ -228,7 +235,8 @@ async fn list_snapshots(
     State(manager): State<Manager>,
     filter: Filter,
 ) -> Answer<Vec<SnapshotView>> {
-    snapshots::list(&manager.state(), filter?.group.as_ref()).map(Json)
+    let GroupFilter { group, limit } = filter?.0;
+    Ok(first(limit, snapshots::list(&manager.state(), group.as_ref())?))
 }
 
 async fn create_snapshot(
@@ -236,7 +244,7 @@ async fn create_snapshot(
     group: NamePath,
     body: Body<CreateSnapshot>,
 ) -> Answer<SnapshotView> {
-    run_detached(snapshots::create(manager, group?.0, body?.0.name)).await
+    run_detached(snapshots::create(manager, group?.0, body?.0)).await
 }
 
 async fn delete_snapshot(Acting(manager): Acting, names: TwoNamePath) -> Answer<()> {
@@ -456,7 +464,38 @@ async fn delete_volume(
     name: NamePath,
     options: Result<Query<DeleteVolume>, QueryRejection>,
 ) -> Answer<()> {
-    run_detached(volumes::delete(manager, name?.0, options?.0)).await
+    run_detached(deletion::delete(manager, name?.0, options?.0)).await
+}
+
+async fn deleted_volumes(State(manager): State<Manager>, filter: Filter) -> Answer<Vec<DeletedVolume>> {
+    let GroupFilter { group, limit } = filter?.0;
+    Ok(first(limit, deletion::list(&manager.state(), group.as_ref())?))
+}
+
+async fn undelete_volume(Acting(manager): Acting, name: NamePath, body: Body<UndeleteVolume>) -> Answer<VolumeView> {
+    run_detached(deletion::undelete(manager, name?.0, body?.0)).await
+}
+
+async fn purge_volume(Acting(manager): Acting, name: NamePath) -> Answer<()> {
+    run_detached(deletion::purge(manager, name?.0)).await
+}
+
+async fn lock_snapshot(Acting(manager): Acting, names: TwoNamePath, body: Body<LockSnapshot>) -> Answer<SnapshotView> {
+    let Path((group, name)) = names?;
+    run_detached(snapshots::lock(manager, group, name, body?.0.until)).await
+}
+
+async fn change_snapshots(Acting(manager): Acting, body: Body<Bulk<ChangeSnapshots>>) -> Answer<Outcomes> {
+    run_detached(bulk::snapshots(manager, body?.0)).await
+}
+
+async fn list_schedules(State(manager): State<Manager>, filter: Filter) -> Answer<Vec<ScheduleView>> {
+    let GroupFilter { group, limit } = filter?.0;
+    Ok(first(limit, schedules::list(&manager.state(), group.as_ref())?))
+}
+
+async fn set_schedule(Acting(manager): Acting, body: Body<Bulk<SetSchedule>>) -> Answer<Outcomes> {
+    run_detached(schedules::set(manager, body?.0)).await
 }
 
 async fn import(Acting(manager): Acting, body: Body<Import>) -> Answer<Imported> {

@@ -31,11 +31,12 @@ macro_rules! file_at {
     };
 }
 
-const FILES: [(&str, &str, &str); 13] = [
+const FILES: [(&str, &str, &str); 15] = [
     ("/", "text/html; charset=utf-8", include_str!("../../console/index.html")),
     file_at!("icon.svg", "image/svg+xml"),
     file_at!("style.css", "text/css; charset=utf-8"),
     file_at!("capacity.js", SCRIPT),
+    file_at!("deleted.js", SCRIPT),
     file_at!("dom.js", SCRIPT),
     file_at!("format.js", SCRIPT),
     file_at!("groups.js", SCRIPT),
@@ -43,6 +44,7 @@ const FILES: [(&str, &str, &str); 13] = [
     file_at!("pager.js", SCRIPT),
     file_at!("panels.js", SCRIPT),
     file_at!("plots.js", SCRIPT),
+    file_at!("schedules.js", SCRIPT),
     file_at!("snapshots.js", SCRIPT),
     file_at!("volumes.js", SCRIPT),
 ];

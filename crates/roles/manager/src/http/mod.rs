@@ -96,6 +96,9 @@ fn status_of(error: &Error) -> StatusCode {
         NoSuchGroup(_)
         | NoSuchVolume(_)
         | NoSuchNode(_)
+        | NoSuchSchedule { .. }
+        | NoSuchDeletedVolume(_)
+        | VolumeDeleted(_)
         | NoSuchProcess(_)
         | NoSuchGateway(_)
         | NoSuchSeat { .. }
@@ -111,6 +114,9 @@ fn status_of(error: &Error) -> StatusCode {
         | FormerSurvivorServes { .. }
         | StillBeingCreated(_)
         | BeingDeleted(_)
+        | SeveralDeleted { .. }
+        | NameReused(_)
+        | SnapshotLocked { .. }
         | GroupNotEmpty { .. }
         | GatewayInUse(_)
         | HostSetInUse(_)
@@ -164,6 +170,7 @@ fn status_of(error: &Error) -> StatusCode {
         CannotCreate { .. }
         | Unavailable { .. }
         | Uncommitted { .. }
+        | LockUncommitted { .. }
         | MembersUnheard(_)
         | DetachUncommitted { .. }
         | AttachmentWithheld { .. }

@@ -15,7 +15,7 @@ use super::map::Map;
 use super::{digest, notices};
 use crate::manager::Manager;
 use crate::ops::{inspect, nodes};
-use crate::rules::capacity;
+use crate::rules::{capacity, deleted, schedules};
 
 /// How long a capture is reused. Building one holds the state's lock and so delays reports.
 const CAPTURE_TTL: Duration = Duration::from_millis(900);
@@ -57,6 +57,12 @@ pub(crate) struct Totals {
     pub snapshots: usize,
     /// In all copies together.
     pub snapshot_bytes: u64,
+    pub locked_snapshots: usize,
+    pub schedules: usize,
+    pub late_schedules: usize,
+    pub deleted_volumes: usize,
+    /// In one copy of each.
+    pub deleted_bytes: u64,
     pub scrubbed_bytes: u64,
     /// The lag of the group whose scrub is furthest behind.
     pub scrub_lag_seconds: u64,
@@ -107,7 +113,15 @@ impl StatusCapture {
         let state = manager.state();
         let (mut status, metrics) = (inspect::status(&state), inspect::metrics(&state));
         let nodes = nodes::list(&state).nodes;
+        let groups = || state.wanted.groups();
+        let schedules = Vec::from_iter(groups().flat_map(schedules::views));
+        let deleted = Vec::from_iter(groups().flat_map(|group| deleted::views(&state, group)));
         let mut totals = Totals {
+            locked_snapshots: groups().flat_map(|it| &it.snapshots).filter_map(|it| it.lock()).count(),
+            schedules: schedules.len(),
+            late_schedules: schedules.iter().filter(|it| it.late).count(),
+            deleted_volumes: deleted.len(),
+            deleted_bytes: deleted.iter().filter_map(|it| it.used_bytes).fold(0, u64::saturating_add),
             snapshots: state.wanted.groups().map(|group| group.kept_snapshots().count()).sum(),
             snapshot_bytes: state.usage.of_all_snapshots(),
             ..Totals::default()

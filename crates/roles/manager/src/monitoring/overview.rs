@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 use twinsite_api::admin::{
-    Capacity, GroupState, GroupView, MaintenanceView, ResyncControl, SnapshotView,
+    Capacity, DeletedVolume, ScheduleView, GroupState, GroupView, MaintenanceView, ResyncControl, SnapshotView,
 };
 use twinsite_protocol::types::time::WallTime;
 
@@ -33,6 +33,10 @@ pub(crate) struct OverviewQuery {
     /// Part of the name of a snapshot, or of its group.
     snapshot_search: String,
     snapshot_offset: usize,
+    schedule_search: String,
+    schedule_offset: usize,
+    deleted_search: String,
+    deleted_offset: usize,
     /// The console already has the traffic history up to this time.
     pub after: WallTime,
 }
@@ -49,6 +53,8 @@ pub(crate) struct Overview<'a> {
     page: Page<&'a GroupView>,
     volumes: Page<volumes::Row>,
     snapshots: Page<SnapshotView>,
+    schedules: Page<(ScheduleView, String)>,
+    deleted: Page<DeletedVolume>,
     capacity: &'a Capacity,
     events: &'a [digest::Entry],
 }
@@ -89,6 +95,8 @@ impl<'a> Overview<'a> {
             page,
             volumes: volumes::page(&state, is_found, query.volume_order, query.volume_offset),
             snapshots: snapshots(&state, query),
+            schedules: schedules(&state, query),
+            deleted: deleted(&state, query),
             capacity: &capture.capacity,
             events: &capture.events,
         }
@@ -115,4 +123,20 @@ fn snapshots(state: &State, query: &OverviewQuery) -> Page<SnapshotView> {
     all.retain(|it| is_found(it.name.as_str()) || is_found(it.group.as_str()));
     all.sort_by(|one, other| other.created.cmp(&one.created));
     Page::of(&all, query.snapshot_offset, Clone::clone)
+}
+
+/// Each with its rule in words. Those that are late come first.
+fn schedules(state: &State, query: &OverviewQuery) -> Page<(ScheduleView, String)> {
+    let is_found = search(&query.schedule_search);
+    let mut all = crate::ops::schedules::list(state, None).expect("no group is named");
+    all.retain(|it| is_found(it.name.as_str()) || is_found(it.group.as_str()));
+    all.sort_by_key(|it| !it.late);
+    Page::of(&all, query.schedule_offset, |it| (it.clone(), it.rule.to_string()))
+}
+
+fn deleted(state: &State, query: &OverviewQuery) -> Page<DeletedVolume> {
+    let is_found = search(&query.deleted_search);
+    let mut all = crate::ops::deletion::list(state, None).expect("no group is named");
+    all.retain(|it| is_found(it.name.as_str()) || is_found(it.group.as_str()));
+    Page::of(&all, query.deleted_offset, Clone::clone)
 }

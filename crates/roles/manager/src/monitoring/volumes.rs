@@ -40,7 +40,7 @@ pub(super) fn page(
     let rates = |group: &Group, volume: &Volume| {
         state.traffic.of(state.now, group.id, volume.spec.id).unwrap_or_default()
     };
-    let all = state.wanted.groups().flat_map(|it| it.volumes.iter().map(move |one| (it, one)));
+    let all = state.wanted.groups().flat_map(|it| it.live_volumes().map(move |one| (it, one)));
     let mut matches =
         Vec::from_iter(all.filter(|(group, volume)| {
             is_found(volume.name.as_str()) || is_found(group.name.as_str())

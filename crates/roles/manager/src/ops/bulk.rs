@@ -5,17 +5,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures_util::{StreamExt, stream};
 use twinsite_api::Name;
 use twinsite_api::admin::{
-    Bulk, Failure, GroupLoss, Outcomes, Promote, Promotions, ResumeSite, Serving, SetGroup,
+    Bulk, ChangeSnapshots, SnapshotAct, Failure, GroupLoss, Outcomes, Promote, Promotions, ResumeSite, Serving, SetGroup,
     SetVolume, Switchover,
 };
 
-use super::{hosts, inspect, preference, recovery, resync};
+use super::{hosts, inspect, preference, recovery, resync, snapshots};
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::health::GroupHealth;
 use crate::state::{Moment, REPORT_TTL, State};
 
 const AT_ONCE: usize = 1024;
+/// Fewer, since each is work on the nodes' write paths.
+const SNAPSHOTS_AT_ONCE: usize = 32;
 
 /// What a promotion would give up, for each group that does not serve.
 pub(crate) fn losses(state: &State) -> Vec<GroupLoss> {
@@ -113,6 +115,20 @@ pub(crate) async fn set_volumes(
         (names, outcome)
     };
     Ok(outcomes(each(by_group.into_values().collect(), set).await, |names| names))
+}
+
+pub(crate) async fn snapshots(manager: Manager, bulk: Bulk<ChangeSnapshots>) -> Result<Outcomes, Error> {
+    let act = |group: Name| async {
+        let (manager, of) = (manager.clone(), group.clone());
+        let outcome = match bulk.request.act.clone() {
+            SnapshotAct::Create(request) => snapshots::create(manager, of, request).await.map(drop),
+            SnapshotAct::Lock { name, until } => snapshots::lock(manager, of, name, until).await.map(drop),
+            SnapshotAct::Delete { name } => snapshots::delete(manager, of, name).await,
+        };
+        (group, outcome)
+    };
+    let acts = stream::iter(groups(&manager, bulk.names)?).map(act);
+    Ok(outcomes(acts.buffer_unordered(SNAPSHOTS_AT_ONCE).collect().await, |name| [name]))
 }
 
 pub(super) fn groups(manager: &Manager, names: Vec<Name>) -> Result<BTreeSet<Name>, Error> {

@@ -5,13 +5,13 @@ use twinsite_api::admin::{CreateGroup, GroupView};
 use twinsite_protocol::types::ids::VolumeId;
 
 use super::group_creation::{self, NewGroup};
-use super::{await_service, inspect, record};
+use super::{await_service, deletion, inspect, record};
 use crate::catalog::{Disregard, Edit, Group, Record};
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::health::GroupHealth;
 use crate::rules::placement::shape::VolumeTotals;
-use crate::rules::{revisions, unlisted};
+use crate::rules::{revisions, snapshots, unlisted};
 use crate::state::{REPORT_TTL, State};
 
 pub(crate) async fn create(manager: Manager, request: CreateGroup) -> Result<GroupView, Error> {
@@ -34,7 +34,7 @@ pub(crate) async fn create(manager: Manager, request: CreateGroup) -> Result<Gro
     inspect::group(&manager.state(), &name)
 }
 
-/// Deletes an empty group. The catalog may be stale, so serving copies must confirm that the group
+/// Deletes an empty group, and purges its deleted volumes. The catalog may be stale, so serving copies must confirm that the group
 /// has no volumes.
 pub(crate) async fn delete(manager: Manager, name: Name) -> Result<(), Error> {
     if forget_if_held_nowhere(&manager, &name).await? {
@@ -42,13 +42,21 @@ pub(crate) async fn delete(manager: Manager, name: Name) -> Result<(), Error> {
         return Ok(());
     }
     // A group that is known not to be empty is refused without waiting.
-    require_no_listed_volume(manager.state().wanted.founded_group(&name)?)?;
+    require_no_live_volume(manager.state().wanted.founded_group(&name)?)?;
     let _fast_reports = manager.request_fast_reports();
     await_service(&manager, &name).await?;
+    let has_only_deleted_volumes = |state: &State, group: &Group| {
+        require_no_live_volume(group)?;
+        match unlisted::volumes(state, group).is_empty() {
+            true => Ok(()),
+            false => Err(Error::UnlistedVolumes(group.name.clone())),
+        }
+    };
+    deletion::purge_all(&manager, &name, has_only_deleted_volumes).await?;
     let planned = name.clone();
     let plan = move |state: &State| {
         let group = revisions::current(state, state.wanted.founded_group(&planned)?)?;
-        require_no_listed_volume(&group)?;
+        require_no_live_volume(&group)?;
         let health = GroupHealth::of(state, &group);
         if !health.serves() {
             return Err(Error::Unavailable { group: planned, reason: health.reason() });
@@ -93,8 +101,9 @@ async fn forget_if_held_nowhere(manager: &Manager, name: &Name) -> Result<bool, 
     manager.edit(plan).await
 }
 
-fn require_no_listed_volume(group: &Group) -> Result<(), Error> {
-    match group.volumes.len() {
+fn require_no_live_volume(group: &Group) -> Result<(), Error> {
+    snapshots::require_no_lock(group)?;
+    match group.live_volumes().count() {
         0 => Ok(()),
         volumes => Err(Error::GroupNotEmpty { group: group.name.clone(), volumes }),
     }

@@ -85,7 +85,7 @@ fn plan(state: &State, name: &Name, change: &HostSetChange) -> Result<(Vec<Edit>
     for group in covered(state, &named) {
         let given = attachments::hosts_of_sets(others.clone().chain([&after]), group.id);
         let edited = fences::edited(state, group, |volumes| {
-            for volume in volumes {
+            for volume in volumes.iter_mut().filter(|it| it.deleted.is_none()) {
                 for host in &named.hosts {
                     let is_attached = volume.hosts.contains_key(host);
                     if attaches(change) {

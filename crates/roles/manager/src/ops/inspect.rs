@@ -170,17 +170,12 @@ pub(crate) fn volume_of(state: &State, group: &Group, volume: &Volume) -> Volume
 }
 
 pub(crate) fn volumes(state: &State, group: Option<&Name>) -> Result<Vec<VolumeView>, Error> {
-    let groups = match group {
-        Some(name) => vec![state.wanted.group(name)?],
-        None => state.wanted.groups().collect(),
-    };
     let mut views = Vec::new();
-    for group in groups {
+    for group in state.wanted.one_or_all(group)? {
         let (statuses, bundles) = (fences::statuses(state, group), group.bundles());
         views.extend(
             group
-                .volumes
-                .iter()
+.live_volumes()
                 .map(|volume| volume_view(state, group, volume, &statuses, &bundles)),
         );
     }

@@ -1,17 +1,17 @@
-//! Takes, lists and deletes snapshots, and has them give way when a node runs out of space.
+//! Takes, lists, locks and deletes snapshots.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use twinsite_api::Name;
-use twinsite_api::admin::{EventKind, SnapshotView};
+use twinsite_api::admin::{CreateSnapshot, SnapshotView};
 use twinsite_protocol::types::ids::GroupId;
 use twinsite_protocol::types::snapshot::{SNAPSHOTS_MAX, SnapshotOrder};
+use twinsite_protocol::types::time::WallTime;
 use twinsite_protocol::types::version::Version;
 
 use super::volumes::await_gateways;
 use super::{await_service, reason, record};
-use crate::catalog::{Edit, Group, Phase, Snapshot};
+use crate::catalog::{Edit, Group, LOCK_MAX, Phase, Snapshot};
 use crate::clock;
 use crate::error::Error;
 use crate::manager::Manager;
@@ -22,37 +22,31 @@ use crate::state::State;
 /// out never will, so the snapshot is then ordered anew.
 const STRAGGLERS: Duration = Duration::from_secs(2);
 
-/// The pause after a snapshot has given way, in which the nodes begin to free its space and say so.
-const GIVING_WAY_PAUSE: Duration = Duration::from_secs(10);
-const SPACE_PERIOD: Duration = Duration::from_secs(1);
-
 pub(crate) fn list(state: &State, group: Option<&Name>) -> Result<Vec<SnapshotView>, Error> {
-    let groups = match group {
-        Some(name) => vec![state.wanted.group(name)?],
-        None => state.wanted.groups().filter(|group| !group.snapshots.is_empty()).collect(),
-    };
+    let groups = state.wanted.one_or_all(group)?;
     Ok(groups.into_iter().flat_map(|group| snapshots::views(state, group)).collect())
 }
 
 pub(crate) async fn create(
     manager: Manager,
     group: Name,
-    name: Name,
+    CreateSnapshot { name, locked_until }: CreateSnapshot,
 ) -> Result<SnapshotView, Error> {
+    let lock = locked_until.as_deref().map(parse_lock).transpose()?;
     manager.state().versions.require(Version::SNAPSHOTS, "snapshots")?;
     check_new(manager.state().wanted.founded_group(&group)?, &name)?;
     let _fast_reports = manager.request_fast_reports();
     await_service(&manager, &group).await?;
     let deadline = manager.now() + manager.command_timeout();
     let left = || deadline.saturating_sub(manager.now());
-    loop {
+    let (id, order) = loop {
         let has_turn = |state: &State| {
             state.wanted.find(&group).and_then(Group::ordered_snapshot).is_none().then_some(())
         };
         manager.wait_until(left(), has_turn).await;
         let (of, planned) = (group.clone(), name.clone());
-        match manager.edit(move |state| order(state, &of, planned)).await {
-            Ok((id, order)) if settle(&manager, id, order, left()).await? => break,
+        match manager.edit(move |state| order(state, &of, planned, lock)).await {
+            Ok((id, order)) if settle(&manager, id, order, left()).await? => break (id, order),
             Ok(_) if left().is_zero() => {
                 return Err(Error::SnapshotNotTaken { reason: reason(&manager, &group), group });
             }
@@ -60,17 +54,20 @@ pub(crate) async fn create(
             Err(error) => return Err(error),
             Ok(_) => {}
         }
+    };
+    let locked = lock.map_or(String::new(), |it| format!(", and locked until {}", clock::rfc3339(it)));
+    record(&manager, Some(&group), format!("snapshot {name} taken{locked}"));
+    if lock.is_some() {
+        await_lock(&manager, &group, id, order).await?;
     }
-    record(&manager, Some(&group), format!("snapshot {name} taken"));
     await_gateways(&manager).await;
-    let view = list(&manager.state(), Some(&group))?.into_iter().find(|it| it.name == name);
-    view.ok_or(Error::NoSuchSnapshot { group, snapshot: name })
+    view(&manager.state(), group, name)
 }
 
 fn check_new(group: &Group, name: &Name) -> Result<(), Error> {
     if group.kept_snapshots().any(|snapshot| snapshot.name == *name) {
         Err(Error::SnapshotExists { group: group.name.clone(), snapshot: name.clone() })
-    } else if group.volumes.iter().all(|volume| volume.is_being_deleted()) {
+    } else if group.live_volumes().all(|volume| volume.is_being_deleted()) {
         Err(Error::NothingToSnapshot(group.name.clone()))
     } else if group.kept_snapshots().count() >= SNAPSHOTS_MAX {
         Err(Error::TooManySnapshots(group.name.clone()))
@@ -81,20 +78,29 @@ fn check_new(group: &Group, name: &Name) -> Result<(), Error> {
 
 type Planned<T> = Result<(Vec<Edit>, T), Error>;
 
-fn order(state: &State, group: &Name, name: Name) -> Planned<(GroupId, SnapshotOrder)> {
+fn order(state: &State, group: &Name, name: Name, lock: Option<WallTime>) -> Planned<(GroupId, SnapshotOrder)> {
     let mut group = revisions::next(state, state.wanted.founded_group(group)?)?;
-    check_new(&group, &name)?;
+    let id = group.id;
+    let snapshot = add_order(state, &mut group, name)?;
+    snapshot.locked_until = lock;
+    let order = snapshot.order;
+    Ok((vec![group.into()], (id, order)))
+}
+
+/// The group's revision must have been raised.
+pub(super) fn add_order<'a>(state: &State, group: &'a mut Group, name: Name) -> Result<&'a mut Snapshot, Error> {
+    check_new(group, &name)?;
     if let Some(other) = group.ordered_snapshot() {
-        return Err(Error::SnapshotUnderWay { snapshot: other.name.clone(), group: group.name });
+        return Err(Error::SnapshotUnderWay { snapshot: other.name.clone(), group: group.name.clone() });
     }
     // The layout tells the shards which of them take part, and it leaves such volumes out.
     if group.volumes.iter().any(|volume| volume.unconfirmed) {
-        return Err(Error::MembersUnheard(group.name));
+        return Err(Error::MembersUnheard(group.name.clone()));
     }
-    if !unlisted::volumes(state, &group).is_empty() {
-        return Err(Error::UnlistedVolumes(group.name));
+    if !unlisted::volumes(state, group).is_empty() {
+        return Err(Error::UnlistedVolumes(group.name.clone()));
     }
-    let (id, order) = (group.id, SnapshotOrder(rand::random()));
+    let order = SnapshotOrder(rand::random());
     let shards = group.layout().volumes.iter().map(|volume| volume.shard).collect();
     let (ordered_at, ordered_in) = (clock::wall_time(), group.revision);
     group.snapshots.push(Snapshot {
@@ -103,9 +109,11 @@ fn order(state: &State, group: &Name, name: Name) -> Planned<(GroupId, SnapshotO
         ordered_at,
         ordered_in,
         shards,
+        locked_until: None,
+        schedule: None,
         phase: Phase::Ordered,
     });
-    Ok((vec![group.into()], (id, order)))
+    Ok(group.snapshots.last_mut().expect("it has just been added"))
 }
 
 fn find(state: &State, id: GroupId, order: SnapshotOrder) -> Option<(&Group, &Snapshot)> {
@@ -142,25 +150,13 @@ async fn settle(
 }
 
 pub(crate) async fn delete(manager: Manager, group: Name, name: Name) -> Result<(), Error> {
-    let (of, planned) = (group.clone(), name.clone());
-    let plan = move |state: &State| {
-        let known = state.wanted.founded_group(&of)?;
-        let order = known.kept_snapshots().find(|it| it.name == planned).map(|it| it.order);
-        let order = order.ok_or_else(|| Error::NoSuchSnapshot {
-            group: of.clone(),
-            snapshot: planned.clone(),
-        })?;
-        let mut group = revisions::next(state, known)?;
-        group.delete_snapshot(order);
-        Ok((vec![group.into()], (known.id, order)))
+    let delete = |group: &mut Group, at: usize| {
+        snapshots::require_deletable(group, &group.snapshots[at])?;
+        group.delete_snapshot(group.snapshots[at].order);
+        Ok(())
     };
-    match plan(&manager.state()) {
-        Ok(_) | Err(Error::MembersUnheard(_)) => {}
-        Err(error) => return Err(error),
-    }
     let _fast_reports = manager.request_fast_reports();
-    await_service(&manager, &group).await?;
-    let (id, order) = manager.edit(plan).await?;
+    let (id, order) = change(&manager, &group, &name, delete).await?;
     record(&manager, Some(&group), format!("snapshot {name} deleted"));
     // A shard that is late deletes it when it next serves, and no gateway opens it meanwhile.
     let is_gone = |state: &State| {
@@ -173,52 +169,75 @@ pub(crate) async fn delete(manager: Manager, group: Name, name: Name) -> Result<
     Ok(())
 }
 
-/// Refuses to delete a volume that snapshots have, since they would lose it.
-pub(super) fn require_none_of(state: &State, name: &Name) -> Result<(), Error> {
-    let (group, volume) = state.wanted.volume(name)?;
-    match group.kept_snapshots().filter(|snapshot| snapshot.has(volume)).count() {
-        0 => Ok(()),
-        count => {
-            let how =
-                format!("{count} snapshot(s) of group {} have it, and would lose it", group.name);
-            Err(Error::VolumeInUse { volume: name.clone(), how })
+/// Locks a snapshot, or makes its lock last longer.
+pub(crate) async fn lock(
+    manager: Manager,
+    group: Name,
+    name: Name,
+    until: String,
+) -> Result<SnapshotView, Error> {
+    let until = parse_lock(&until)?;
+    let extend = move |group: &mut Group, at: usize| {
+        let snapshot = &mut group.snapshots[at];
+        let (of, name) = (group.name.clone(), snapshot.name.clone());
+        match snapshot.lock() {
+            _ if snapshot.mark().is_none() => Err(Error::SnapshotUnderWay { group: of, snapshot: name }),
+            Some(later) if later > until => {
+                Err(Error::SnapshotLocked { group: of, snapshot: name, until: clock::rfc3339(later) })
+            }
+            _ => {
+                snapshot.locked_until = Some(until);
+                Ok(())
+            }
         }
-    }
+    };
+    let _fast_reports = manager.request_fast_reports();
+    let (id, order) = change(&manager, &group, &name, extend).await?;
+    record(&manager, Some(&group), format!("snapshot {name} locked until {}", clock::rfc3339(until)));
+    await_lock(&manager, &group, id, order).await?;
+    view(&manager.state(), group, name)
 }
 
-/// Runs for ever, and deletes a group's oldest snapshot whenever [`snapshots::giving_way`] names it.
-pub(crate) async fn keep_making_room(manager: Manager) {
-    super::inspect::await_first_reports(&manager).await;
-    loop {
-        tokio::time::sleep(SPACE_PERIOD).await;
-        if snapshots::giving_way(&manager.state()).is_empty() {
-            continue;
-        }
-        match manager.edit(|state| Ok(make_room(state))).await {
-            Ok(events) => manager.update(|state| {
-                for (group, message) in events {
-                    state.record_as(EventKind::Warning, Some(&group), message);
-                }
-            }),
-            Err(error) => tracing::warn!("no snapshot can give way: {error}"),
-        }
-        tokio::time::sleep(GIVING_WAY_PAUSE).await;
-    }
+fn parse_lock(until: &str) -> Result<WallTime, Error> {
+    let time = humantime::parse_rfc3339_weak(until).map(clock::wall_time_of);
+    let now = clock::wall_time();
+    time.ok().filter(|it| (now..clock::after(now, LOCK_MAX)).contains(it)).ok_or_else(|| {
+        Error::Malformed(format!(
+            "a lock cannot end at {until:?}: give a time in the next ten years, as YYYY-MM-DDThh:mm:ssZ"
+        ))
+    })
 }
 
-fn make_room(state: &State) -> (Vec<Edit>, BTreeMap<Name, String>) {
-    let (mut edits, mut events) = (Vec::new(), BTreeMap::new());
-    for (node, known) in snapshots::giving_way(state) {
-        let oldest = known.kept_snapshots().next().filter(|_| !events.contains_key(&known.name));
-        if let (Some(oldest), Ok(mut group)) = (oldest, revisions::next(state, known)) {
-            let (name, node) = (&oldest.name, state.fleet.name(node));
-            events.insert(
-                known.name.clone(),
-                format!("snapshot {name} deleted, because {node} had no space free"),
-            );
-            group.delete_snapshot(oldest.order);
-            edits.push(group.into());
-        }
-    }
-    (edits, events)
+async fn await_lock(manager: &Manager, group: &Name, id: GroupId, order: SnapshotOrder) -> Result<(), Error> {
+    let is_logged = |state: &State| {
+        let (group, snapshot) = find(state, id, order)?;
+        snapshots::is_lock_logged(state, group, snapshot).then_some(())
+    };
+    let logged = manager.wait_until(manager.command_timeout(), is_logged).await;
+    logged.ok_or_else(|| Error::LockUncommitted { reason: reason(manager, group), group: group.clone() })
+}
+
+/// Calls `edit` with the group's next revision and the snapshot's place in it, and commits that.
+async fn change(
+    manager: &Manager,
+    group: &Name,
+    name: &Name,
+    edit: impl Fn(&mut Group, usize) -> Result<(), Error> + Send + 'static,
+) -> Result<(GroupId, SnapshotOrder), Error> {
+    await_service(manager, group).await?;
+    let (group, snapshot) = (group.clone(), name.clone());
+    let plan = move |state: &State| {
+        let mut next = revisions::next_for_erasing(state, state.wanted.founded_group(&group)?)?;
+        let at = next.snapshots.iter().position(|it| it.name == snapshot && !it.is_deleted());
+        let at = at.ok_or(Error::NoSuchSnapshot { group, snapshot })?;
+        edit(&mut next, at)?;
+        let changed = (next.id, next.snapshots[at].order);
+        Ok((vec![next.into()], changed))
+    };
+    manager.edit(plan).await
+}
+
+fn view(state: &State, group: Name, name: Name) -> Result<SnapshotView, Error> {
+    let view = list(state, Some(&group))?.into_iter().find(|it| it.name == name);
+    view.ok_or(Error::NoSuchSnapshot { group, snapshot: name })
 }

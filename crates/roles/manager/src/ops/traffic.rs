@@ -12,7 +12,7 @@ use crate::state::State;
 pub(crate) fn top_volumes(state: &State) -> TopVolumes {
     let to_hundredths = |rate: f64| (rate * 100.0).round() / 100.0;
     let all =
-        state.wanted.groups().flat_map(|it| it.volumes.iter().map(move |volume| (it, volume)));
+        state.wanted.groups().flat_map(|it| it.live_volumes().map(move |volume| (it, volume)));
     let mut volumes = Vec::from_iter(all.filter_map(|(group, volume)| {
         let rates = state.traffic.of(state.now, group.id, volume.spec.id)?;
         Some(VolumeTraffic {

@@ -1,6 +1,6 @@
-//! Creates, grows and deletes volumes. Each returns once hosts can see the change.
+//! Creates and grows volumes. Each returns once hosts can see the change.
 
-use twinsite_api::admin::{CreateVolume, DeleteVolume, VolumeView};
+use twinsite_api::admin::{CreateVolume, VolumeView};
 use twinsite_api::{Name, words};
 use twinsite_protocol::types::ids::GroupId;
 use twinsite_protocol::types::layout::VolumeSpec;
@@ -11,7 +11,7 @@ use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::attachments::Inheritance;
 use crate::rules::placement::shape::{VolumeTotals, next_shard};
-use crate::rules::{guests, names, revisions};
+use crate::rules::{names, revisions};
 use crate::state::{REPORT_TTL, State};
 
 pub(crate) async fn create(manager: Manager, request: CreateVolume) -> Result<VolumeView, Error> {
@@ -28,13 +28,7 @@ pub(crate) async fn create(manager: Manager, request: CreateVolume) -> Result<Vo
         Ok(group)
     };
     check_new(&manager.state(), &name, size_bytes)?;
-    await_directories(&manager).await;
-    let is_unused = names::require_unused(&manager.state(), [&name].into_iter());
-    if matches!(is_unused, Err(Error::NamesUnheard(_))) {
-        // If the volume's own group is down, that says more.
-        await_service(&manager, &group).await?;
-    }
-    is_unused?;
+    await_unused(&manager, &name, &group).await?;
     let _fast_reports = manager.request_fast_reports();
     growth::add_shards_for(&manager, vec![(group, VolumeTotals::default().with(size_bytes))])
         .await?;
@@ -67,43 +61,15 @@ pub(crate) async fn grow(manager: Manager, name: Name, size: u64) -> Result<Volu
     inspect::volume(&manager.state(), &name)
 }
 
-pub(crate) async fn delete(
-    manager: Manager,
-    name: Name,
-    DeleteVolume { force }: DeleteVolume,
-) -> Result<(), Error> {
-    if !force {
-        await_gateway_statuses(&manager, &name).await;
+/// Fails unless the name turns out to be free for a volume of `group`.
+pub(super) async fn await_unused(manager: &Manager, name: &Name, group: &Name) -> Result<(), Error> {
+    await_directories(manager).await;
+    let is_unused = names::require_unused(&manager.state(), [name].into_iter());
+    if matches!(is_unused, Err(Error::NamesUnheard(_))) {
+        // If the volume's own group is down, that says more.
+        await_service(manager, group).await?;
     }
-    let planned = name.clone();
-    let plan = move |state: &State| {
-        if !force {
-            guests::require_unused(state, &planned)?;
-            super::snapshots::require_none_of(state, &planned)?;
-        }
-        let mut group = revise(state, &planned, |volume, revision| {
-            volume.deleted_in.get_or_insert(revision);
-            volume.has_returned = false;
-            Ok(())
-        })?;
-        // A volume that was given up stays if its copies return before the group is promoted.
-        group.given_up.remove(&state.wanted.volume(&planned)?.1.spec.id);
-        Ok(group)
-    };
-    change(&manager, &name, plan, format!("volume {name} deleted")).await
-}
-
-/// Waits for the gateways to say what is open now, and gives a client that is leaving time to go.
-async fn await_gateway_statuses(manager: &Manager, name: &Name) {
-    let (_fast_reports, began) = (manager.request_fast_reports(), manager.now());
-    let is_closed = |state: &State| {
-        let Ok((_, volume)) = state.wanted.volume(name) else { return Some(()) };
-        let mut statuses = state.reports.gateway_statuses(state.now);
-        statuses
-            .all(|(_, it)| it.gathered_after > began && !it.status.open.contains(&volume.spec.id))
-            .then_some(())
-    };
-    manager.wait_until(REPORT_TTL, is_closed).await;
+    is_unused
 }
 
 /// Gives the gateways and nodes time to tell a manager that has just started what they have.
@@ -123,11 +89,12 @@ pub(super) async fn await_directories(manager: &Manager) {
 pub(super) fn check_new(state: &State, name: &Name, size: u64) -> Result<(), Error> {
     check_size(name, size)?;
     match state.wanted.volume(name) {
-        Ok((_, volume)) if volume.is_being_deleted() => Err(Error::BeingDeleted(name.clone())),
+        Ok((_, volume)) if volume.is_being_deleted() || volume.ordered_deletion.is_some() => Err(Error::BeingDeleted(name.clone())),
         Ok((group, _)) => {
             Err(Error::VolumeExists { volume: name.clone(), group: group.name.clone() })
         }
-        Err(_) => Ok(()),
+        Err(Error::NoSuchVolume(_)) => Ok(()),
+        Err(error) => Err(error),
     }
 }
 
@@ -194,7 +161,7 @@ fn revise(
 
 /// Commits the group that `plan` returns, and waits for the volume's change to take effect. `plan`
 /// is also called once before any waiting, so that a bad request is refused at once.
-async fn change(
+pub(super) async fn change(
     manager: &Manager,
     name: &Name,
     plan: impl Fn(&State) -> Result<Group, Error> + Send + 'static,
@@ -202,7 +169,7 @@ async fn change(
 ) -> Result<(), Error> {
     let group = match plan(&manager.state()) {
         // A manager that has just started will hear the members during the wait for service below.
-        Ok(Group { name: group, .. }) | Err(Error::MembersUnheard(group)) => group,
+        Ok(Group { name: group, .. }) | Err(Error::MembersUnheard(group) | Error::Unavailable { group, .. }) => group,
         Err(error) => return Err(error),
     };
     let _fast_reports = manager.request_fast_reports();

@@ -6,7 +6,7 @@ use twinsite_api::Name;
 use twinsite_protocol::types::fence::{NameHash, Revocations};
 use twinsite_protocol::types::ids::{GroupId, Site};
 
-use crate::catalog::{HostSet, Volume};
+use crate::catalog::{Group, HostSet, Volume};
 use crate::state::State;
 
 pub(crate) fn attach(state: &State, volume: &mut Volume, host: &Name) {
@@ -55,7 +55,7 @@ impl Inheritance {
     pub(crate) fn of(state: &State) -> Inheritance {
         let current = |set: &HostSet| {
             let groups = state.wanted.groups().filter(|group| set.covers(group.id));
-            let volumes = Vec::from_iter(groups.flat_map(|group| &group.volumes));
+            let volumes = Vec::from_iter(groups.flat_map(Group::live_volumes));
             let mut set = set.clone();
             set.hosts.retain(|host| {
                 let name = NameHash::of(host.as_str());

@@ -24,10 +24,10 @@ pub(crate) fn of(state: &State) -> Capacity {
     });
     let mut groups = Vec::from_iter(state.wanted.groups().map(|group| GroupSpace {
         name: group.name.clone(),
-        volumes: group.volumes.len(),
+        volumes: group.live_volumes().count(),
         copies_per_site: group.options.copies_per_site,
         used_bytes: sum(group.shards().map(|shard| state.used_by_shard(group.id, shard))),
-        provisioned_bytes: sum(group.volumes.iter().map(|volume| volume.spec.size)),
+        provisioned_bytes: sum(group.live_volumes().map(|volume| volume.spec.size)),
         resync_bytes: sum(resync_needs(state, group).map(|(_, bytes)| bytes)),
     }));
     groups.sort_by_key(|group| Reverse(group.used_bytes));

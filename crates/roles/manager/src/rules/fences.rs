@@ -11,7 +11,7 @@ use twinsite_protocol::types::fence::{FenceStatus, Fenced, NameHash, Refusal, Re
 use twinsite_protocol::types::ids::{ShardIndex, VolumeId};
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 
-use super::revisions;
+use super::{deleted, revisions};
 use crate::catalog::{Group, Volume};
 use crate::state::{Moment, State, Timestamped};
 
@@ -47,8 +47,9 @@ pub(crate) fn follow(state: &State, group: &Group) -> Option<Group> {
             if !confirms && volume.fence.includes(policy) {
                 continue;
             }
-            let Volume { fence, fence_pending, hosts, detaching, .. } =
-                &mut changed.get_or_insert_with(|| group.clone()).volumes[at];
+            let volume = &mut changed.get_or_insert_with(|| group.clone()).volumes[at];
+            deleted::follow(state, group, volume, policy.presence);
+            let Volume { fence, fence_pending, hosts, detaching, .. } = volume;
             // The log may have an earlier detachment of the same name, which the catalog had forgotten.
             let names = detaching.iter().filter(|name| !hosts.contains_key(*name));
             let outranked =
@@ -126,13 +127,13 @@ pub(crate) fn with_fenced_writers(group: &Group, copies: &[&ReplicaStatus]) -> V
         .flat_map(|copy| &copy.fences)
         .filter(|(_, it)| it.refused.is_some_and(needs_attention));
     let ids = Vec::from_iter(refusing.map(|(volume, _)| *volume));
-    let volumes = group.volumes.iter().filter(|volume| ids.contains(&volume.spec.id));
+    let volumes = group.live_volumes().filter(|volume| ids.contains(&volume.spec.id));
     volumes.map(|volume| volume.name.clone()).collect()
 }
 
 /// That two writers have met matters even after one has left. The operator knows of the other causes.
 fn needs_attention(refusal: Refusal) -> bool {
-    refusal.is_connected || !matches!(refusal.reason, Fenced::Detached | Fenced::Promoted)
+    refusal.is_connected || !matches!(refusal.reason, Fenced::Detached | Fenced::Promoted | Fenced::Ended)
 }
 
 /// Whether a reported fence policy has yet to be saved. Always false while the catalog is down, so

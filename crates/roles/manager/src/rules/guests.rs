@@ -65,7 +65,7 @@ pub(crate) fn served_at_one_site(state: &State) -> Vec<Name> {
     let mut names = Vec::new();
     for group in state.wanted.groups() {
         let statuses = fences::statuses(state, group);
-        for volume in &group.volumes {
+        for volume in group.live_volumes() {
             if volume.hosts.is_empty() && holders(&statuses, volume).next().is_none() {
                 continue;
             }

@@ -3,6 +3,9 @@
 pub(crate) mod attachments;
 pub(crate) mod balancing;
 pub(crate) mod capacity;
+pub(crate) mod deleted;
+pub(crate) mod room;
+pub(crate) mod schedules;
 pub(crate) mod copies;
 pub(crate) mod diverged;
 pub(crate) mod faults;

@@ -145,12 +145,13 @@ pub(crate) fn nameless(state: &State) -> Vec<&Volume> {
 fn may_exist(state: &State, listing: &Listing) -> bool {
     let (group, id) = (state.wanted.get(listing.address.group), listing.address.volume);
     let is_kept = |group: &Group| {
-        group.ignored.contains(&id) || group.volumes.iter().any(|volume| volume.spec.id == id)
+        group.ignored.contains(&id) || group.live_volumes().any(|volume| volume.spec.id == id)
     };
     if group.is_some_and(is_kept) {
         return true;
     }
     let is_deleted = state.is_deleted(listing.address.group)
+        || group.is_some_and(|group| group.volumes.iter().any(|it| it.spec.id == id))
         || group.is_some_and(|group| group.deleted_volumes.iter().any(|it| it.0 == id));
     // The catalog may have forgotten the volume's nodes too.
     let all_have_reported = state.has_heard_all_nodes()

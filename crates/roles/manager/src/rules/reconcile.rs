@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use twinsite_protocol::types::ids::GroupId;
 
-use super::{fences, gateways, relocation, revisions, snapshots, versions, volumes};
+use super::{deleted, fences, gateways, relocation, revisions, snapshots, versions, volumes};
 use crate::catalog::{Edit, Group, Key, LastKnown, Record};
 use crate::state::State;
 
@@ -40,6 +40,7 @@ fn advance(state: &State, group: &Group) -> Option<Group> {
     (followed.filter(|_| revisions::is_current(state, group)))
         .or_else(|| confirm_volumes(state, group))
         .or_else(|| fences::follow(state, group))
+        .or_else(|| deleted::list_survivors(state, group))
         .or_else(|| snapshots::follow(state, group))
         .or_else(|| relocation::forget_cancelled(state, group))
 }

@@ -14,7 +14,8 @@ use twinsite_protocol::types::ids::ShardIndex;
 use twinsite_protocol::types::layout::{LayoutSettings, Resume};
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 
-use super::volumes;
+use super::health::GroupHealth;
+use super::{fences, snapshots, volumes};
 use crate::catalog::Group;
 use crate::clock;
 use crate::error::Error;
@@ -33,6 +34,18 @@ pub(crate) fn current(state: &State, group: &Group) -> Result<Group, Error> {
         return Err(Error::MembersUnheard(group.name));
     }
     Ok(volumes::confirm_pending(state, &group).unwrap_or(group))
+}
+
+/// As [`next`], for a change that erases data. The record also has the deletions, undeletions and locks
+/// that the logs have, so the group must serve.
+pub(crate) fn next_for_erasing(state: &State, group: &Group) -> Result<Group, Error> {
+    let group = current(state, group)?;
+    let health = GroupHealth::of(state, &group);
+    if !health.serves() {
+        return Err(Error::Unavailable { group: group.name.clone(), reason: health.reason() });
+    }
+    let group = fences::follow(state, &group).unwrap_or(group);
+    Ok(raised(&snapshots::follow(state, &group).unwrap_or(group)))
 }
 
 /// As [`next`], for a group that has no image of the `lost` shards. No member of those can report,

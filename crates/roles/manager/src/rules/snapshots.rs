@@ -1,27 +1,24 @@
-//! Brings the catalog's snapshots into line with those that the shards report, and chooses the one that
-//! gives way when a node runs out of space.
+//! Brings the catalog's snapshots into line with those that the shards report, and says which may
+//! be deleted.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use twinsite_api::Name;
 use twinsite_api::admin::{SnapshotState, SnapshotView};
-use twinsite_api::words::size;
 use twinsite_protocol::types::ids::NodeId;
 use twinsite_protocol::types::snapshot::SnapshotMark;
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
+use twinsite_protocol::types::time::WallTime;
 
 use super::revisions;
-use crate::catalog::{Group, Phase, Snapshot};
+use crate::catalog::{Group, Phase, Snapshot, Volume};
 use crate::clock;
+use crate::error::Error;
 use crate::state::State;
 
 /// An order that has not been carried out after this long is withdrawn. Its command has failed by then.
 const ORDER_LIFE: Duration = Duration::from_secs(60);
-
-/// `status` warns once less than one part in so many of a disk is free.
-const WARNING_PARTS: u64 = 10;
 
 /// The copies that served in the group's present timeline when they last reported.
 fn serving<'a>(state: &'a State, group: &'a Group) -> Vec<&'a ReplicaStatus> {
@@ -67,7 +64,8 @@ pub(super) fn follow(state: &State, group: &Group) -> Option<Group> {
         taken.is_none() && is_heard && age > ORDER_LIFE
     });
     let unlisted = unlisted(group, &serving);
-    let is_news = taken.is_some() || overdue.is_some() || !unlisted.is_empty();
+    let has_missed_a_lock = group.snapshots.iter().any(|it| missed_lock(&serving, it).is_some());
+    let is_news = taken.is_some() || overdue.is_some() || !unlisted.is_empty() || has_missed_a_lock;
     if !(is_news || group.snapshots.iter().any(is_forgotten))
         || !revisions::is_current(state, group)
     {
@@ -78,12 +76,80 @@ pub(super) fn follow(state: &State, group: &Group) -> Option<Group> {
     for snapshot in &mut next.snapshots {
         if let Some(mark) = taken.filter(|mark| mark.order == snapshot.order) {
             snapshot.phase = Phase::Taken(mark.id);
+            if let Some(schedule) = snapshot.schedule.as_ref().and_then(|it| next.schedules.get_mut(it)) {
+                schedule.served_at = snapshot.ordered_at;
+            }
         }
     }
     next.snapshots.retain(|snapshot| !is_forgotten(snapshot));
     let ordered_in = next.revision;
+    // Nothing tells whether they are older than a deletion.
+    if !unlisted.is_empty() {
+        next.volumes.iter_mut().flat_map(|it| &mut it.deleted).for_each(|it| it.revision = ordered_in);
+    }
     next.snapshots.extend(unlisted.into_iter().map(|it| Snapshot { ordered_in, ..it }));
+    for snapshot in &mut next.snapshots {
+        if let Some((until, mark)) = missed_lock(&serving, snapshot) {
+            // The shards refuse a deletion that was ordered in ignorance of the lock.
+            (snapshot.locked_until, snapshot.phase) = (Some(until), Phase::Taken(mark.id));
+        }
+    }
     Some(next)
+}
+
+/// A lock that a log has, if it lasts longer than the catalog's.
+fn missed_lock(serving: &[&ReplicaStatus], snapshot: &Snapshot) -> Option<(WallTime, SnapshotMark)> {
+    let logged = serving.iter().filter_map(|copy| {
+        let until = copy.locks.get(&snapshot.order).filter(|it| Some(**it) > snapshot.locked_until)?;
+        Some((*until, *copy.snapshots.iter().find(|mark| mark.order == snapshot.order)?))
+    });
+    logged.max()
+}
+
+/// Whether each of the snapshot's shards has committed its lock.
+pub(crate) fn is_lock_logged(state: &State, group: &Group, snapshot: &Snapshot) -> bool {
+    let mut copies = serving(state, group);
+    copies.retain(|copy| copy.locks.get(&snapshot.order) >= snapshot.locked_until.as_ref());
+    snapshot.mark().is_some_and(|mark| is_whole_in(&copies, snapshot, mark))
+}
+
+fn require_unlocked(group: &Group, snapshot: &Snapshot) -> Result<(), Error> {
+    snapshot.lock().map_or(Ok(()), |until| {
+        let (group, snapshot) = (group.name.clone(), snapshot.name.clone());
+        Err(Error::SnapshotLocked { group, snapshot, until: clock::rfc3339(until) })
+    })
+}
+
+/// The one check before a snapshot is deleted, whether by a command, by a schedule or for its space.
+pub(crate) fn require_deletable(group: &Group, snapshot: &Snapshot) -> Result<(), Error> {
+    require_unlocked(group, snapshot)
+}
+
+/// The one check before a volume is purged, which takes it out of every snapshot.
+pub(crate) fn require_purgeable(group: &Group, volume: &Volume) -> Result<(), Error> {
+    let holders = group.snapshots.iter().filter(|it| it.has(volume));
+    holders.max_by_key(|it| it.lock()).map_or(Ok(()), |it| require_unlocked(group, it))
+}
+
+pub(crate) fn require_no_lock(group: &Group) -> Result<(), Error> {
+    group.snapshots.iter().try_for_each(|it| require_unlocked(group, it))
+}
+
+/// Fails if the node is heard to have a part of a locked snapshot, and no other is heard to serve that.
+pub(crate) fn require_locked_elsewhere(state: &State, node: NodeId) -> Result<(), Error> {
+    for group in state.wanted.groups() {
+        for snapshot in group.snapshots.iter().filter(|it| it.lock().is_some()) {
+            let heard = state.reports.copies(group).filter(|it| it.is_fresh(state.now));
+            let holders = heard.map(|it| it.status).filter(|it| it.snapshots.iter().any(|it| it.order == snapshot.order));
+            let (here, mut others): (Vec<_>, Vec<_>) = holders.partition(|it| it.placement.node.disk() == node);
+            others.retain(|it| it.state == ReplicaState::Serving);
+            let is_last = |copy: &&ReplicaStatus| others.iter().all(|it| it.placement.shard != copy.placement.shard);
+            if here.iter().any(is_last) {
+                return require_unlocked(group, snapshot);
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Whether every copy has been told of the snapshot's deletion, and none has it.
@@ -112,6 +178,8 @@ fn unlisted(group: &Group, serving: &[&ReplicaStatus]) -> Vec<Snapshot> {
             ordered_at: Default::default(),
             ordered_in: group.revision,
             shards: holders.map(|copy| copy.placement.shard).collect(),
+            locked_until: None,
+            schedule: None,
             phase: Phase::Taken(mark.id),
         }
     };
@@ -126,23 +194,30 @@ pub(crate) fn is_served(state: &State, group: &Group, snapshot: &Snapshot) -> bo
     })
 }
 
+pub(super) fn is_given_up(state: &State, group: &Group, snapshot: &Snapshot) -> bool {
+    snapshot.mark().is_some_and(|mark| is_lost(&serving(state, group), snapshot, mark))
+}
+
+fn is_lost(serving: &[&ReplicaStatus], snapshot: &Snapshot, mark: SnapshotMark) -> bool {
+    snapshot.shards.iter().any(|shard| {
+        let mut copies = serving.iter().filter(|it| it.placement.shard == *shard).peekable();
+        copies.peek().is_some() && copies.all(|copy| !copy.snapshots.contains(&mark))
+    })
+}
+
 pub(crate) fn views(state: &State, group: &Group) -> Vec<SnapshotView> {
     let serving = serving(state, group);
-    let is_lost = |snapshot: &Snapshot, mark| {
-        snapshot.shards.iter().any(|shard| {
-            let mut copies = serving.iter().filter(|it| it.placement.shard == *shard).peekable();
-            copies.peek().is_some() && copies.all(|copy| !copy.snapshots.contains(&mark))
-        })
-    };
     let view = |snapshot: &Snapshot| SnapshotView {
         name: snapshot.name.clone(),
         group: group.name.clone(),
         created: Some(snapshot.ordered_at).filter(|at| at.0 > 0).map(clock::rfc3339),
         state: match snapshot.mark() {
             None => SnapshotState::Creating,
-            Some(mark) if is_lost(snapshot, mark) => SnapshotState::GivenUp,
+            Some(mark) if is_lost(&serving, snapshot, mark) => SnapshotState::GivenUp,
             Some(_) => SnapshotState::Ready,
         },
+        locked_until: snapshot.lock().map(clock::rfc3339),
+        schedule: snapshot.schedule.clone(),
         used_bytes: snapshot.mark().map_or(0, |mark| state.used_by_snapshot(group, mark.id)),
     };
     group.kept_snapshots().map(view).collect()
@@ -154,45 +229,3 @@ pub(super) fn lacking_from(group: &Group, copies: &[&ReplicaStatus]) -> Vec<Name
     group.snapshots.iter().filter(is_lacked).map(|snapshot| snapshot.name.clone()).collect()
 }
 
-/// The members' disks on which the group's snapshots hold data, with how much.
-fn held_on_disks(state: &State, group: &Group) -> impl Iterator<Item = (NodeId, u64)> {
-    let members = state.config(group.id).filter(|_| group.kept_snapshots().next().is_some());
-    let mut disks = BTreeMap::<NodeId, u64>::new();
-    for member in members.into_iter().flat_map(|config| &config.members) {
-        let held = disks.entry(member.node.disk()).or_default();
-        *held = held.saturating_add(state.usage.of_snapshots(member.node, group.id));
-    }
-    disks.into_iter().filter(|(disk, held)| *held > 0 && state.reports.hears(*disk, state.now))
-}
-
-pub(super) fn warnings(state: &State, group: &Group) -> impl Iterator<Item = String> {
-    let is_short = |(node, _): &(NodeId, u64)| {
-        state
-            .reports
-            .disk(*node)
-            .is_some_and(|it| it.free_bytes < it.capacity_bytes / WARNING_PARTS)
-    };
-    held_on_disks(state, group).filter(is_short).map(|(node, held)| {
-        format!(
-            "{} is short of space, and the group's snapshots hold {} there; the oldest are deleted \
-             once it has none free, so make room, or choose from `twinsite snapshot list`",
-            state.fleet.name(node),
-            size(held)
-        )
-    })
-}
-
-/// For each member's disk that has no space free and is freeing none, the group whose snapshots hold
-/// the most there.
-pub(crate) fn giving_way(state: &State) -> Vec<(NodeId, &Group)> {
-    let is_full = |node: NodeId| {
-        state.reports.disk(node).is_some_and(|disk| disk.free_bytes == 0)
-            && !state.usage.is_freeing(node)
-    };
-    let mut all = Vec::from_iter(state.wanted.groups().flat_map(|group| {
-        held_on_disks(state, group).filter(|(node, _)| is_full(*node)).map(move |it| (it, group))
-    }));
-    all.sort_by_key(|&((node, held), _)| (node, Reverse(held)));
-    all.dedup_by_key(|((node, _), _)| *node);
-    all.into_iter().map(|((node, _), group)| (node, group)).collect()
-}

@@ -11,7 +11,7 @@ use crate::state::State;
 pub(crate) fn vouch(state: &State, address: VolumeAddress) -> Option<Voucher> {
     let VolumeAddress { group: group_id, shard, volume: id } = address;
     let (group, config) = (state.wanted.get(group_id)?, state.config(group_id)?);
-    let volume = group.volumes.iter().find(|it| it.spec.id == id && it.spec.shard == shard)?;
+    let volume = group.live_volumes().find(|it| it.spec.id == id && it.spec.shard == shard)?;
     let copies = state.reports.copies(group).map(|copy| copy.status);
     let copies = Vec::from_iter(copies.filter(|it| it.placement.shard == shard));
     let current = Vec::from_iter(copies.iter().filter(|copy| {

@@ -92,6 +92,8 @@ pub(crate) struct State {
     pub rebalancing: bool,
     pub traffic: traffic::Traffic,
     pub usage: usage::Usage,
+    /// When a deleted volume or a snapshot last gave way.
+    pub made_room_at: Option<Moment>,
     pub writers: writers::Writers,
     unreached_since: BTreeMap<NodeId, Moment>,
     pub hot_nodes: HotSpots,
@@ -129,6 +131,7 @@ impl State {
             rebalancing: false,
             traffic: Default::default(),
             usage: Default::default(),
+            made_room_at: None,
             writers: Default::default(),
             unreached_since: BTreeMap::new(),
             hot_nodes: HotSpots::default(),

@@ -104,6 +104,12 @@ impl Orders {
                 limits: VolumeLimits { own: volume.limit, group: group.limit },
             };
             let order = match self.is_listed(group.id, shard) {
+                _ if volume.fence.presence.is_deleted() => {
+                    GatewayOrder::Withdraw(volume.name.clone(), group.id, id)
+                }
+                true if volume.fence.presence.undeleted_as.is_some() => {
+                    GatewayOrder::Revive(volume.name.clone(), listing)
+                }
                 true => GatewayOrder::Publish(volume.name.clone(), listing),
                 false => GatewayOrder::Refresh(volume.name.clone(), listing),
             };

@@ -27,9 +27,8 @@ impl Usage {
         self.0.get(&(node, group)).map_or(0, |sizes| sizes.total)
     }
 
-    pub(crate) fn of_snapshots(&self, node: NodeId, group: GroupId) -> u64 {
-        let snapshots = self.0.get(&(node, group)).into_iter().flat_map(|it| it.snapshots.values());
-        snapshots.copied().fold(0, u64::saturating_add)
+    pub(crate) fn of_snapshot(&self, node: NodeId, group: GroupId, id: SnapshotId) -> u64 {
+        self.0.get(&(node, group)).and_then(|it| it.snapshots.get(&id)).copied().unwrap_or(0)
     }
 
     pub(crate) fn of_all_snapshots(&self) -> u64 {

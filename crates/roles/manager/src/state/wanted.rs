@@ -46,6 +46,10 @@ impl Wanted {
         self.find(name).ok_or_else(|| Error::NoSuchGroup(name.clone()))
     }
 
+    pub(crate) fn one_or_all(&self, name: Option<&Name>) -> Result<Vec<&Group>, Error> {
+        name.map_or_else(|| Ok(self.groups().collect()), |name| Ok(vec![self.group(name)?]))
+    }
+
     pub(crate) fn founded_group(&self, name: &Name) -> Result<&Group, Error> {
         let group = self.group(name)?;
         if group.founded { Ok(group) } else { Err(Error::StillBeingCreated(name.clone())) }
@@ -55,7 +59,10 @@ impl Wanted {
         let id = self.volume_names.get(name).ok_or_else(|| Error::NoSuchVolume(name.clone()))?;
         let group = &self.groups[id];
         let volume = group.volumes.iter().find(|volume| volume.name == *name);
-        Ok((group, volume.expect("the index follows the groups")))
+        match volume.expect("the index follows the groups") {
+            Volume { deleted: Some(_), .. } => Err(Error::VolumeDeleted(name.clone())),
+            volume => Ok((group, volume)),
+        }
     }
 
     pub(super) fn put(&mut self, group: Group) {

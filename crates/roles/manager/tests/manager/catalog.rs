@@ -89,7 +89,7 @@ fn an_old_catalog_deletes_nothing_and_outranks_the_nodes() {
         .set_group(&name("g"), SetGroup { priority: Some(1), ..SetGroup::default() })
         .unwrap();
     assert_eq!(["v", "later"].map(|name| lab.world().export(name)), [Some(2 * MIB), Some(MIB)]);
-    lab.client.delete_volume(&name("v")).unwrap();
+    lab.purge_volume("v").unwrap();
     assert_refused(lab.client.delete_group(&name("g")), "catalog is out of date");
     assert_eq!(lab.world().only_group().volumes.len(), 1);
 }
@@ -98,7 +98,7 @@ fn an_old_catalog_deletes_nothing_and_outranks_the_nodes() {
 fn an_old_catalog_does_not_give_a_name_back_to_a_deleted_volume() {
     let mut lab = Deployment::with_volume(GroupOptions::default());
     let backup = back_up(&mut lab);
-    lab.client.delete_volume(&name("v")).unwrap();
+    lab.purge_volume("v").unwrap();
     lab.create_volume("v", 2 * MIB).unwrap();
     restore(&mut lab, &backup);
 
@@ -566,7 +566,7 @@ fn a_restart_withdraws_a_deletion_unless_the_log_has_it() {
         let mut lab = Deployment::with_volume(GroupOptions::default());
         lab.restart_manager(SHORT);
         lab.world().commits_stall = true;
-        assert_refused(lab.client.delete_volume(&name("v")), "has not committed");
+        assert_refused(lab.purge_volume("v"), "has not committed");
         lab.manager = None;
         if is_in_log {
             lab.world().only_group().volumes.clear();
@@ -580,10 +580,35 @@ fn a_restart_withdraws_a_deletion_unless_the_log_has_it() {
         if !is_in_log {
             assert_eq!(lab.world().only_group().volumes.len(), 2);
             assert!(!lab.client.volume(&name("v")).unwrap().pending);
-            lab.client.delete_volume(&name("v")).unwrap();
+            lab.purge_volume("v").unwrap();
         }
         assert_eq!(lab.world().only_group().volumes.len(), 1);
         assert_refused(lab.client.volume(&name("v")), "no volume v");
         assert_eq!(lab.world().export("v"), None);
+    }
+}
+
+#[test]
+fn the_same_holds_for_a_deletion_that_keeps_the_data() {
+    for is_in_log in [false, true] {
+        let mut lab = Deployment::with_volume(GroupOptions::default());
+        lab.restart_manager(SHORT);
+        lab.world().commits_stall = true;
+        assert_refused(lab.client.delete_volume(&name("v")), "has not committed");
+        assert_refused(lab.create_volume("v", MIB), "is being deleted");
+        lab.manager = None;
+        for logged in lab.world().only_group().fences.values_mut() {
+            logged.policy.presence.serial = is_in_log.into();
+        }
+        lab.restart_manager(COMMAND_TIMEOUT);
+        let orders_deletion = |node| {
+            lab.world().layouts[&node].values().flat_map(|it| &it.fences).any(|it| it.1.presence.is_deleted())
+        };
+        eventually([is_in_log; 2], || [A0, B0].map(orders_deletion));
+        lab.world().commits_stall = false;
+        lab.create_volume("w", MIB).unwrap();
+        assert_eq!(lab.world().export("v").is_none(), is_in_log);
+        assert_eq!(lab.client.undelete_volume(&name("v"), None).is_ok(), is_in_log);
+        assert_eq!(lab.world().export("v"), Some(MIB));
     }
 }

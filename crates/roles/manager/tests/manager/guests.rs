@@ -1,6 +1,6 @@
 //! The commands that concern a volume's holders, and what the operator is told of them.
 
-use twinsite_api::admin::{GroupOptions, ReleaseVolume};
+use twinsite_api::admin::{DeleteVolume, GroupOptions, ReleaseVolume};
 use twinsite_api::advice::{self, ClusterContext};
 use twinsite_protocol::types::fence::{
     Access, Client, FenceStatus, Fenced, GrantId, Refusal, SeatStatus, Tenant,
@@ -61,7 +61,7 @@ fn a_volume_in_use_is_deleted_only_by_force() {
     lab.await_roles();
     assert_refused(lab.client.delete_volume(&volume), "has it open");
     assert_eq!(lab.world().only_group().volumes.len(), 1);
-    lab.client.delete_volume_in_use(&volume).unwrap();
+    lab.client.delete_volume_with(&volume, DeleteVolume { force: true, purge: true }).unwrap();
     assert_eq!(lab.world().only_group().volumes.len(), 0);
 }
 

@@ -36,7 +36,7 @@ fn hosts_see_each_change_by_the_time_it_returns() {
     assert_eq!(lab.world().export("v"), Some(VOLUME_SIZE_MAX));
     let first = lab.world().directory.volumes["v"].address;
 
-    lab.client.delete_volume(&name("v")).unwrap();
+    lab.purge_volume("v").unwrap();
     assert_eq!(lab.world().export("v"), None);
     assert!(lab.world().only_group().volumes.is_empty());
     lab.create_volume("v", 512).unwrap();

@@ -7,6 +7,7 @@ use crate::harness::MIB;
 
 for_each_way! {
     a_client_of_a_deleted_volume_does_not_get_the_next_of_that_name: process grant;
+    undeleting_a_volume_revives_no_grant: process grant;
 }
 
 fn records(lab: &Lab) -> String {
@@ -59,6 +60,22 @@ fn a_client_of_a_deleted_volume_does_not_get_the_next_of_that_name(way: Way) {
     });
     assert!(old.try_connect().unwrap_err().contains("has been deleted"));
     writer(&lab, way, "a", 1);
+}
+
+fn undeleting_a_volume_revives_no_grant(way: Way) {
+    let lab = Lab::with_volume("8MiB");
+    let (old, mut connection) = writer(&lab, way, "a", 0);
+    // This gateway hears of neither change, so only the log can refuse its client.
+    control(&lab, &["cut a-gateway-0 manager-0"]);
+    lab.admin("volume delete v --force").succeeds();
+    assert!(connection.read(0, BLOCK).is_err());
+    assert!(Host::start(&lab, Way::Process, "a", "v").try_connect().is_err());
+    lab.admin("volume undelete v").succeeds();
+    assert!(write(&mut connection, 1).is_err());
+    expect_fenced(&old);
+    let (_new, mut connection) = reader(&lab, way, "b");
+    expect_block(&mut connection, 0);
+    write(&mut connection, 2).unwrap();
 }
 
 #[test]

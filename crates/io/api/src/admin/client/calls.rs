@@ -76,12 +76,25 @@ impl Client {
     }
 
     /// Returns once hosts can read the snapshot.
-    pub fn create_snapshot(&self, group: &Name, name: Name) -> Result<SnapshotView, Error> {
-        self.post(
-            &format!("groups/{group}/snapshots"),
-            &CreateSnapshot { name },
-            Some(CHANGE_TIMEOUT),
-        )
+    pub fn create_snapshot(&self, group: &Name, request: &CreateSnapshot) -> Result<SnapshotView, Error> {
+        self.post(&format!("groups/{group}/snapshots"), request, Some(CHANGE_TIMEOUT))
+    }
+
+    pub fn lock_snapshot(&self, group: &Name, name: &Name, until: String) -> Result<SnapshotView, Error> {
+        let path = format!("groups/{group}/snapshots/{name}/lock");
+        self.post(&path, &LockSnapshot { until }, Some(CHANGE_TIMEOUT))
+    }
+
+    pub fn change_snapshots(&self, request: &Bulk<ChangeSnapshots>) -> Result<Outcomes, Error> {
+        self.post("bulk/snapshots", request, None)
+    }
+
+    pub fn schedules(&self, group: Option<&Name>) -> Result<Vec<ScheduleView>, Error> {
+        self.get(&filtered("schedules", group))
+    }
+
+    pub fn set_schedule(&self, request: &Bulk<SetSchedule>) -> Result<Outcomes, Error> {
+        self.post("bulk/schedule", request, Some(CHANGE_TIMEOUT))
     }
 
     pub fn delete_snapshot(&self, group: &Name, name: &Name) -> Result<(), Error> {
@@ -297,8 +310,22 @@ impl Client {
         self.delete(&format!("volumes/{volume}"))
     }
 
-    pub fn delete_volume_in_use(&self, volume: &Name) -> Result<(), Error> {
-        self.delete(&format!("volumes/{volume}?force=true"))
+    pub fn delete_volume_with(&self, volume: &Name, options: DeleteVolume) -> Result<(), Error> {
+        self.delete(&format!("volumes/{volume}?force={}&purge={}", options.force, options.purge))
+    }
+
+    pub fn deleted_volumes(&self, group: Option<&Name>) -> Result<Vec<DeletedVolume>, Error> {
+        self.get(&filtered("deleted-volumes", group))
+    }
+
+    /// `volume` is a former name or a handle.
+    pub fn undelete_volume(&self, volume: &Name, name: Option<Name>) -> Result<VolumeView, Error> {
+        let path = format!("deleted-volumes/{volume}/undelete");
+        self.post(&path, &UndeleteVolume { name }, Some(CHANGE_TIMEOUT))
+    }
+
+    pub fn purge_volume(&self, volume: &Name) -> Result<(), Error> {
+        self.delete(&format!("deleted-volumes/{volume}"))
     }
 
     pub fn import(&self, request: &Import) -> Result<Imported, Error> {

@@ -39,6 +39,7 @@ fn refusal_of_grant(failure: Failure) -> Refusal {
     let reason = match failure {
         Failure::OutOfRange => "it is another volume's, or its volume has been deleted",
         Failure::Fenced(Fenced::Promoted) => "a promotion has ended it, or it was never issued",
+        Failure::Fenced(Fenced::Ended) => "its volume has been deleted and undeleted since",
         Failure::Fenced(Fenced::Replaced) => "it has been replaced or released",
         _ => return refusal(failure),
     };

@@ -79,7 +79,7 @@ pub(crate) fn view_with_unlisted(state: &State, group: &Group, unlisted: usize) 
     if view.state == GroupState::Unavailable && state.is_held_nowhere(group) {
         view.warnings.push(warnings::held_nowhere(&group.name));
     }
-    view.warnings.extend(super::snapshots::warnings(state, group));
+    view.warnings.extend(super::room::warnings(state, group).chain(super::schedules::warnings(group)));
     match unlisted {
         0 => {}
         count => view.warnings.push(warnings::unlisted_volumes(count)),
@@ -155,7 +155,7 @@ impl<'a> GroupHealth<'a> {
         let is_real = |at_risk: &AtRisk| at_risk.writes > 0 || state == GroupState::Unavailable;
         let at_risk = self.last_known.and_then(exposure).filter(is_real);
         let shares = Site::BOTH.into_iter().filter_map(|site| exposure_at(self.last_known?, site));
-        let sizes = group.volumes.iter().filter_map(|volume| volume.committed);
+        let sizes = group.live_volumes().filter_map(|volume| volume.committed);
         let bundles = group.bundles();
         GroupView {
             name: group.name.clone(),
@@ -196,7 +196,7 @@ impl<'a> GroupHealth<'a> {
                 shards: bundles.among_first(group.options.shards),
                 ..group.options
             },
-            volumes: group.volumes.len(),
+            volumes: group.live_volumes().count(),
             size_bytes: sizes.fold(0, u64::saturating_add),
         }
     }
@@ -363,7 +363,7 @@ impl<'a> GroupHealth<'a> {
     /// The volumes whose own shard has a copy in service, whatever has become of the other shards.
     fn served_volumes(&self) -> impl Iterator<Item = &'a Name> {
         let shards: Vec<_> = self.group.shards().filter(|shard| self.is_served(*shard)).collect();
-        let volumes = self.group.volumes.iter().filter(move |it| shards.contains(&it.spec.shard));
+        let volumes = self.group.live_volumes().filter(move |it| shards.contains(&it.spec.shard));
         volumes.map(|volume| &volume.name)
     }
 
@@ -373,7 +373,7 @@ impl<'a> GroupHealth<'a> {
             return None;
         }
         let served: Vec<_> = self.served_volumes().map(Name::as_str).collect();
-        let (count, total) = (served.len(), self.group.volumes.len());
+        let (count, total) = (served.len(), self.group.live_volumes().count());
         let names = words::some_of(served);
         (count > 0).then(|| format!("{count} of {total} volumes still served: {names}"))
     }

@@ -23,8 +23,7 @@ pub(crate) struct VolumeTotals {
 impl VolumeTotals {
     pub(crate) fn of(group: &Group) -> VolumeTotals {
         group
-            .volumes
-            .iter()
+.live_volumes()
             .fold(VolumeTotals::default(), |totals, volume| totals.with(volume.spec.size))
     }
 

@@ -1,0 +1,66 @@
+//! `twinsite volume delete`, and the list of deleted volumes.
+
+use serde_json::json;
+use twinsite_api::Name;
+use twinsite_api::admin::{Client, DeleteVolume, DeletedVolume, VolumeView};
+
+use crate::confirm::Confirmation;
+use crate::output::{Format, date, moment, some_of, table};
+use crate::size;
+
+pub(crate) fn delete(
+    client: &Client,
+    name: &Name,
+    options: DeleteVolume,
+    confirmation: Confirmation,
+    format: Format,
+) -> anyhow::Result<()> {
+    confirmation.ask(name, || Ok(describe_loss(&client.volume(name)?, options)))?;
+    let namesakes = || {
+        let all = client.deleted_volumes(None).ok();
+        all.map(|all| Vec::from_iter(all.into_iter().filter(|it| it.name == *name)))
+    };
+    let before = namesakes();
+    client.delete_volume_with(name, options)?;
+    let kept = before.zip(namesakes()).map(|(before, after)| {
+        after.into_iter().find(|new| before.iter().all(|old| old.handle != new.handle))
+    });
+    let fate = match &kept {
+        Some(Some(it)) => format!(
+            " `twinsite volume undelete {name}` brings it back until {}, unless its space is needed.",
+            date(&it.kept_until)
+        ),
+        Some(None) => " It has been purged, and cannot be undeleted.".to_owned(),
+        None => String::new(),
+    };
+    let answer = json!({"deleted": name, "kept_until": kept.flatten().map(|it| it.kept_until)});
+    format.print(&answer, |_| format!("Deleted volume {name}.{fate}"))
+}
+
+fn describe_loss(volume: &VolumeView, options: DeleteVolume) -> String {
+    let VolumeView { name, group, size_bytes, hosts, .. } = volume;
+    let users = match some_of(hosts.iter().map(Name::as_str)) {
+        hosts if hosts.is_empty() => hosts,
+        hosts => format!(" It is attached to {hosts}."),
+    };
+    let (size, when) = (size::show(*size_bytes), if options.purge { "now" } else { "within a day" });
+    format!("Volume {name} ({size}, in group {group}) will be erased at both sites {when}.{users}")
+}
+
+pub(crate) fn list(volumes: &[DeletedVolume]) -> String {
+    if volumes.is_empty() {
+        return "No deleted volume is kept.".into();
+    }
+    let rows = volumes.iter().map(|it| {
+        [
+            it.name.to_string(),
+            it.group.to_string(),
+            size::show(it.size_bytes),
+            it.used_bytes.map_or("-".to_owned(), size::show),
+            moment(&it.deleted),
+            date(&it.kept_until),
+            it.handle.to_string(),
+        ]
+    });
+    table(["VOLUME", "GROUP", "SIZE", "USED", "DELETED", "KEPT UNTIL", "HANDLE"], rows)
+}

@@ -1,0 +1,82 @@
+//! The catalog's records of volumes that have been deleted, and can still be undeleted.
+//!
+//! Such a volume stays among its group's volumes under a name that is made from its id, so that all
+//! that goes by id treats it like any other.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use twinsite_api::Name;
+use twinsite_protocol::types::fence::{FencePolicy, NameHash, Presence, Revocations};
+use twinsite_protocol::types::time::WallTime;
+
+use super::{Group, Volume};
+use crate::clock;
+
+const KEPT_FOR: Duration = Duration::from_secs(24 * 3600);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Deleted {
+    pub former_name: Name,
+    /// When this catalog learnt of it, and the group's revision then.
+    pub at: WallTime,
+    pub revision: u64,
+}
+
+impl Deleted {
+    pub(crate) fn kept_until(&self) -> WallTime {
+        clock::after(self.at, KEPT_FOR)
+    }
+}
+
+impl Group {
+    /// The volumes that have not been deleted.
+    pub(crate) fn live_volumes(&self) -> impl Iterator<Item = &Volume> + Clone {
+        self.volumes.iter().filter(|volume| volume.deleted.is_none())
+    }
+
+    /// The deleted volumes that are not being purged.
+    pub(crate) fn kept_volumes(&self) -> impl Iterator<Item = (&Volume, &Deleted)> {
+        let kept = self.volumes.iter().filter(|volume| !volume.is_being_deleted());
+        kept.filter_map(|volume| Some((volume, volume.deleted.as_ref()?)))
+    }
+}
+
+impl Volume {
+    /// The policy for the layout.
+    pub(super) fn wanted_fence(&self) -> FencePolicy {
+        let presence = self.fence.presence.max(self.ordered_deletion.unwrap_or_default());
+        FencePolicy { presence, ..self.fence.clone() }
+    }
+
+    /// The serial follows the clock, so that it also exceeds one that the catalog has forgotten.
+    fn next_presence(&self, undeleted_as: Option<NameHash>) -> Presence {
+        let serial = self.fence.presence.serial.saturating_add(1).max(clock::wall_time().0);
+        Presence { serial, undeleted_as }
+    }
+
+    pub(crate) fn order_deletion(&mut self) {
+        self.ordered_deletion = self.ordered_deletion.or(Some(self.next_presence(None)));
+    }
+
+    pub(crate) fn order_purge(&mut self, revision: u64) {
+        self.deleted_in.get_or_insert(revision);
+        self.has_returned = false;
+    }
+
+    /// Frees the name, once the shard has committed the deletion.
+    pub(crate) fn note_deletion(&mut self, revision: u64) {
+        let handle = format!("deleted-{:016x}", self.spec.id.0).parse().expect("the name is valid");
+        let name = std::mem::replace(&mut self.name, handle);
+        let former_name = self.deleted.take().map_or(name, |it| it.former_name);
+        self.deleted = Some(Deleted { former_name, at: clock::wall_time(), revision });
+        self.hosts.clear();
+    }
+
+    pub(crate) fn undelete(&mut self, name: Name) {
+        self.fence.presence = self.next_presence(Some(NameHash::of(name.as_str())));
+        // A gateway that has missed the deletion still has the old attachments.
+        self.fence.revoked.merge(&Revocations::below(self.next_epoch(), std::iter::empty()));
+        (self.name, self.deleted, self.fence_pending) = (name, None, true);
+    }
+}

@@ -1,0 +1,81 @@
+//! The catalog's records of a group's schedules for snapshots.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use twinsite_api::admin::ScheduleRule;
+use twinsite_protocol::types::ids::GroupId;
+use twinsite_protocol::types::time::WallTime;
+
+use super::LOCK_MAX;
+
+/// Groups with one rule take their turns over this long, or over its period if that is shorter.
+const SPREAD: Duration = Duration::from_secs(600);
+
+/// Says what is wrong with a rule, if anything.
+pub(crate) fn check_rule(rule: ScheduleRule) -> Result<(), &'static str> {
+    if !(1..=366 * 24 * 3600).contains(&rule.every_seconds) {
+        Err("a schedule's period must be between a second and a year")
+    } else if rule.offset_seconds >= rule.every_seconds {
+        Err("a schedule's offset must be less than its period")
+    } else if rule.keep == 0 {
+        Err("a schedule must keep at least one snapshot")
+    } else if rule.lock_seconds > LOCK_MAX.as_secs().min(rule.every_seconds * u64::from(rule.keep)) {
+        Err("a schedule cannot lock its snapshots for longer than it keeps them, or than ten years")
+    } else {
+        Ok(())
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Schedule {
+    pub rule: ScheduleRule,
+    /// When its latest snapshot was ordered, or else when it was set.
+    pub served_at: WallTime,
+}
+
+impl Schedule {
+    /// The group's first turn that has had no snapshot. It may lie in the past.
+    pub(crate) fn next_turn(&self, group: GroupId, now: WallTime) -> WallTime {
+        let period = self.rule.every_seconds * 1000;
+        let own_delay = group.halves().1 % period.min(SPREAD.as_millis() as u64);
+        let phase = (self.rule.offset_seconds * 1000 + own_delay) % period;
+        let after = |time: u64| time + period - (time + period - phase) % period;
+        // A clock that was once far ahead must not stop the schedule until that date.
+        let was_ahead = self.served_at.0 > now.0 + period;
+        WallTime(after(if was_ahead { now.0.saturating_sub(period) } else { self.served_at.0 }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use twinsite_identity::group_id_of;
+    use twinsite_protocol::types::ids::GroupKey;
+
+    use super::*;
+
+    const HOUR: u64 = 3_600_000;
+
+    fn nightly(served_at: u64) -> Schedule {
+        let rule =
+            ScheduleRule { every_seconds: 86_400, offset_seconds: 7200, keep: 7, lock_seconds: 0 };
+        Schedule { rule, served_at: WallTime(served_at) }
+    }
+
+    #[test]
+    fn six_hundred_groups_spread_over_ten_minutes_and_each_keeps_its_place() {
+        let mut in_each_second = [0; 600];
+        for group in (0..600_u128).map(|key| group_id_of(GroupKey(key.to_le_bytes()))) {
+            let turn = nightly(12 * HOUR).next_turn(group, WallTime(12 * HOUR));
+            in_each_second[(turn.0 - 26 * HOUR) as usize / 1000] += 1;
+            assert_eq!(nightly(turn.0).next_turn(group, turn).0, turn.0 + 24 * HOUR);
+        }
+        assert!(in_each_second.iter().all(|groups| *groups < 10));
+    }
+
+    #[test]
+    fn a_clock_that_was_ahead_delays_no_turn() {
+        let now = WallTime(100 * HOUR);
+        assert!(nightly(9000 * HOUR).next_turn(GroupId(0), now) <= now);
+    }
+}

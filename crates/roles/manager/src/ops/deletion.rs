@@ -1,0 +1,179 @@
+//! Deletes, undeletes and purges volumes. Each returns once hosts can see the change.
+
+use twinsite_api::Name;
+use twinsite_api::admin::{DeleteVolume, DeletedVolume, UndeleteVolume, VolumeView};
+use twinsite_protocol::types::version::Version;
+
+use super::volumes::{await_commit, await_unused, change, check_new};
+use super::{housekeeping, inspect, record};
+use crate::catalog::{Group, Volume};
+use crate::error::Error;
+use crate::manager::Manager;
+use crate::rules::attachments::Inheritance;
+use crate::rules::{deleted, guests, names, revisions, snapshots};
+use crate::state::{REPORT_TTL, State};
+
+/// The latest deletion comes first.
+pub(crate) fn list(state: &State, group: Option<&Name>) -> Result<Vec<DeletedVolume>, Error> {
+    let groups = state.wanted.one_or_all(group)?;
+    let mut all = Vec::from_iter(groups.into_iter().flat_map(|it| deleted::views(state, it)));
+    all.sort_by(|one, other| other.deleted.cmp(&one.deleted));
+    Ok(all)
+}
+
+pub(crate) async fn delete(
+    manager: Manager,
+    name: Name,
+    DeleteVolume { force, purge }: DeleteVolume,
+) -> Result<(), Error> {
+    if !force {
+        await_gateway_statuses(&manager, &name).await;
+    }
+    let purge = purge || manager.state().versions.in_force.get() < Version::SNAPSHOTS;
+    let (group, planned) = (manager.state().wanted.volume(&name)?.0.id, name.clone());
+    let plan = move |state: &State| {
+        let next = revise(state, state.wanted.volume(&planned)?, |group, volume| {
+            // One that was given up may have no log to keep it.
+            if purge || volume.is_being_deleted() {
+                order_purge(group, volume)?;
+            } else {
+                volume.order_deletion();
+            }
+            Ok(())
+        });
+        if !force && !matches!(next, Err(Error::SnapshotLocked { .. })) {
+            guests::require_unused(state, &planned)?;
+            require_in_no_snapshot(state, &planned)?;
+        }
+        next
+    };
+    let deed = if purge { "deleted and purged" } else { "deleted" };
+    change(&manager, &name, plan, format!("volume {name} {deed}")).await?;
+    // Whoever deletes a volume to make room has that room when the command returns.
+    let _fast_reports = manager.request_fast_reports();
+    let purged = housekeeping::purge_now(&manager, group).await?;
+    await_commit(&manager, &[group], |volume| purged.contains(volume)).await
+}
+
+pub(crate) async fn undelete(
+    manager: Manager,
+    which: Name,
+    UndeleteVolume { name }: UndeleteVolume,
+) -> Result<VolumeView, Error> {
+    let (group, handle, former_name) = names_of(&manager.state(), &which)?;
+    let name = name.unwrap_or(former_name.clone());
+    let planned = name.clone();
+    let plan = move |state: &State| {
+        revise(state, deleted::find(state, &handle)?, |group, volume| {
+            check_new(state, &planned, volume.spec.size).map_err(|error| match error {
+                Error::VolumeExists { volume, .. } => Error::NameReused(volume),
+                other => other,
+            })?;
+            names::require_unused(state, [&planned].into_iter())?;
+            volume.undelete(planned.clone());
+            Inheritance::of(state).pass_to(group.id, volume);
+            Ok(())
+        })
+    };
+    await_unused(&manager, &name, &group).await?;
+    change(&manager, &name, plan, format!("volume {former_name} undeleted as {name}")).await?;
+    inspect::volume(&manager.state(), &name)
+}
+
+pub(crate) async fn purge(manager: Manager, which: Name) -> Result<(), Error> {
+    let (_, handle, former_name) = names_of(&manager.state(), &which)?;
+    let planned = handle.clone();
+    let plan = move |state: &State| revise(state, deleted::find(state, &planned)?, order_purge);
+    change(&manager, &handle, plan, format!("deleted volume {former_name} purged")).await
+}
+
+/// Purges all that a group keeps, if `check` passes.
+pub(super) async fn purge_all(
+    manager: &Manager,
+    name: &Name,
+    check: fn(&State, &Group) -> Result<(), Error>,
+) -> Result<(), Error> {
+    let planned = name.clone();
+    let plan = move |state: &State| {
+        let mut group = revisions::next_for_erasing(state, state.wanted.founded_group(&planned)?)?;
+        check(state, &group)?;
+        let (id, count) = (group.id, group.volumes.len());
+        for at in 0..count {
+            edit_volume(&mut group, at, order_purge)?;
+        }
+        Ok((Vec::from_iter((count > 0).then(|| group.into())), (id, count)))
+    };
+    let (id, count) = manager.edit(plan).await?;
+    if count > 0 {
+        record(manager, Some(name), format!("{count} deleted volume(s) purged"));
+    }
+    await_commit(manager, &[id], |_| true).await
+}
+
+/// The group, the handle and the former name of a deleted volume.
+fn names_of(state: &State, which: &Name) -> Result<(Name, Name, Name), Error> {
+    let (group, volume) = deleted::find(state, which)?;
+    let former_name = volume.deleted.as_ref().map_or(which, |it| &it.former_name);
+    Ok((group.name.clone(), volume.name.clone(), former_name.clone()))
+}
+
+pub(super) fn order_purge(group: &mut Group, volume: &mut Volume) -> Result<(), Error> {
+    snapshots::require_purgeable(group, volume)?;
+    volume.order_purge(group.revision);
+    // A volume that was given up stays if its copies return before the group is promoted.
+    group.given_up.remove(&volume.spec.id);
+    Ok(())
+}
+
+/// Returns the group's next revision, after `change` has been called with the volume. The logs may have
+/// deleted or undeleted that meanwhile, which gives it another name.
+fn revise(
+    state: &State,
+    (group, known): (&Group, &Volume),
+    change: impl FnOnce(&mut Group, &mut Volume) -> Result<(), Error>,
+) -> Result<Group, Error> {
+    let mut group = revisions::next_for_erasing(state, group)?;
+    let at = group.volumes.iter().position(|volume| volume.name == known.name);
+    edit_volume(&mut group, at.ok_or_else(|| Error::NoSuchVolume(known.name.clone()))?, change)?;
+    Ok(group)
+}
+
+pub(super) fn edit_volume(
+    group: &mut Group,
+    at: usize,
+    change: impl FnOnce(&mut Group, &mut Volume) -> Result<(), Error>,
+) -> Result<(), Error> {
+    let mut volume = group.volumes[at].clone();
+    if volume.unconfirmed {
+        return Err(Error::MembersUnheard(group.name.clone()));
+    }
+    change(group, &mut volume)?;
+    group.volumes[at] = volume;
+    Ok(())
+}
+
+/// Refuses to delete a volume that snapshots have, since they lose it when it is purged.
+fn require_in_no_snapshot(state: &State, name: &Name) -> Result<(), Error> {
+    let (group, volume) = state.wanted.volume(name)?;
+    match group.kept_snapshots().filter(|snapshot| snapshot.has(volume)).count() {
+        0 => Ok(()),
+        count => {
+            let how =
+                format!("{count} snapshot(s) of group {} have it, and would lose it", group.name);
+            Err(Error::VolumeInUse { volume: name.clone(), how })
+        }
+    }
+}
+
+/// Waits for the gateways to say what is open now, and gives a client that is leaving time to go.
+async fn await_gateway_statuses(manager: &Manager, name: &Name) {
+    let (_fast_reports, began) = (manager.request_fast_reports(), manager.now());
+    let is_closed = |state: &State| {
+        let Ok((_, volume)) = state.wanted.volume(name) else { return Some(()) };
+        let mut statuses = state.reports.gateway_statuses(state.now);
+        statuses
+            .all(|(_, it)| it.gathered_after > began && !it.status.open.contains(&volume.spec.id))
+            .then_some(())
+    };
+    manager.wait_until(REPORT_TTL, is_closed).await;
+}

@@ -1,0 +1,60 @@
+//! Sets, lists and removes the schedules by which [`super::housekeeping`] takes snapshots.
+
+use twinsite_api::Name;
+use twinsite_api::admin::{Bulk, Outcomes, ScheduleView, SetSchedule};
+use twinsite_api::words::some_of;
+use twinsite_protocol::types::snapshot::SNAPSHOTS_MAX;
+use twinsite_protocol::types::version::Version;
+
+use super::{bulk, record};
+use crate::catalog::{Edit, Schedule, check_rule};
+use crate::clock;
+use crate::error::Error;
+use crate::manager::Manager;
+use crate::rules::schedules;
+use crate::state::State;
+
+/// What a group's schedules may keep between them. The rest is for their next, and for backups.
+const KEPT_MAX: usize = SNAPSHOTS_MAX - 4;
+
+pub(crate) fn list(state: &State, group: Option<&Name>) -> Result<Vec<ScheduleView>, Error> {
+    Ok(state.wanted.one_or_all(group)?.into_iter().flat_map(schedules::views).collect())
+}
+
+/// Changes all the groups or none. Schedules are not part of the layout, so the groups need not serve.
+pub(crate) async fn set(manager: Manager, bulk: Bulk<SetSchedule>) -> Result<Outcomes, Error> {
+    manager.state().versions.require(Version::SNAPSHOTS, "snapshots")?;
+    let SetSchedule { name, rule } = bulk.request;
+    rule.map_or(Ok(()), check_rule).map_err(|why| Error::Malformed(why.to_owned()))?;
+    if schedules::snapshot_name(&name, clock::wall_time()).is_err() {
+        return Err(Error::Malformed("that name is too long to have a date added to it".to_owned()));
+    }
+    let done = Vec::from_iter(bulk::groups(&manager, bulk.names)?);
+    let deed = rule.map_or("removed".to_owned(), |rule| format!("set ({rule})"));
+    let event = format!("schedule {name} {deed} for {}", some_of(done.iter().map(Name::as_str)));
+    let edit = move |state: &State, group: &Name| {
+        let mut group = state.wanted.founded_group(group)?.clone();
+        match (rule, group.schedules.remove(&name)) {
+            (None, None) => return Err(Error::NoSuchSchedule { group: group.name, schedule: name.clone() }),
+            (None, Some(_)) => {}
+            (Some(rule), old) => {
+                let served_at = old.map_or_else(clock::wall_time, |it| it.served_at);
+                group.schedules.insert(name.clone(), Schedule { rule, served_at });
+            }
+        }
+        match group.schedules.values().map(|it| usize::from(it.rule.keep)).sum() {
+            ..=KEPT_MAX => Ok(Edit::from(group)),
+            kept => Err(Error::Malformed(format!(
+                "the schedules of group {} would keep {kept} snapshots, and {KEPT_MAX} is the most",
+                group.name
+            ))),
+        }
+    };
+    let groups = done.clone();
+    let plan = move |state: &State| {
+        Ok((groups.iter().map(|group| edit(state, group)).collect::<Result<_, _>>()?, ()))
+    };
+    manager.edit(plan).await?;
+    record(&manager, done.first().filter(|_| done.len() == 1), event);
+    Ok(Outcomes { done, failed: Vec::new() })
+}

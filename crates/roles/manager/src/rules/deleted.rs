@@ -1,0 +1,120 @@
+//! Follows the shards' logs as to which volumes are deleted, and says when one is purged.
+
+use twinsite_api::Name;
+use twinsite_api::admin::DeletedVolume;
+use twinsite_protocol::types::fence::{NameHash, Presence};
+use twinsite_protocol::types::ids::VolumeId;
+
+use super::{room, snapshots, unlisted};
+use crate::catalog::{Deleted, Group, Volume};
+use crate::clock;
+use crate::error::Error;
+use crate::state::State;
+
+/// The most that a group keeps, which bounds its record and its layout.
+const KEPT_MAX: usize = 1000;
+
+/// Takes in the presence that the volume's log has.
+pub(super) fn follow(state: &State, group: &Group, volume: &mut Volume, logged: Presence) {
+    if logged <= volume.fence.presence {
+        return;
+    }
+    volume.ordered_deletion.take_if(|ordered| logged.is_deleted() || *ordered <= logged);
+    let Some(hash) = logged.undeleted_as else { return volume.note_deletion(group.revision) };
+    // The catalog has missed that, and the name that it has may be another volume's by now.
+    let former = volume.deleted.take().map(|it| it.former_name);
+    let name = former.filter(|it| state.wanted.volume(it).is_err()).unwrap_or(volume.name.clone());
+    let is_right = NameHash::of(name.as_str()) == hash;
+    volume.name = if is_right { name } else { unlisted::volume_name(volume.spec.id) };
+}
+
+/// Lists the volumes that a backup has as deleted and their logs do not, as after a promotion.
+pub(super) fn list_survivors(state: &State, group: &Group) -> Option<Group> {
+    let has_survived = |volume: &Volume| {
+        volume.deleted.is_some()
+            && !(volume.unconfirmed || volume.fence.presence.is_deleted())
+            && state.reports.serving_copies(group.id).any(|it| it.placement.shard == volume.spec.shard)
+    };
+    let mut next = group.volumes.iter().any(has_survived).then(|| group.clone())?;
+    for volume in next.volumes.iter_mut().filter(|it| has_survived(it)) {
+        (volume.name, volume.deleted) = (unlisted::volume_name(volume.spec.id), None);
+        volume.name_is_given_up = true;
+    }
+    Some(next)
+}
+
+/// Finds a deleted volume by its former name, or by its handle.
+pub(crate) fn find<'a>(state: &'a State, name: &Name) -> Result<(&'a Group, &'a Volume), Error> {
+    let mut found = state.wanted.groups().flat_map(|group| {
+        let is_meant = |(volume, it): &(&Volume, &Deleted)| [&volume.name, &it.former_name].contains(&name);
+        group.kept_volumes().filter(is_meant).map(move |(volume, _)| (group, volume))
+    });
+    match (found.next(), found.count()) {
+        (Some(only), 0) => Ok(only),
+        (Some(_), others) => Err(Error::SeveralDeleted { name: name.clone(), count: others + 1 }),
+        (None, _) => Err(Error::NoSuchDeletedVolume(name.clone())),
+    }
+}
+
+pub(crate) fn views(state: &State, group: &Group) -> impl Iterator<Item = DeletedVolume> {
+    group.kept_volumes().map(|(volume, deleted)| {
+        let locks = group.snapshots.iter().filter(|it| it.has(volume)).filter_map(|it| it.lock());
+        DeletedVolume {
+            name: deleted.former_name.clone(),
+            handle: volume.name.clone(),
+            group: group.name.clone(),
+            size_bytes: volume.spec.size,
+            used_bytes: state.used_by_volume(group, volume),
+            deleted: clock::rfc3339(deleted.at),
+            kept_until: clock::rfc3339(locks.fold(deleted.kept_until(), Ord::max)),
+        }
+    })
+}
+
+/// The volumes that are to be purged now, each with the event that says why.
+pub(crate) fn due(group: &Group, needed: &room::Needed) -> Vec<(VolumeId, String)> {
+    let mut kept = Vec::from_iter(group.kept_volumes().filter(|(it, _)| may_purge(group, it)));
+    kept.sort_by_key(|(_, deleted)| deleted.at);
+    let (surplus, now) = (kept.len().saturating_sub(KEPT_MAX), clock::wall_time());
+    let judge = |(age, (volume, deleted)): (usize, (&Volume, &Deleted))| {
+        let why = match needed.volumes.get(&volume.spec.id) {
+            _ if deleted.kept_until() <= now => "its day had passed".to_owned(),
+            Some(node) => format!("{node} needed its space"),
+            None if age < surplus => format!("a group keeps {KEPT_MAX} at most"),
+            None => return None,
+        };
+        Some((volume.spec.id, format!("deleted volume {} purged, because {why}", deleted.former_name)))
+    };
+    kept.into_iter().enumerate().filter_map(judge).collect()
+}
+
+pub(super) fn may_purge(group: &Group, volume: &Volume) -> bool {
+    volume.fence.presence.is_deleted()
+        && !volume.unconfirmed
+        && snapshots::require_purgeable(group, volume).is_ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use twinsite_protocol::types::ids::{ShardIndex, Site};
+
+    use super::*;
+
+    #[test]
+    fn a_volume_is_purged_after_a_day_or_when_a_thousand_have_followed() {
+        let name: Name = "v".parse().unwrap();
+        let mut group = Group::new(name.clone(), Site::A, Default::default(), Vec::new());
+        let mut delete = |hours_ago: u64| {
+            let volume = group.add_volume(name.clone(), ShardIndex(0), 512);
+            volume.fence.presence.serial = 1;
+            volume.note_deletion(1);
+            volume.deleted.as_mut().unwrap().at.0 -= hours_ago * 3_600_000;
+            let id = volume.spec.id;
+            (id, Vec::from_iter(due(&group, &Default::default()).into_iter().map(|it| it.0)))
+        };
+        let ((young, none), (old, expired)) = (delete(23), delete(24));
+        assert_eq!((none, expired), (vec![], vec![old]));
+        (1..KEPT_MAX).for_each(|_| assert_eq!(delete(0).1, [old]));
+        assert_eq!(delete(0).1, [old, young]);
+    }
+}

@@ -1,0 +1,88 @@
+//! Says which schedules are due, and which of their snapshots they no longer keep.
+
+use std::time::Duration;
+
+use twinsite_api::Name;
+use twinsite_api::admin::ScheduleView;
+use twinsite_protocol::types::snapshot::SnapshotOrder;
+use twinsite_protocol::types::status::ResyncState;
+use twinsite_protocol::types::time::WallTime;
+
+use super::snapshots;
+use crate::catalog::{Group, Schedule, Snapshot};
+use crate::clock;
+use crate::state::State;
+
+/// A schedule is late once its turn is this long past.
+const GRACE: Duration = Duration::from_secs(300);
+
+/// Each snapshot ends an attempt at a resync, so a schedule waits this long during one.
+const PERIOD_MIN_IN_RESYNC: Duration = Duration::from_secs(120);
+
+/// The schedule that has waited longest, with its turn.
+pub(crate) fn due<'a>(state: &State, group: &'a Group) -> Option<(WallTime, &'a Name)> {
+    let now = clock::wall_time();
+    let is_resyncing = || {
+        let mut resyncs = state.reports.copies(group).flat_map(|it| &it.status.resyncs);
+        resyncs.any(|it| matches!(it.state, ResyncState::Comparing | ResyncState::Copying))
+    };
+    let rests = |it: &Schedule| {
+        (it.served_at..clock::after(it.served_at, PERIOD_MIN_IN_RESYNC)).contains(&now) && is_resyncing()
+    };
+    let awake = group.schedules.iter().filter(|(_, it)| !rests(it));
+    awake.map(|(name, it)| (it.next_turn(group.id, now), name)).min().filter(|it| it.0 <= now)
+}
+
+/// Such as `hourly-20260131T120412Z`.
+pub(crate) fn snapshot_name(schedule: &Name, at: WallTime) -> Result<Name, twinsite_api::BadName> {
+    let digits = clock::rfc3339(at)[.."0000-00-00T00:00:00".len()].replace(['-', ':'], "");
+    format!("{schedule}-{digits}Z").parse()
+}
+
+fn taken_by<'a>(group: &'a Group, name: &Name) -> impl DoubleEndedIterator<Item = &'a Snapshot> {
+    group.snapshots.iter().filter(move |it| it.mark().is_some() && it.schedule.as_ref() == Some(name))
+}
+
+/// The snapshots that are older than all those that their schedule keeps. One that a promotion has given
+/// up takes no good one's place.
+pub(crate) fn surplus(state: &State, group: &Group) -> Vec<SnapshotOrder> {
+    let mut surplus = Vec::new();
+    for (name, schedule) in &group.schedules {
+        let mut wanted = usize::from(schedule.rule.keep);
+        if taken_by(group, name).count() <= wanted {
+            continue;
+        }
+        for snapshot in taken_by(group, name).rev() {
+            if wanted > 0 {
+                wanted -= usize::from(!snapshots::is_given_up(state, group, snapshot));
+            } else if snapshots::require_deletable(group, snapshot).is_ok() {
+                surplus.push(snapshot.order);
+            }
+        }
+    }
+    surplus
+}
+
+pub(crate) fn views(group: &Group) -> impl Iterator<Item = ScheduleView> {
+    let now = clock::wall_time();
+    group.schedules.iter().map(move |(name, schedule)| {
+        let next = schedule.next_turn(group.id, now);
+        ScheduleView {
+            name: name.clone(),
+            group: group.name.clone(),
+            rule: schedule.rule,
+            snapshots: taken_by(group, name).count(),
+            next: clock::rfc3339(next),
+            late: clock::after(next, GRACE) < now,
+        }
+    })
+}
+
+pub(super) fn warnings(group: &Group) -> impl Iterator<Item = String> {
+    views(group).filter(|it| it.late).map(|ScheduleView { name, group, next, .. }| {
+        format!(
+            "schedule {name} has not taken the snapshot that was due at {next}; `twinsite snapshot \
+             create NAME --group {group}` says what stands in the way"
+        )
+    })
+}

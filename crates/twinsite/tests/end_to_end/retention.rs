@@ -1,0 +1,183 @@
+//! What is kept and for how long: deleted volumes, scheduled snapshots and locked ones.
+
+use serde_json::json;
+
+use crate::harness::{Expect, Lab, Load, MIB, SITES, eventually, noise};
+
+/// One field of each item of a listing.
+fn column(lab: &Lab, command: &str, field: &str) -> Vec<String> {
+    let report = lab.report(command);
+    let items = report.as_object().unwrap().values().next().unwrap().as_array().unwrap();
+    items.iter().map(|it| it[field].as_str().unwrap_or("-").to_owned()).collect()
+}
+
+fn restore_catalog(lab: &Lab, file: &str) {
+    for verb in ["kill", "wipe", "start"] {
+        lab.control(&format!("{verb} manager-0")).succeeds();
+    }
+    eventually("the catalog is restored", || {
+        lab.admin(&format!("catalog restore {file}")).output().unwrap().status.success()
+    });
+    lab.wait_in_sync();
+}
+
+fn lab_with_own_catalog() -> Lab {
+    let lab = Lab::up("--catalog embedded");
+    lab.add_volume("v", "g", "a", "1MiB");
+    lab
+}
+
+#[test]
+fn a_deleted_volume_comes_back_with_its_data_although_its_name_was_reused() {
+    let lab = Lab::with_volume("1MiB");
+    let first = lab.fill("a", "v", 0, MIB);
+    lab.admin("volume attach v --host guest").succeeds();
+    lab.admin("snapshot create s --group g").succeeds();
+    assert!(lab.admin("volume delete v --force").succeeds().contains("volume undelete v"));
+    assert_eq!(lab.group("g")["volumes"], 0);
+    lab.admin("volume create v --group g --size 1MiB").succeeds();
+    lab.admin("volume undelete v").fails_saying("with --as");
+    lab.admin("volume delete v").succeeds();
+    lab.admin("volume undelete v").fails_saying("2 deleted volumes were called v");
+    let handles = column(&lab, "volume list --deleted", "handle");
+    lab.admin(&format!("volume grow {} --size 2MiB", handles[0])).fails_saying("is a deleted volume");
+    assert!(lab.try_connect("a", &handles[0]).is_err());
+    lab.admin(&format!("volume purge {}", handles[0])).succeeds();
+
+    lab.admin("volume create v --group g --size 1MiB").succeeds();
+    assert_eq!(lab.report("volume undelete v --as old")["hosts"], json!([]));
+    for site in SITES {
+        lab.expect_contents(site, "old", &first);
+        lab.expect_contents(site, "old@s", &first);
+        lab.expect_contents(site, "v", &[0; 1 << 20]);
+    }
+    assert_eq!(lab.report("volume delete v --purge")["kept_until"], json!(null));
+    lab.admin("volume undelete v").fails_saying("no deleted volume is called v");
+}
+
+#[test]
+fn an_old_catalog_undoes_neither_a_deletion_nor_an_undeletion() {
+    let lab = lab_with_own_catalog();
+    let data = lab.fill("a", "v", 0, MIB);
+    lab.admin("catalog backup live").succeeds();
+    lab.admin("volume delete v").succeeds();
+    lab.admin("catalog backup deleted").succeeds();
+    restore_catalog(&lab, "live");
+    assert_eq!(column(&lab, "volume list --deleted", "name"), ["v"]);
+    assert!(lab.try_connect("a", "v").is_err());
+
+    lab.admin("volume undelete v").succeeds();
+    restore_catalog(&lab, "deleted");
+    assert_eq!(column(&lab, "volume list", "name"), ["v"]);
+    lab.admin("group delete g").fails_saying("still has 1 volume");
+    lab.expect_contents("b", "v", &data);
+
+    lab.admin("volume delete v").succeeds();
+    lab.admin("volume undelete v --as w").succeeds();
+    lab.admin("volume create v --group g --size 1MiB").succeeds();
+    restore_catalog(&lab, "live");
+    lab.admin("catalog adopt").succeeds();
+    lab.expect_contents("a", "v", &[0; 1 << 20]);
+    lab.expect_contents("a", "w", &data);
+}
+
+#[test]
+fn a_lock_outlasts_every_command_a_new_disk_and_an_old_catalog() {
+    let lab = lab_with_own_catalog();
+    let data = lab.fill("a", "v", 0, MIB);
+    lab.admin("snapshot create s --group g").succeeds();
+    lab.admin("catalog backup unlocked").succeeds();
+    lab.admin("snapshot lock s --group g --until 2001-01-01").fails_saying("next ten years");
+    lab.admin("snapshot lock s --group g --until 11y").fails_saying("next ten years");
+    lab.admin("snapshot lock s --group g --until 2d").succeeds();
+    for node in ["b-node-0", "a-node-0"] {
+        ["kill", "wipe", "start"].iter().for_each(|verb| drop(lab.control(&format!("{verb} {node}")).succeeds()));
+        lab.wait_in_sync();
+    }
+    restore_catalog(&lab, "unlocked");
+    let is_refused = |command: &str| lab.admin(command).fails_saying("snapshot s of group g is locked until");
+    is_refused("snapshot delete s --group g");
+    is_refused("snapshot delete s --all");
+    is_refused("snapshot lock s --group g --until 1d");
+    is_refused("volume delete v --force --purge");
+    lab.admin("volume delete v --force").succeeds();
+    is_refused("volume purge v");
+    is_refused("group delete g");
+    lab.admin("volume undelete v").succeeds();
+    lab.admin("node remove b-node-0 --accept-data-loss --stolen").succeeds();
+    is_refused("node remove a-node-0 --accept-data-loss --stolen");
+    lab.wait_alone_at("g", "a");
+    lab.expect_contents("a", "v@s", &data);
+}
+
+#[test]
+fn a_lock_ends_at_its_date_and_holds_no_volume_that_was_deleted_before() {
+    let lab = Lab::with_volume("1MiB");
+    lab.admin("volume create gone --group g --size 1MiB").succeeds();
+    lab.admin("volume delete gone").succeeds();
+    assert!(lab.report("snapshot create long --group g --lock-until 1h")["locked_until"].is_string());
+    lab.admin("volume purge gone").succeeds();
+    lab.admin("snapshot create brief --all --lock-until 3s").succeeds();
+    eventually("the lock has ended", || column(&lab, "snapshot list", "locked_until")[1] == "-");
+    lab.admin("snapshot delete brief --group g").succeeds();
+}
+
+#[test]
+fn a_schedule_keeps_its_latest_snapshots_under_load_and_across_a_restart() {
+    let lab = Lab::with_volume("1GiB");
+    lab.add_volume("w", "h", "b", "1MiB");
+    let (data, load) = (lab.fill("a", "w", 0, MIB), Load::start(&lab, "a", "v"));
+    lab.admin("snapshot create manual --group g --group h").succeeds();
+    for (rule, words) in [
+        ("--every 0s --keep 1", "between a second and a year"),
+        ("--every 1h --keep 0", "at least one"),
+        ("--every 1h --keep 61", "60 is the most"),
+        ("--every 1h --keep 2 --offset 1h", "less than its period"),
+        ("--every 1h --keep 2 --lock-for 3h", "longer than it keeps"),
+    ] {
+        lab.admin(&format!("snapshot schedule set often --all {rule}")).fails_saying(words);
+    }
+    lab.admin("snapshot schedule set often --all --every 1s --keep 50").succeeds();
+    let names = || column(&lab, "snapshot list --group h", "name");
+    eventually("two have been taken", || names().len() > 3);
+    let (locked, plain) = (names()[1].clone(), names()[2].clone());
+    lab.admin(&format!("snapshot lock {locked} --group h --until 1d")).succeeds();
+    lab.admin("snapshot schedule set often --all --every 1s --keep 2").succeeds();
+    lab.control("kill manager-0").succeeds();
+    lab.control("start manager-0").succeeds();
+    lab.wait_in_sync();
+    eventually("the old one has gone", || !names().contains(&plain));
+
+    lab.admin("snapshot schedule set often --all --every 365d --keep 2").succeeds();
+    eventually("two are kept", || column(&lab, "snapshot list --group h", "state") == ["ready"; 4]);
+    lab.admin("snapshot schedule remove often --group h").succeeds();
+    assert_eq!(column(&lab, "snapshot schedule list", "group"), ["g"]);
+    assert_eq!(names()[..2], ["manual", &locked]);
+    lab.expect_contents("a", &format!("w@{}", names()[3]), &data);
+    assert_eq!(load.errors(), 0);
+    load.finish(&lab);
+}
+
+/// b-node-0 has a disk of 256 MiB, of which about 90 are free for data.
+#[test]
+fn a_deleted_volume_gives_way_first_and_a_locked_snapshot_never() {
+    let lab = Lab::with_volume("32MiB");
+    lab.control("disk-fault b-node-0 small").succeeds();
+    lab.admin("volume create junk --group g --size 16MiB").succeeds();
+    lab.fill("a", "junk", 0, 16 * MIB);
+    assert!(lab.report("volume delete junk")["kept_until"].is_string());
+    let mut host = lab.connect("a", "v");
+    host.write(0, &noise(1, 32 * MIB)).unwrap();
+    lab.admin("snapshot create locked --group g --lock-until 1d").succeeds();
+    host.write(0, &noise(2, 32 * MIB)).unwrap();
+    lab.admin("snapshot create plain --group g").succeeds();
+    eventually("the deleted volume has given way", || {
+        lab.admin("events").succeeds().contains("deleted volume junk purged, because b-node-0 needed")
+    });
+    eventually("its space is free", || lab.stored_bytes("b-node-0") < 70 * MIB);
+    assert_eq!(column(&lab, "snapshot list", "name"), ["locked", "plain"]);
+
+    host.write(0, &noise(3, 28 * MIB)).unwrap();
+    eventually("the newer has given way", || column(&lab, "snapshot list", "name") == ["locked"]);
+    lab.expect_contents("b", "v@locked", &noise(1, 32 * MIB));
+}
