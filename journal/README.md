@@ -10,6 +10,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 
 ## Snapshots
 - [snapshots](snapshots.md): layers that are renamed, and one instant across shards.
+- [undelete-and-locks](undelete-and-locks.md): what has to be in the log, and what the manager can keep to itself.
 
 ## A write's path
 - [far-write-without-early-acknowledgement](far-write-without-early-acknowledgement.md): the far site gets a write's number first, and journals once.

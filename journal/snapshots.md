@@ -73,6 +73,9 @@ A dirty bitmap is the union of the layers between two pins, so it needs no state
 
 Appending makes the file's length and an offset all that a resumption needs. The base is a snapshot with a random name, so a copied folder or a promotion can only cost a full copy.
 
+Pruning and restoring share one reader, which merges a chain in order. Committing an increment into its base in place would write less, but a crash would then leave neither point.
+A restore keeps no record of its progress, since the folder may be read-only. It knows its volume by a name made from the task, and finds its place by comparing.
+
 ## Measured
 One lab with four lanes, a development build, on a shared machine with a load of 60. A group of 1,000 volumes got 2,400 writes and 800 reads a second of 4 KiB from fio, on eight of them.
 A group without snapshots got the same. Each phase ran once, for 10 to 22 s. The figures are of writes, as p99 / maximum in ms.
@@ -91,9 +94,7 @@ That bounds the hold, and says little about `peak`, or about reads whose index d
 - A block that only a snapshot has is not salvaged from a copy that is out.
 
 ## Not built, and how it would fit
-- **Backup** cannot drop old points, which needs two images merged, and copies one volume at a time. A restore does not resume.
+- **Backup** copies one volume at a time.
 - **Rollback and clones** need a stack that branches: an image whose parent is a snapshot in another chain. The pinned layer must then outlive its snapshot, and `moves_to` must learn trees.
   Rollback could instead copy the blocks that `Query::Written` lists, under a fence, with no new structure.
-- **Undelete** is the manager's alone: keep the volume in the layout for a day, under no name.
-- **Schedules and locks** are the manager's too. A lock that binds administrators must be in the log, so that `DeleteSnapshot` is refused there.
 - **L22.** A survivor could log a snapshot as it leaves the other site. Not tried.

@@ -22,7 +22,9 @@ With 12,000 volumes, each attached to 40 hosts, and about 20,000 writes a second
 | `volume top`, `volume show`, `capacity`, `node list`, `events` | 0.01 to 0.10 |
 | `status`, `group list` | 0.04 to 0.22 |
 
-Latency for each volume was not built, since it needs a histogram or a lookup on the gateway's path. `volume show` gives the gateway's.
+## Latency for each volume
+A histogram for each volume on the gateway's path would cost a lookup and two cache misses a request. Sampling would leave a quiet volume with no figure.
+So a lane appends 16 bytes to a list, and the thread that reports sorts those into histograms. It sends two quantiles for each volume, once in five seconds.
 
 ## Unused paths
 Nodes dial only the peers of their groups. Failing `doctor` while the link is unmeasured would also fail every sound new deployment, and a trial group would need an admin's credential. So the manager has unused nodes dialled, by

@@ -1,5 +1,7 @@
 //! Tokens, and certificates for keys that never leave their machines. See `journal/joining.md`.
 
+use std::io;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::{Duration, SystemTime};
 
@@ -22,6 +24,21 @@ const TOKEN_START: &str = "twinsite-join";
 pub struct Token {
     pub manager: String,
     pub credential: Credential,
+}
+
+impl Token {
+    /// The file that has the name of the tokens that count. Another name withdraws them all, whatever
+    /// becomes of the catalog or the clock.
+    pub fn name_file(authority: &Path) -> PathBuf {
+        authority.with_file_name("token-name")
+    }
+
+    pub fn current_name(authority: &Path) -> io::Result<String> {
+        match std::fs::read_to_string(Token::name_file(authority)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok("token".into()),
+            name => Ok(name?.trim().into()),
+        }
+    }
 }
 
 impl FromStr for Token {
@@ -82,10 +99,10 @@ pub enum Issuers {
 }
 
 impl Authority {
-    pub fn token(&self, manager: &str, valid_for: Duration) -> Result<String, Error> {
+    pub fn token(&self, name: &str, manager: &str, valid_for: Duration) -> Result<String, Error> {
         let longest = Terms::default();
         let expires = SystemTime::now().checked_add(valid_for).unwrap_or(longest.expires);
-        let holder = Identity::new("token", Role::Joiner)?;
+        let holder = Identity::new(name, Role::Joiner)?;
         let pem = self.sign(&holder, &Terms { expires, ..longest })?.joined();
         let lines = pem.lines().filter(|line| !line.starts_with("-----END"));
         let bodies = lines.map(|line| if line.starts_with("-----BEGIN") { "," } else { line });
@@ -142,7 +159,8 @@ mod tests {
 
     #[test]
     fn a_token_is_read_only_whole() {
-        let token = Authority::generate().unwrap().token("w:1", Duration::from_secs(60)).unwrap();
+        let token =
+            Authority::generate().unwrap().token("token", "w:1", Duration::from_secs(60)).unwrap();
         let Token { manager, credential } = token.parse().unwrap();
         assert_eq!((&*manager, credential.identity().role()), ("w:1", Role::Joiner));
         for len in (0..token.len() - 4).step_by(7) {

@@ -24,20 +24,6 @@ pub struct Export {
     flag: u32,
 }
 
-pub enum Change {
-    Write(u64, Vec<u8>),
-    Zero(Range<u64>),
-}
-
-impl Change {
-    pub fn bytes(&self) -> Range<u64> {
-        match self {
-            Change::Write(offset, data) => *offset..offset + data.len() as u64,
-            Change::Zero(bytes) => bytes.clone(),
-        }
-    }
-}
-
 impl Gateway<'_> {
     /// Its map marks what reads as zeros.
     pub fn open(&self, export: &str) -> Result<Export> {
@@ -121,11 +107,10 @@ impl Export {
     }
 
     /// They must not overlap. Once it returns they are durable.
-    pub fn change(&mut self, changes: &[Change]) -> Result<()> {
-        let requests = changes.iter().map(|change| match change {
-            Change::Write(_, data) => (command::WRITE, change.bytes(), &data[..]),
-            Change::Zero(_) => (command::WRITE_ZEROES, change.bytes(), &[][..]),
-        });
+    pub fn write(&mut self, writes: &[(u64, Vec<u8>)]) -> Result<()> {
+        let requests = writes
+            .iter()
+            .map(|(at, data)| (command::WRITE, *at..at + data.len() as u64, &data[..]));
         self.exchange(requests, |_, _, _| bail!(MALFORMED))
     }
 

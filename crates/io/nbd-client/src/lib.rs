@@ -16,7 +16,7 @@ use twinsite_identity::{Credential, Identity, Role, server_name};
 use twinsite_nbd::Terms;
 use twinsite_nbd::wire::{handshake_flag, magic, option, option_reply};
 
-pub use self::export::{Change, Export};
+pub use self::export::Export;
 
 /// A gateway that runs answers sooner, even if the volume's group does not serve.
 const TIMEOUT: Duration = Duration::from_secs(20);

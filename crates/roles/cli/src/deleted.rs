@@ -43,7 +43,8 @@ fn describe_loss(volume: &VolumeView, options: DeleteVolume) -> String {
         hosts if hosts.is_empty() => hosts,
         hosts => format!(" It is attached to {hosts}."),
     };
-    let (size, when) = (size::show(*size_bytes), if options.purge { "now" } else { "within a day" });
+    let (size, when) =
+        (size::show(*size_bytes), if options.purge { "now" } else { "within a day" });
     format!("Volume {name} ({size}, in group {group}) will be erased at both sites {when}.{users}")
 }
 

@@ -59,7 +59,12 @@ pub(crate) fn run(client: &Client, command: Command, format: Format) -> anyhow::
         }
         Command::Remove { name, groups } => (name, Selection::from(groups), None),
         Command::Set { name, groups, every, offset, keep, lock_for } => {
-            let rule = ScheduleRule { every_seconds: every, offset_seconds: offset, keep, lock_seconds: lock_for };
+            let rule = ScheduleRule {
+                every_seconds: every,
+                offset_seconds: offset,
+                keep,
+                lock_seconds: lock_for,
+            };
             (name, groups.into(), Some(rule))
         }
     };
@@ -68,7 +73,10 @@ pub(crate) fn run(client: &Client, command: Command, format: Format) -> anyhow::
         None => {
             let with_it = client.schedules(None)?.into_iter().filter(|it| it.name == name);
             let noun = format!("group with schedule {name}");
-            (groups.among(&noun, with_it.map(|it| it.group).collect())?, format!("taken off schedule {name}"))
+            (
+                groups.among(&noun, with_it.map(|it| it.group).collect())?,
+                format!("taken off schedule {name}"),
+            )
         }
     };
     groups.run(names, ("group", &deed), format, |names| {

@@ -5,7 +5,9 @@ use std::time::SystemTime;
 use anyhow::{Context, ensure};
 use serde_json::json;
 use twinsite_api::Name;
-use twinsite_api::admin::{Bulk, ChangeSnapshots, Client, CreateSnapshot, SnapshotAct, SnapshotState, SnapshotView};
+use twinsite_api::admin::{
+    Bulk, ChangeSnapshots, Client, CreateSnapshot, SnapshotAct, SnapshotState, SnapshotView,
+};
 
 use crate::confirm::Confirmation;
 use crate::output::{Format, count, date, moment, table};
@@ -85,7 +87,9 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
         Command::Lock { name, groups, until, confirmation } => {
             (SnapshotAct::Lock { name, until }, groups, confirmation)
         }
-        Command::Delete { name, groups, confirmation } => (SnapshotAct::Delete { name }, groups, confirmation),
+        Command::Delete { name, groups, confirmation } => {
+            (SnapshotAct::Delete { name }, groups, confirmation)
+        }
     };
     let groups = Selection::from(groups);
     if let Some(group) = groups.only() {
@@ -95,13 +99,17 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
     let (names, deed) = match &act {
         SnapshotAct::Create(CreateSnapshot { name, .. }) => {
             let with_volumes = client.status()?.groups.into_iter().filter(|it| it.volumes > 0);
-            let names = groups.among("group with volumes", with_volumes.map(|it| it.name).collect())?;
+            let names =
+                groups.among("group with volumes", with_volumes.map(|it| it.name).collect())?;
             (names, format!("given snapshot {name}"))
         }
-        SnapshotAct::Lock { name, until } => {
-            (holders(client, &groups, name)?, format!("made to keep snapshot {name} until {}", date(until)))
+        SnapshotAct::Lock { name, until } => (
+            holders(client, &groups, name)?,
+            format!("made to keep snapshot {name} until {}", date(until)),
+        ),
+        SnapshotAct::Delete { name } => {
+            (holders(client, &groups, name)?, format!("rid of snapshot {name}"))
         }
-        SnapshotAct::Delete { name } => (holders(client, &groups, name)?, format!("rid of snapshot {name}")),
     };
     if !groups.dry_run {
         confirm(confirmation, &act, &count(names.len() as u64, "group"))?;
@@ -114,7 +122,8 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
 /// Those of the selected groups that have the snapshot.
 fn holders(client: &Client, groups: &Selection, name: &Name) -> anyhow::Result<Vec<Name>> {
     let all = client.snapshots(None)?.into_iter().filter(|it| it.name == *name);
-    let names = groups.among(&format!("group with snapshot {name}"), all.map(|it| it.group).collect())?;
+    let names =
+        groups.among(&format!("group with snapshot {name}"), all.map(|it| it.group).collect())?;
     ensure!(!names.is_empty(), "nothing was changed: no group has a snapshot {name}");
     Ok(names)
 }
@@ -129,20 +138,28 @@ fn confirm(confirmation: Confirmation, act: &SnapshotAct, groups: &str) -> anyho
                 date(until)
             ))
         }),
-        SnapshotAct::Delete { name } => confirmation
-            .ask(name, || Ok(format!("This deletes snapshot {name} of {groups} at both sites, for good."))),
+        SnapshotAct::Delete { name } => confirmation.ask(name, || {
+            Ok(format!("This deletes snapshot {name} of {groups} at both sites, for good."))
+        }),
     }
 }
 
-fn in_one_group(client: &Client, group: &Name, act: SnapshotAct, format: Format) -> anyhow::Result<()> {
+fn in_one_group(
+    client: &Client,
+    group: &Name,
+    act: SnapshotAct,
+    format: Format,
+) -> anyhow::Result<()> {
     match act {
-        SnapshotAct::Create(request) => {
-            format.print(&client.create_snapshot(group, &request)?, |SnapshotView { name, .. }| {
+        SnapshotAct::Create(request) => format.print(
+            &client.create_snapshot(group, &request)?,
+            |SnapshotView { name, .. }| {
                 format!("Took snapshot {name} of group {group}. Hosts read it as VOLUME@{name}.")
-            })
-        }
+            },
+        ),
         SnapshotAct::Lock { name, until } => {
-            let said = format!("Snapshot {name} of group {group} is locked until {}.", date(&until));
+            let said =
+                format!("Snapshot {name} of group {group} is locked until {}.", date(&until));
             format.print(&client.lock_snapshot(group, &name, until)?, |_| said)
         }
         SnapshotAct::Delete { name } => {

@@ -8,7 +8,8 @@ use indicatif::ProgressBar;
 use serde_json::json;
 use twinsite_api::Name;
 use twinsite_api::admin::{
-    Bulk, Client, CreateVolume, DeleteVolume, Holder, Import, Imported, ReleaseVolume, SetVolume, VolumeView,
+    Bulk, Client, CreateVolume, DeleteVolume, Holder, Import, Imported, ReleaseVolume, SetVolume,
+    VolumeView,
 };
 use twinsite_protocol::types::fence::Access;
 
@@ -66,6 +67,8 @@ enum Command {
         #[arg(long, value_parser = size::parse)]
         size: u64,
     },
+    /// Give a volume that is not open another name. It keeps its attachments, and its grants end.
+    Rename { name: Name, new_name: Name },
     /// Change who may write some volumes.
     Set {
         #[command(flatten)]
@@ -258,6 +261,8 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
         Command::Delete { name, force, purge, confirmation } => {
             deleted::delete(client, &name, DeleteVolume { force, purge }, confirmation, format)
         }
+        Command::Rename { name, new_name } => format
+            .print(&client.rename_volume(&name, new_name)?, |it| format!("Volume {name} is now called {}.", it.name)),
         Command::Undelete { name, new_name } => {
             format.print(&client.undelete_volume(&name, new_name)?, |VolumeView { name, .. }| {
                 format!("Volume {name} is back. It is attached only to its group's hosts, and its clients must be started anew.")

@@ -15,40 +15,20 @@ struct Report {
     group_state: GroupState,
     /// Null if it has had no request lately.
     traffic: Option<VolumeTraffic>,
-    gateways: Vec<GatewayLatency>,
     /// Those from before the volume was created do not have it.
     group_snapshots: Vec<SnapshotView>,
 }
 
-/// A gateway at which the volume is open. It times the writes of all its volumes together.
-#[derive(Serialize)]
-struct GatewayLatency {
-    name: String,
-    write_p50_seconds: Option<f64>,
-    write_p99_seconds: Option<f64>,
-}
-
 pub(crate) fn run(client: &Client, name: &Name, format: Format) -> anyhow::Result<()> {
     let volume = client.volume(name)?;
-    let (group, metrics) = (client.group(&volume.group)?, client.metrics()?);
-    let traffic = client.top_volumes()?.volumes.into_iter().find(|it| it.name == *name);
-    let gateways = Vec::from_iter(volume.open_at.iter().map(|name| {
-        let metrics = metrics.iter().find(|it| it.name == *name);
-        GatewayLatency {
-            name: name.clone(),
-            write_p50_seconds: metrics.and_then(|it| it.write_p50_seconds),
-            write_p99_seconds: metrics.and_then(|it| it.write_p99_seconds),
-        }
-    }));
+    let group = client.group(&volume.group)?;
+    let traffic = client.top_volumes(Some(&group.name))?.into_iter().find(|it| it.name == *name);
     let group_snapshots = client.snapshots(Some(&group.name))?;
-    let report = Report { volume, group_snapshots, group_state: group.state, traffic, gateways };
+    let report = Report { volume, group_snapshots, group_state: group.state, traffic };
     format.print(&report, |report| describe(report, &group))
 }
 
-fn describe(
-    Report { volume, traffic, gateways, group_snapshots, .. }: &Report,
-    group: &GroupView,
-) -> String {
+fn describe(Report { volume, traffic, group_snapshots, .. }: &Report, group: &GroupView) -> String {
     let (mut text, serving) = (TextBlock::new(TermSize::of_stdout()), sites(&group.serving_sites));
     let pending = if volume.pending { ", with a change pending" } else { "" };
     text.field("volume", [format!("{}{pending}", volume.name)]);
@@ -68,10 +48,11 @@ fn describe(
     text.field("access", [volume::access(volume)]);
     let hosts = Vec::from_iter(volume.hosts.iter().map(Name::as_str)).join(", ");
     text.field("hosts", [if hosts.is_empty() { "attached to none".to_owned() } else { hosts }]);
-    text.field("traffic", [traffic.as_ref().map_or("none lately".to_owned(), rates)]);
+    let rates = traffic.as_ref().map_or("none lately".to_owned(), rates);
+    text.field("traffic", [rates].into_iter().chain(traffic.iter().flat_map(latencies)));
     text.field("limit", [limit::show_both(volume.limit, group.limit)]);
-    let nowhere = gateways.is_empty().then(|| "no gateway".to_owned());
-    text.field("open at", gateways.iter().map(latency).chain(nowhere));
+    let open_at = volume.open_at.join(", ");
+    text.field("open at", [if open_at.is_empty() { "no gateway".to_owned() } else { open_at }]);
     text.lines().join("\n")
 }
 
@@ -85,10 +66,11 @@ fn rates(traffic: &VolumeTraffic) -> String {
     )
 }
 
-fn latency(gateway: &GatewayLatency) -> String {
-    let times = gateway.write_p50_seconds.zip(gateway.write_p99_seconds);
-    times.map_or(gateway.name.clone(), |(p50, p99)| {
-        let (name, p50, p99) = (&gateway.name, milliseconds(p50), milliseconds(p99));
-        format!("{name}, whose writes to all volumes take {p50} at p50 and {p99} at p99")
-    })
+fn latencies(traffic: &VolumeTraffic) -> impl Iterator<Item = String> {
+    [("writes", traffic.write_latency), ("reads", traffic.read_latency)].into_iter().filter_map(
+        |(kind, it)| {
+            let (p50, p99) = (milliseconds(it?.p50_seconds), milliseconds(it?.p99_seconds));
+            Some(format!("{kind} take {p50} at p50 and {p99} at p99"))
+        },
+    )
 }

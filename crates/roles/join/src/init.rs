@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use serde_json::json;
+use twinsite_identity::joining::Token;
 use twinsite_identity::{Authority, Identity, Role, Terms};
 use twinsite_protocol::types::ids::WitnessId;
-use twinsite_settings::{ManagerSettings, WitnessSettings};
+use twinsite_settings::{Joining, ManagerSettings, WitnessSettings};
 
-use crate::machine::{Machine, address, listener, make_folder_for, settings_text};
+use crate::machine::{Machine, address, listener, make_folder_for, settings_text, write_secret};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -19,11 +20,20 @@ pub struct Args {
     #[arg(long, default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1..65535))]
     port: u16,
     #[command(flatten)]
-    token: TokenArgs,
+    token: NewToken,
 }
 
 #[derive(Debug, clap::Args)]
 pub struct TokenArgs {
+    /// Withdraw every token that has been printed so far, and print none.
+    #[arg(long, conflicts_with = "valid_for")]
+    withdraw: bool,
+    #[command(flatten)]
+    token: NewToken,
+}
+
+#[derive(Debug, clap::Args)]
+struct NewToken {
     /// For how long machines can join with the token.
     #[arg(long, value_name = "DURATION", default_value = "1day", value_parser = humantime::parse_duration)]
     valid_for: Duration,
@@ -87,14 +97,31 @@ pub fn run(Args { address: host, port, token: token_args }: &Args) -> anyhow::Re
     Ok(())
 }
 
-pub fn token(args: &TokenArgs) -> anyhow::Result<()> {
-    new_token(args).map(|token| println!("{token}"))
+pub fn token(TokenArgs { withdraw, token }: &TokenArgs) -> anyhow::Result<()> {
+    if !withdraw {
+        return new_token(token).map(|token| println!("{token}"));
+    }
+    let file = Token::name_file(&joining(&token.machine)?.authority);
+    write_secret(&file, &format!("token-{:016x}\n", rand::random::<u64>()))?;
+    println!(
+        "Withdrew every token. If there are further managers, copy {} to each.",
+        file.display()
+    );
+    Ok(())
 }
 
-fn new_token(TokenArgs { valid_for, machine }: &TokenArgs) -> anyhow::Result<String> {
+fn joining(machine: &Machine) -> anyhow::Result<Joining> {
     let settings = twinsite_settings::load::<ManagerSettings>(&machine.settings("manager"));
     let joining = settings.context("run this where `twinsite init` was run")?.joining;
-    let joining = joining.context("the manager's settings have no `joining`")?;
-    let manager = joining.manager.split(',').next().unwrap_or_default().trim();
-    Ok(Authority::load(&joining.authority)?.token(manager, *valid_for)?)
+    joining.context("the manager's settings have no `joining`")
+}
+
+fn new_token(NewToken { valid_for, machine }: &NewToken) -> anyhow::Result<String> {
+    let Joining { authority, manager, .. } = joining(machine)?;
+    let manager = manager.split(',').next().unwrap_or_default().trim();
+    Ok(Authority::load(&authority)?.token(
+        &Token::current_name(&authority)?,
+        manager,
+        *valid_for,
+    )?)
 }

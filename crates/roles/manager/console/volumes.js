@@ -1,7 +1,7 @@
 // The list of volumes, with the busiest first unless another order is chosen.
 
 import { byId, html, show } from "./dom.js";
-import { byteRate, bytes, rate } from "./format.js";
+import { byteRate, bytes, latency, rate } from "./format.js";
 import { pager } from "./pager.js";
 
 const list = pager("volume-", "volume", { order: "busiest" });
@@ -17,7 +17,7 @@ export function render({ volumes }) {
   list.render(volumes, row);
 }
 
-function row({ name, group, size_bytes, used_bytes, writes_per_s, reads_per_s, bytes_per_s, open_at, pending, limits: [own, shared] }) {
+function row({ name, group, size_bytes, used_bytes, writes_per_s, reads_per_s, bytes_per_s, write_latency, open_at, pending, limits: [own, shared] }) {
   const busy = (value, unit) => html("td.number", value >= 0.05 ? unit(value) : "–");
   const notes = [
     open_at.length && `open at ${open_at.join(", ")}`,
@@ -34,6 +34,7 @@ function row({ name, group, size_bytes, used_bytes, writes_per_s, reads_per_s, b
     busy(writes_per_s, rate),
     busy(reads_per_s, rate),
     busy(Math.round(bytes_per_s), byteRate),
+    html("td.number", write_latency ? latency(write_latency.p99_seconds) : "–"),
     html("td", html("p", notes.filter(Boolean).join(" · "))),
   );
 }

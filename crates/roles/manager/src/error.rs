@@ -419,7 +419,9 @@ pub(crate) enum Error {
          schedule list`"
     )]
     NoSuchSchedule { group: Name, schedule: Name },
-    #[error("no deleted volume is called {0}; `twinsite volume list --deleted` shows those that are kept")]
+    #[error(
+        "no deleted volume is called {0}; `twinsite volume list --deleted` shows those that are kept"
+    )]
     NoSuchDeletedVolume(Name),
     #[error(
         "{count} deleted volumes were called {name}; give the handle of one, from `twinsite volume \
@@ -430,6 +432,8 @@ pub(crate) enum Error {
     VolumeDeleted(Name),
     #[error("another volume is called {0} now; give this one a new name, with --as")]
     NameReused(Name),
+    #[error("nothing was changed: a client has volume {volume} open at {gateway}; stop it first")]
+    OpenAtRename { volume: Name, gateway: String },
 
     #[error("volume {volume} is in use: {how}; add --force to delete it all the same")]
     VolumeInUse { volume: Name, how: String },

@@ -1,7 +1,8 @@
 //! A backup copies only what has changed, standard tools read it, and a damaged one restores nothing.
 
 use std::fs;
-use std::io::Write;
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::os::unix::fs::FileExt;
 
 use serde_json::{Value, json};
@@ -171,4 +172,65 @@ fn a_point_has_a_volume_that_was_created_just_before_its_snapshot() {
     drop(pipe);
     assert!(updating.wait().unwrap().success());
     expect_same(&lab, "2/w", "w");
+}
+
+#[test]
+fn old_points_are_merged_away_and_a_prune_that_dies_loses_nothing() {
+    let lab = Lab::with_volume("8MiB");
+    let mut host = lab.connect("a", "v");
+    for point in 1..=4 {
+        host.write(point * MIB, &noise(point, 2 * MIB)).unwrap();
+        host.call(TRIM, point * MIB - 8 * KIB, 4 << 10, &[]).unwrap();
+        lab.admin(&format!("snapshot create s{point} --group g")).succeeds();
+        update(&lab);
+    }
+    let limited = format!("--core=0 --fsize={MIB} {TWINSITE} backup prune kept --keep 2");
+    assert!(!lab.run("prlimit", &limited).output().unwrap().status.success());
+    assert_eq!(lab.report("backup verify kept")["verified"], 4);
+
+    assert_eq!(lab.report("backup prune kept --keep 2")["dropped"], json!([1, 2]));
+    assert!(!lab.path("kept/1").exists() && !lab.path("kept/2").exists());
+    // As if it had died before the file got its name.
+    fs::rename(lab.path("kept/3/v.qcow2"), lab.path("kept/3/v.merged")).unwrap();
+    assert_eq!(lab.report("backup verify kept")["verified"], 2);
+    assert_eq!(lab.report("backup prune kept --keep 2")["dropped"], json!([]));
+    let added = update(&lab);
+    assert_eq!((&added["point"], &added["read_bytes"]), (&json!(5), &json!(0)));
+    expect_same(&lab, "3/v", "v@s3");
+    expect_same(&lab, "5/v", "v@s4");
+}
+
+#[test]
+fn a_restore_that_is_cut_off_shows_no_half_volume_and_goes_on_where_it_was() {
+    let lab = Lab::with_volume("64MiB");
+    let data = lab.fill("a", "v", 0, 40 * MIB);
+    update(&lab);
+    // A relay to the gateway, which ends each connection after 20 MiB.
+    let (relay, gateway) = (TcpListener::bind("127.0.0.1:0").unwrap(), lab.gateway("a"));
+    let restore = |address| format!("backup restore kept --group g --suffix 2 --gateway {address}");
+    let cut_off = restore(relay.local_addr().unwrap().to_string());
+    std::thread::spawn(move || {
+        for client in relay.incoming().flatten() {
+            let server = TcpStream::connect(&gateway).unwrap();
+            std::thread::scope(|scope| {
+                scope.spawn(|| std::io::copy(&mut &server, &mut &client));
+                let _ = std::io::copy(&mut (&client).take(20 * MIB), &mut &server);
+                let _ = server.shutdown(Shutdown::Both);
+            });
+        }
+    });
+    lab.admin(&cut_off).fails_saying("run this again");
+    lab.admin("volume show v2").fails_saying("no volume v2");
+    let written = lab.report(&restore(lab.gateway("a")))["written_bytes"].as_u64().unwrap();
+    assert!((20 * MIB..=24 * MIB).contains(&written), "{written}");
+
+    let open = lab.connect("b", "v");
+    lab.admin("volume rename v old").fails_saying("stop it first");
+    drop(open);
+    lab.admin("volume rename v2 v").fails_saying("already exists");
+    lab.connect("a", "v").write(0, &[1; 512]).unwrap();
+    lab.admin("volume rename v old").succeeds();
+    lab.admin("volume rename v2 v").succeeds();
+    lab.expect_contents("b", "v", &data);
+    assert!(lab.try_connect("b", "v2").is_err());
 }

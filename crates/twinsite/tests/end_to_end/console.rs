@@ -49,6 +49,10 @@ fn it_follows_a_cut_from_the_split_to_the_end_of_the_resync() {
         "open at a-gateway-0 · its group is limited to 90000 IOPS",
     );
     assert!(lab.admin("volume show v").succeeds().contains("limit: 90000 IOPS for the group"));
+    eventually("its latency is shown", || {
+        lab.admin("volume show v").succeeds().contains("writes take")
+    });
+    page.wait_for("#volume-rows tr:first-child", " ms\t");
     page.wait_for("#space", "a resync needs");
     page.type_into("#volume-search", "DISP");
     page.wait_for("#volume-rows tr:only-child", "w\tdispatch\t64 MiB\t1 GiB");

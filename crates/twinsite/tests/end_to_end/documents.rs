@@ -67,6 +67,11 @@ fn the_page_on_snapshots_works() {
 }
 
 #[test]
+fn undelete_schedules_and_locks() {
+    follow("docs/retention.md", 12);
+}
+
+#[test]
 fn the_page_on_backup_works() {
     follow("docs/backup.md", 10);
 }

@@ -260,6 +260,11 @@ fn a_mistake_in_joining_is_named_and_a_token_can_do_nothing_else() {
     let own = cached.into_iter().find(|it| it.site == Site::B);
     assert!(is_refused(node.peers(&AskPeers { own, revision: None }).err()));
 
+    all.twinsite("token --root w --withdraw").succeeds();
+    all.joining("x", 5, gateway).fails_saying("has been withdrawn");
+    all.twinsite(&format!("join --root a1 {}", all.token)).fails_saying("has been withdrawn");
+    all.token = all.twinsite("token --root w").succeeds();
+    all.joining("later", 6, gateway).succeeds();
     all.token.truncate(all.token.len() - 20);
     all.joining("x", 5, gateway).fails_saying("not a whole token");
     all.token = all.twinsite("token --root w --valid-for 0s").succeeds();

@@ -40,7 +40,8 @@ fn a_deleted_volume_comes_back_with_its_data_although_its_name_was_reused() {
     lab.admin("volume delete v").succeeds();
     lab.admin("volume undelete v").fails_saying("2 deleted volumes were called v");
     let handles = column(&lab, "volume list --deleted", "handle");
-    lab.admin(&format!("volume grow {} --size 2MiB", handles[0])).fails_saying("is a deleted volume");
+    lab.admin(&format!("volume grow {} --size 2MiB", handles[0]))
+        .fails_saying("is a deleted volume");
     assert!(lab.try_connect("a", &handles[0]).is_err());
     lab.admin(&format!("volume purge {}", handles[0])).succeeds();
 
@@ -91,11 +92,14 @@ fn a_lock_outlasts_every_command_a_new_disk_and_an_old_catalog() {
     lab.admin("snapshot lock s --group g --until 11y").fails_saying("next ten years");
     lab.admin("snapshot lock s --group g --until 2d").succeeds();
     for node in ["b-node-0", "a-node-0"] {
-        ["kill", "wipe", "start"].iter().for_each(|verb| drop(lab.control(&format!("{verb} {node}")).succeeds()));
+        ["kill", "wipe", "start"]
+            .iter()
+            .for_each(|verb| drop(lab.control(&format!("{verb} {node}")).succeeds()));
         lab.wait_in_sync();
     }
     restore_catalog(&lab, "unlocked");
-    let is_refused = |command: &str| lab.admin(command).fails_saying("snapshot s of group g is locked until");
+    let is_refused =
+        |command: &str| lab.admin(command).fails_saying("snapshot s of group g is locked until");
     is_refused("snapshot delete s --group g");
     is_refused("snapshot delete s --all");
     is_refused("snapshot lock s --group g --until 1d");
@@ -115,7 +119,9 @@ fn a_lock_ends_at_its_date_and_holds_no_volume_that_was_deleted_before() {
     let lab = Lab::with_volume("1MiB");
     lab.admin("volume create gone --group g --size 1MiB").succeeds();
     lab.admin("volume delete gone").succeeds();
-    assert!(lab.report("snapshot create long --group g --lock-until 1h")["locked_until"].is_string());
+    assert!(
+        lab.report("snapshot create long --group g --lock-until 1h")["locked_until"].is_string()
+    );
     lab.admin("volume purge gone").succeeds();
     lab.admin("snapshot create brief --all --lock-until 3s").succeeds();
     eventually("the lock has ended", || column(&lab, "snapshot list", "locked_until")[1] == "-");
@@ -172,7 +178,9 @@ fn a_deleted_volume_gives_way_first_and_a_locked_snapshot_never() {
     host.write(0, &noise(2, 32 * MIB)).unwrap();
     lab.admin("snapshot create plain --group g").succeeds();
     eventually("the deleted volume has given way", || {
-        lab.admin("events").succeeds().contains("deleted volume junk purged, because b-node-0 needed")
+        lab.admin("events")
+            .succeeds()
+            .contains("deleted volume junk purged, because b-node-0 needed")
     });
     eventually("its space is free", || lab.stored_bytes("b-node-0") < 70 * MIB);
     assert_eq!(column(&lab, "snapshot list", "name"), ["locked", "plain"]);

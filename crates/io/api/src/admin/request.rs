@@ -135,6 +135,12 @@ pub struct ReleaseVolume {
     pub seat: Option<String>,
 }
 
+/// A request to give a volume another name. It ends the volume's grants.
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct RenameVolume {
+    pub name: Name,
+}
+
 /// The query string of a volume's deletion.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, JsonSchema)]
 pub struct DeleteVolume {

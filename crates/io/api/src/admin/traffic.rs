@@ -6,12 +6,6 @@ use twinsite_protocol::types::limit::IoLimit;
 
 use crate::Name;
 
-/// The volumes that have had requests lately, busiest first.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
-pub struct TopVolumes {
-    pub volumes: Vec<VolumeTraffic>,
-}
-
 /// One volume's traffic from both sites, as a moving average over about five seconds.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct VolumeTraffic {
@@ -21,12 +15,22 @@ pub struct VolumeTraffic {
     pub reads_per_s: f64,
     pub written_bytes_per_s: u64,
     pub read_bytes_per_s: u64,
+    /// Over a recent five seconds, at the gateway where its p99 was highest. Null if it had none then.
+    pub write_latency: Option<Latency>,
+    pub read_latency: Option<Latency>,
     pub used_bytes: Option<u64>,
     /// Its own limit, at each gateway.
     pub limit: IoLimit,
     pub group_limit: IoLimit,
     /// The gateways at which a client has it open.
     pub open_at: Vec<String>,
+}
+
+/// How long requests took from their arrival at a gateway to their success.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+pub struct Latency {
+    pub p50_seconds: f64,
+    pub p99_seconds: f64,
 }
 
 /// The operator's settings for moving copies off hot nodes.

@@ -10,7 +10,7 @@ use twinsite_protocol::types::layout::Placement;
 use twinsite_protocol::types::limit::VolumeLimits;
 use twinsite_protocol::types::snapshot::SnapshotId;
 
-use super::wire::GatewayOrder;
+use super::wire::{GatewayOrder, OtherNames};
 use crate::Name;
 
 /// The volumes that a gateway can serve. The gateway saves it, so that it can start while the
@@ -66,9 +66,24 @@ impl Directory {
             names.entry(listing.address.volume).or_default().push(name.clone());
         }
         let mut changed = false;
+        // This comes first, since two volumes may have swapped their names.
+        for order in &orders {
+            if let GatewayOrder::Revive(name, listing, OtherNames::Dropped) = order {
+                for other in names.get(&listing.address.volume).into_iter().flatten() {
+                    let is_former = |it: &Listing| {
+                        it.address == listing.address && it.revision <= listing.revision
+                    };
+                    if other != name && self.volumes.get(other).is_some_and(is_former) {
+                        changed |= self.volumes.remove(other).is_some();
+                    }
+                }
+            }
+        }
         for order in orders {
             let (ordered_name, group, volume) = match &order {
-                GatewayOrder::Publish(name, listing) | GatewayOrder::Refresh(name, listing) | GatewayOrder::Revive(name, listing) => {
+                GatewayOrder::Publish(name, listing)
+                | GatewayOrder::Refresh(name, listing)
+                | GatewayOrder::Revive(name, listing, _) => {
                     (name, listing.address.group, listing.address.volume)
                 }
                 GatewayOrder::Withdraw(name, group, volume) => (name, *group, *volume),
@@ -92,7 +107,7 @@ impl Directory {
                     let mut order = order.clone();
                     if let GatewayOrder::Publish(renamed, _)
                     | GatewayOrder::Withdraw(renamed, ..)
-                    | GatewayOrder::Revive(renamed, _)
+                    | GatewayOrder::Revive(renamed, ..)
                     | GatewayOrder::Refresh(renamed, _) = &mut order
                     {
                         renamed.clone_from(name);
@@ -129,7 +144,7 @@ impl Directory {
                 self.volumes.insert(name, listing);
                 true
             }
-            GatewayOrder::Revive(name, listing) => {
+            GatewayOrder::Revive(name, listing, _) => {
                 self.volumes.get(&name).is_none_or(|known| known.address == listing.address) && {
                     self.deleted.remove(&(listing.address.group, listing.address.volume));
                     self.apply(GatewayOrder::Publish(name, listing))
@@ -173,6 +188,39 @@ mod tests {
     use twinsite_protocol::types::ids::ShardIndex;
 
     use super::*;
+
+    #[test]
+    fn names_are_swapped_at_once_and_an_old_catalog_takes_none_back() {
+        let listing = |id, revision| Listing {
+            address: VolumeAddress {
+                group: GroupId(1),
+                shard: ShardIndex(0),
+                volume: VolumeId(id),
+            },
+            placements: Vec::new(),
+            revision,
+            hosts: BTreeMap::new(),
+            revoked: Revocations::default(),
+            limits: VolumeLimits::default(),
+        };
+        let mut directory = Directory::default();
+        let mut names_after = |revision, orders: &[(&str, u64)]| {
+            let order = |&(name, id): &(&str, u64)| {
+                GatewayOrder::Revive(
+                    name.parse().unwrap(),
+                    listing(id, revision),
+                    OtherNames::Dropped,
+                )
+            };
+            directory.apply_all(orders.iter().map(order).collect());
+            Vec::from_iter(
+                directory.volumes.iter().map(|(name, it)| format!("{name}{}", it.address.volume.0)),
+            )
+        };
+        assert_eq!(names_after(1, &[("v", 1), ("w", 2)]), ["v1", "w2"]);
+        assert_eq!(names_after(2, &[("w", 1), ("v", 2)]), ["v2", "w1"]);
+        assert_eq!(names_after(1, &[("v", 1), ("w", 2)]), ["v2", "w1"]);
+    }
 
     #[test]
     fn a_refresh_drops_a_detached_host_whose_epoch_is_ahead_of_the_clock() {

@@ -107,8 +107,15 @@ pub fn validate_copy(status: &ReplicaStatus) -> Validity {
 /// Each fence of a status is validated by itself. A hostile member can put an invalid one into the
 /// log for good, which must not hide the honest copies of its group.
 pub fn validate_fence(status: &FenceStatus) -> Validity {
-    let FencePolicy { revoked, access, has_detached_host: _, release, barred: _, barred_as_of: _, presence } =
-        &status.policy;
+    let FencePolicy {
+        revoked,
+        access,
+        has_detached_host: _,
+        release,
+        barred: _,
+        barred_as_of: _,
+        presence,
+    } = &status.policy;
     validate::counters([revoked.bound().0, access.epoch.0, release.serial, presence.serial])?;
     status.validate()
 }

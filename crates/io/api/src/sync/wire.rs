@@ -155,6 +155,21 @@ pub struct GatewayStatus {
     /// Whether it listens on a Unix socket, where each process gets a grant.
     pub has_socket: bool,
     pub serves_unattached: bool,
+    /// For the volumes that have had requests in the last few seconds. It is sent only when it is new.
+    pub latencies: Option<BTreeMap<VolumeId, VolumeLatency>>,
+}
+
+/// How long a volume's successful requests have taken at one gateway.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeLatency {
+    pub reads: Option<Quantiles>,
+    pub writes: Option<Quantiles>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quantiles {
+    pub p50_micros: u32,
+    pub p99_micros: u32,
 }
 
 /// The body of a witness's report.
@@ -208,9 +223,17 @@ pub enum GatewayOrder {
     Refresh(Name, Listing),
     /// All of a group's snapshots that can be read.
     Snapshots(GroupId, SnapshotNames),
-    /// Stands in for `Publish` once a volume has been undeleted. It undoes a `Withdraw`, but takes no
-    /// name from another volume.
-    Revive(Name, Listing),
+    /// Stands in for `Publish` once a volume has been undeleted or renamed. It undoes a `Withdraw`, but
+    /// takes no name from another volume.
+    Revive(Name, Listing, OtherNames),
+}
+
+/// What becomes of the other names under which a gateway has a volume.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OtherNames {
+    /// The catalog has lost the right one.
+    Kept,
+    Dropped,
 }
 
 /// An instruction from the manager to a witness.

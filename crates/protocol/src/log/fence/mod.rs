@@ -91,7 +91,11 @@ impl Fences {
     /// There is none for a volume that has nothing to report.
     pub(crate) fn status(&self) -> Option<FenceStatus> {
         let refused = self.refused.map(|(_, refusal)| refusal);
-        let last_fence = self.detached.values().copied().fold(self.seats.highest_floor().max(self.ended), Ord::max);
+        let last_fence = self
+            .detached
+            .values()
+            .copied()
+            .fold(self.seats.highest_floor().max(self.ended), Ord::max);
         let (policy, seats) = (self.policy.clone(), self.seats.status());
         Some(FenceStatus { policy, seats, refused, last_fence })
             .filter(|status| *status != FenceStatus::default())

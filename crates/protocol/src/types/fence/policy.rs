@@ -227,13 +227,13 @@ pub struct Release {
 pub struct Presence {
     /// Zero if it has never been deleted.
     pub serial: u64,
-    /// The name under which it has been undeleted. An older catalog may have it under another.
-    pub undeleted_as: Option<NameHash>,
+    /// The name that it got when it was last undeleted or renamed. An older catalog may have it under another.
+    pub named: Option<NameHash>,
 }
 
 impl Presence {
     pub fn is_deleted(self) -> bool {
-        self.serial > 0 && self.undeleted_as.is_none()
+        self.serial > 0 && self.named.is_none()
     }
 }
 

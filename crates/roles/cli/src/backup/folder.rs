@@ -13,7 +13,8 @@ use twinsite_extents::sync_folder;
 use twinsite_protocol::types::fence::Access;
 use twox_hash::XxHash3_64;
 
-use super::qcow2::{self, Extent};
+use super::chain;
+use super::qcow2::Extent;
 
 const INDEX: &str = "backup.json";
 const FORMAT: u64 = 1;
@@ -46,6 +47,9 @@ pub(super) struct Image {
     /// Whether it has only what has changed since the point before.
     pub is_increment: bool,
     pub is_finished: bool,
+    /// Whether earlier points have been merged into it. Its file may not have been renamed yet.
+    #[serde(default)]
+    pub is_merged: bool,
     #[serde(flatten)]
     pub extent: Extent,
 }
@@ -56,6 +60,10 @@ fn checksum(backup: &Value) -> String {
 
 pub(super) fn image_name(point: usize, volume: &Name) -> String {
     format!("{point}/{volume}.qcow2")
+}
+
+pub(super) fn merged_name(point: usize, volume: &Name) -> String {
+    format!("{point}/{volume}.merged")
 }
 
 impl Folder {
@@ -112,12 +120,24 @@ impl Folder {
         save().with_context(|| format!("cannot save {}", self.path.join(INDEX).display()))
     }
 
+    pub(super) fn newest_number(&self) -> usize {
+        self.points.last().map_or(0, |point| point.number)
+    }
+
+    pub(super) fn file(&self, point: &Point, volume: &Name) -> PathBuf {
+        let merged = self.path.join(merged_name(point.number, volume));
+        match point.volumes[volume].is_merged && merged.exists() {
+            true => merged,
+            false => self.path.join(image_name(point.number, volume)),
+        }
+    }
+
     /// The files that make up a volume at a point, the oldest first. There are none if that lacks it.
     pub(super) fn chain(&self, point: usize, volume: &Name) -> Vec<(PathBuf, Extent)> {
         let mut chain = Vec::new();
-        for point in self.points[..point].iter().rev() {
+        for point in self.points.iter().rev().skip_while(|it| it.number > point) {
             let Some(image) = point.volumes.get(volume) else { break };
-            chain.insert(0, (self.path.join(image_name(point.number, volume)), image.extent));
+            chain.insert(0, (self.file(point, volume), image.extent));
             if !image.is_increment {
                 break;
             }
@@ -127,6 +147,5 @@ impl Folder {
 }
 
 pub(super) fn verify(path: &Path, extent: Extent) -> Result<()> {
-    qcow2::read(path, extent, |_, _| Ok(()))
-        .with_context(|| format!("{} is damaged", path.display()))
+    chain::read(&[(path.into(), extent)], |_, _| Ok(()))
 }

@@ -1,10 +1,13 @@
 //! `twinsite backup`. It gets snapshots from the manager and their data from a gateway, as any host could.
 
+mod chain;
 mod folder;
+mod prune;
 mod qcow2;
 mod restore;
 mod update;
 
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
@@ -12,7 +15,7 @@ use serde_json::json;
 use twinsite_api::Name;
 use twinsite_nbd_client::Gateway;
 
-use self::folder::{Folder, Point, image_name};
+use self::folder::{Folder, Point};
 use self::update::Updated;
 use crate::output::{Format, count, moment, table};
 use crate::progress::{self, BAR};
@@ -42,11 +45,22 @@ enum Command {
         #[command(flatten)]
         route: Route,
     },
+    /// Drop all but the newest points. It needs no manager.
+    ///
+    /// It writes each volume anew, and needs room for the largest.
+    Prune {
+        folder: PathBuf,
+        /// How many points stay.
+        #[arg(long)]
+        keep: NonZeroUsize,
+    },
     /// List a backup's points, oldest first. It needs no manager.
     List { folder: PathBuf },
     /// Read a whole backup, and name any file that is damaged. It needs no manager.
     Verify { folder: PathBuf },
     /// Make new volumes from a point of a backup, in any deployment. It overwrites nothing.
+    ///
+    /// If the last run was interrupted, this goes on with it.
     Restore {
         folder: PathBuf,
         #[command(flatten)]
@@ -90,6 +104,11 @@ pub(crate) fn run(target: &Target, Args { command, format }: Args) -> Result<()>
                 },
             )
         }
+        Command::Prune { folder, keep } => {
+            let dropped = prune::run(&folder, keep, bar())?;
+            let said = format!("Dropped {}.", count(dropped.len() as u64, "point"));
+            format.print(&json!({"dropped": dropped}), |_| said)
+        }
         Command::List { folder } => list(&Folder::open(&folder)?, format),
         Command::Verify { folder } => verify(&Folder::open(&folder)?, format),
         Command::Restore { folder, choice, route } => {
@@ -97,10 +116,10 @@ pub(crate) fn run(target: &Target, Args { command, format }: Args) -> Result<()>
             let restored = restore::run(&client, &route.gateway(), &folder, &choice, bar())?;
             let said = format!(
                 "Restored {} into group {}.",
-                count(restored.len() as u64, "volume"),
+                count(restored.restored.len() as u64, "volume"),
                 choice.group
             );
-            format.print(&json!({"restored": restored}), |_| said)
+            format.print(&restored, |_| said)
         }
     }
 }
@@ -128,11 +147,11 @@ fn list(folder: &Folder, format: Format) -> Result<()> {
 
 fn verify(folder: &Folder, format: Format) -> Result<()> {
     let files = Vec::from_iter(folder.points.iter().flat_map(|point| {
-        point.volumes.iter().map(|(volume, image)| (image_name(point.number, volume), image.extent))
+        point.volumes.iter().map(|(volume, image)| (folder.file(point, volume), image.extent))
     }));
     let bar = progress::bar(format, BAR, files.iter().map(|(_, extent)| extent.file_bytes).sum());
-    let flaws = Vec::from_iter(files.iter().filter_map(move |(name, extent)| {
-        let flaw = folder::verify(&folder.path.join(name), *extent).err();
+    let flaws = Vec::from_iter(files.iter().filter_map(move |(path, extent)| {
+        let flaw = folder::verify(path, *extent).err();
         bar.inc(extent.file_bytes);
         flaw.map(|error| format!("{error:#}"))
     }));

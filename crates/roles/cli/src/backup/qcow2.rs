@@ -184,28 +184,55 @@ impl Writer {
     }
 }
 
-/// Gives `take` all that was added. Only the result says whether that was right.
-pub(super) fn read(
-    path: &Path,
+/// Reads back all that was added, in order. Only its end says whether that was right.
+pub(super) struct Reader {
+    file: File,
     extent: Extent,
-    mut take: impl FnMut(u64, Option<&[u8]>) -> Result<()>,
-) -> Result<()> {
-    let (file, cluster) = (File::open(path)?, extent.cluster());
-    ensure!(file.metadata()?.len() == extent.file_bytes, "its length is wrong");
-    let (mut buffer, mut checksum) = (vec![0; cluster as usize], 0_u64);
-    let used = |table: Vec<u64>| (0..).zip(table).filter(|(_, entry)| *entry != 0);
-    for (table, at) in used(read_table(&file, cluster, extent.tables())?) {
-        for (index, entry) in used(read_table(&file, at, cluster / 8)?) {
-            if entry != ZEROS {
-                file.read_exact_at(&mut buffer, entry & !COPIED)?;
-            }
-            let (offset, data) =
-                (table * extent.span() + index * cluster, (entry != ZEROS).then_some(&buffer[..]));
-            ensure!(offset < extent.size_bytes, "it has a block beyond the volume's end");
-            checksum = checksum.wrapping_add(hash(offset, data));
-            take(offset, data)?;
-        }
+    /// The L2 tables that remain, and the clusters that remain of the last: offsets in the volume, with
+    /// their entries. The next comes last.
+    tables: Vec<(u64, u64)>,
+    clusters: Vec<(u64, u64)>,
+    checksum: u64,
+}
+
+impl Reader {
+    pub(super) fn open(path: &Path, extent: Extent) -> Result<Reader> {
+        let file = File::open(path)?;
+        ensure!(file.metadata()?.len() == extent.file_bytes, "its length is wrong");
+        let tables = used(read_table(&file, extent.cluster(), extent.tables())?, 0, extent.span());
+        Ok(Reader { file, extent, tables, clusters: Vec::new(), checksum: 0 })
     }
-    ensure!(checksum == extent.checksum, "its checksum is wrong");
-    Ok(())
+
+    /// The offset of the next cluster, if there is one.
+    pub(super) fn peek(&mut self) -> Result<Option<u64>> {
+        let cluster = self.extent.cluster();
+        while self.clusters.is_empty() {
+            let Some((start, at)) = self.tables.pop() else {
+                ensure!(self.checksum == self.extent.checksum, "its checksum is wrong");
+                return Ok(None);
+            };
+            self.clusters = used(read_table(&self.file, at, cluster / 8)?, start, cluster);
+        }
+        let offset = self.clusters.last().map(|(offset, _)| *offset);
+        ensure!(offset < Some(self.extent.size_bytes), "it has a block beyond the volume's end");
+        Ok(offset)
+    }
+
+    /// Puts the cluster that [`Reader::peek`] has found at the start of `buffer`.
+    pub(super) fn read(&mut self, buffer: &mut [u8]) -> Result<()> {
+        let (offset, entry) = self.clusters.pop().expect("one has been found");
+        let buffer = &mut buffer[..self.extent.cluster() as usize];
+        match entry {
+            ZEROS => buffer.fill(0),
+            _ => self.file.read_exact_at(buffer, entry & !COPIED)?,
+        }
+        self.checksum =
+            self.checksum.wrapping_add(hash(offset, (entry != ZEROS).then_some(buffer)));
+        Ok(())
+    }
+}
+
+fn used(table: Vec<u64>, start: u64, step: u64) -> Vec<(u64, u64)> {
+    let entries = table.into_iter().enumerate().rev().filter(|(_, entry)| *entry != 0);
+    entries.map(|(index, entry)| (start + index as u64 * step, entry)).collect()
 }

@@ -91,7 +91,7 @@ fn is_newer(gateway: &Gateway, volume: &Name, snapshot: &Name) -> bool {
     opened.is_err_and(|error| error.root_cause().to_string().contains(NOT_IN_SNAPSHOT))
 }
 
-fn lock(path: &Path, group: &Name) -> Result<(Folder, File)> {
+pub(super) fn lock(path: &Path, group: &Name) -> Result<(Folder, File)> {
     let name = path.display();
     let lock = create_private_folder(path).and_then(|()| File::open(path));
     let lock = lock.with_context(|| format!("cannot use {name} as a folder"))?;
@@ -117,10 +117,13 @@ fn begin(
 ) -> Result<()> {
     let image = |volume: &VolumeView| {
         let (access, extent) = (volume.access, Extent::empty(volume.size_bytes));
-        (volume.name.clone(), Image { access, is_increment: false, is_finished: false, extent })
+        (
+            volume.name.clone(),
+            Image { access, is_increment: false, is_finished: false, is_merged: false, extent },
+        )
     };
     let point = Point {
-        number: folder.points.len() + 1,
+        number: folder.newest_number() + 1,
         created: humantime::format_rfc3339_millis(SystemTime::now()).to_string(),
         snapshot: format!("backup-{:016x}", rand::random::<u64>()).parse()?,
         volumes: volumes.iter().map(image).collect(),
@@ -133,7 +136,10 @@ fn begin(
         fs::remove_dir_all(&images)?;
     }
     create_private_folder(&images).and_then(|()| sync_folder(&folder.path))?;
-    client.create_snapshot(&folder.group, &CreateSnapshot { name: snapshot.clone(), locked_until: None })?;
+    client.create_snapshot(
+        &folder.group,
+        &CreateSnapshot { name: snapshot.clone(), locked_until: None },
+    )?;
     let point = folder.unfinished.as_mut().expect("it has just been begun");
     // A volume may have been created since they were listed.
     for volume in client.volumes(Some(&folder.group))? {

@@ -15,6 +15,7 @@ use twinsite_protocol::types::snapshot::SnapshotId;
 use twinsite_settings::GatewaySettings;
 
 use super::cache;
+use super::latencies::Latencies;
 use super::saver::Saver;
 
 /// For this long after start-up, a lookup waits for the manager's update before it uses the cached
@@ -42,6 +43,7 @@ pub(super) struct Volumes {
     reports: watch::Sender<u64>,
     /// The volume of each connection, which the thread reports to the manager.
     open: Arc<Mutex<HashMap<ConnectionId, VolumeId>>>,
+    latencies: Arc<Mutex<Latencies>>,
 }
 
 impl Volumes {
@@ -68,7 +70,8 @@ impl Volumes {
         let status = move || {
             reported.reports.send_modify(|count| *count += 1);
             let open = reported.open().values().copied().collect();
-            Some(GatewayStatus { open, has_socket, serves_unattached })
+            let latencies = reported.latencies().collect(std::time::Instant::now());
+            Some(GatewayStatus { open, latencies, has_socket, serves_unattached })
         };
         Ok((volumes, sync::gateway(manager, settings.id, cached, publish, status)))
     }
@@ -80,11 +83,16 @@ impl Volumes {
             refresh_wait_until: Instant::now() + CACHE_REFRESH_WAIT,
             reports: watch::Sender::new(0),
             open: Arc::default(),
+            latencies: Arc::default(),
         }
     }
 
     pub(super) fn open(&self) -> MutexGuard<'_, HashMap<ConnectionId, VolumeId>> {
         self.open.lock().expect("no thread panics with the lock")
+    }
+
+    pub(super) fn latencies(&self) -> MutexGuard<'_, Latencies> {
+        self.latencies.lock().expect("no thread panics with the lock")
     }
 
     pub(super) fn current(&self) -> watch::Ref<'_, Directory> {

@@ -18,6 +18,7 @@ mod backend;
 mod cache;
 mod directory;
 mod lane;
+mod latencies;
 mod listen;
 mod points;
 mod reception;

@@ -132,13 +132,21 @@ impl Monitor {
     }
 
     /// Records a finished request. `bytes` is `None` if it failed.
-    pub(crate) fn answered(&mut self, writes: bool, arrived: Instant, bytes: Option<u64>) {
+    /// Returns how long the request has taken.
+    pub(crate) fn answered(
+        &mut self,
+        writes: bool,
+        arrived: Instant,
+        bytes: Option<u64>,
+    ) -> Duration {
+        let took = self.now.since(arrived);
         let requests = if writes { &mut self.vitals.writes } else { &mut self.vitals.reads };
-        requests.latency.record(self.now.since(arrived));
+        requests.latency.record(took);
         match bytes {
             Some(bytes) => requests.bytes += bytes,
-            None => requests.failed.record(self.now.since(arrived)),
+            None => requests.failed.record(took),
         }
+        took
     }
 
     fn survey(&mut self, machine: &impl Machine, network: &mut Network<Message>) -> Sample {

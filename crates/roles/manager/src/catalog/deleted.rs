@@ -50,9 +50,9 @@ impl Volume {
     }
 
     /// The serial follows the clock, so that it also exceeds one that the catalog has forgotten.
-    fn next_presence(&self, undeleted_as: Option<NameHash>) -> Presence {
+    fn next_presence(&self, named: Option<NameHash>) -> Presence {
         let serial = self.fence.presence.serial.saturating_add(1).max(clock::wall_time().0);
-        Presence { serial, undeleted_as }
+        Presence { serial, named }
     }
 
     pub(crate) fn order_deletion(&mut self) {
@@ -73,10 +73,19 @@ impl Volume {
         self.hosts.clear();
     }
 
-    pub(crate) fn undelete(&mut self, name: Name) {
+    /// Whether it got this name when it was last undeleted or renamed, so that any other is out of date.
+    pub(crate) fn has_logged_name(&self) -> bool {
+        self.fence.presence.named == Some(NameHash::of(self.name.as_str()))
+    }
+
+    pub(crate) fn rename(&mut self, name: Name) {
         self.fence.presence = self.next_presence(Some(NameHash::of(name.as_str())));
+        (self.name, self.deleted, self.fence_pending) = (name, None, true);
+    }
+
+    pub(crate) fn undelete(&mut self, name: Name) {
+        self.rename(name);
         // A gateway that has missed the deletion still has the old attachments.
         self.fence.revoked.merge(&Revocations::below(self.next_epoch(), std::iter::empty()));
-        (self.name, self.deleted, self.fence_pending) = (name, None, true);
     }
 }

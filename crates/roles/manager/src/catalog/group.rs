@@ -388,7 +388,10 @@ impl Volume {
 
     /// Whether a change to the volume has been ordered and is not known to be committed.
     pub(crate) fn is_pending(&self) -> bool {
-        self.is_being_deleted() || self.committed != Some(self.spec.size) || self.fence_pending || self.ordered_deletion.is_some()
+        self.is_being_deleted()
+            || self.committed != Some(self.spec.size)
+            || self.fence_pending
+            || self.ordered_deletion.is_some()
     }
 
     /// Returns an epoch higher than any in this record. It is at least the wall-clock time in

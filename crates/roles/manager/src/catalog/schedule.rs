@@ -20,7 +20,8 @@ pub(crate) fn check_rule(rule: ScheduleRule) -> Result<(), &'static str> {
         Err("a schedule's offset must be less than its period")
     } else if rule.keep == 0 {
         Err("a schedule must keep at least one snapshot")
-    } else if rule.lock_seconds > LOCK_MAX.as_secs().min(rule.every_seconds * u64::from(rule.keep)) {
+    } else if rule.lock_seconds > LOCK_MAX.as_secs().min(rule.every_seconds * u64::from(rule.keep))
+    {
         Err("a schedule cannot lock its snapshots for longer than it keeps them, or than ten years")
     } else {
         Ok(())

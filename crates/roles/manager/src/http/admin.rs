@@ -18,8 +18,8 @@ use crate::error::Error;
 use crate::manager::{Manager, joined};
 use crate::ops::backup::{self, Backup};
 use crate::ops::{
-    adoption, bulk, deletion, schedules, diverged, groups, host_sets, hosts, import, inspect, limits, maintenance,
-    nodes, recovery, resync, snapshots, traffic, upgrade, verify, volumes,
+    adoption, bulk, deletion, diverged, groups, host_sets, hosts, import, inspect, limits,
+    maintenance, nodes, recovery, resync, schedules, snapshots, traffic, upgrade, verify, volumes,
 };
 
 // Handlers receive the extractors' rejections, so that those get the same JSON body as other
@@ -98,6 +98,7 @@ pub(super) fn routes_that_need_reports() -> ApiRouter<Manager> {
         get_with "/volumes/{volume}" volume: "Show a volume",
         delete_with "/volumes/{volume}" delete_volume: "Delete a volume, whose data is kept for a day unless it is purged",
         post_with "/volumes/{volume}/grow" grow_volume: "Make a volume larger",
+        post_with "/volumes/{volume}/rename" rename_volume: "Give a volume that is not open another name",
         post_with "/volumes/{volume}/set" set_volume: "Change who may write a volume",
         post_with "/volumes/{volume}/release" release: "Take a volume, or one of its seats, from its holder",
         post_with "/volumes/{volume}/hosts/{host}" attach: "Let a host use a volume",
@@ -339,8 +340,9 @@ async fn set_load_balancing(
     run_detached(traffic::set_load_balancing(manager, body?.0)).await
 }
 
-async fn top_volumes(State(manager): State<Manager>) -> Json<TopVolumes> {
-    Json(traffic::top_volumes(&manager.state()))
+async fn top_volumes(State(manager): State<Manager>, filter: Filter) -> Answer<Vec<VolumeTraffic>> {
+    let GroupFilter { group, limit } = filter?.0;
+    Ok(first(limit, traffic::top_volumes(&manager.state(), group.as_ref())?))
 }
 
 async fn switch_over(Acting(manager): Acting, body: Body<Bulk<Switchover>>) -> Answer<Outcomes> {
@@ -467,29 +469,54 @@ async fn delete_volume(
     run_detached(deletion::delete(manager, name?.0, options?.0)).await
 }
 
-async fn deleted_volumes(State(manager): State<Manager>, filter: Filter) -> Answer<Vec<DeletedVolume>> {
+async fn deleted_volumes(
+    State(manager): State<Manager>,
+    filter: Filter,
+) -> Answer<Vec<DeletedVolume>> {
     let GroupFilter { group, limit } = filter?.0;
     Ok(first(limit, deletion::list(&manager.state(), group.as_ref())?))
 }
 
-async fn undelete_volume(Acting(manager): Acting, name: NamePath, body: Body<UndeleteVolume>) -> Answer<VolumeView> {
+async fn undelete_volume(
+    Acting(manager): Acting,
+    name: NamePath,
+    body: Body<UndeleteVolume>,
+) -> Answer<VolumeView> {
     run_detached(deletion::undelete(manager, name?.0, body?.0)).await
+}
+
+async fn rename_volume(
+    Acting(manager): Acting,
+    name: NamePath,
+    body: Body<RenameVolume>,
+) -> Answer<VolumeView> {
+    run_detached(deletion::rename(manager, name?.0, body?.0.name)).await
 }
 
 async fn purge_volume(Acting(manager): Acting, name: NamePath) -> Answer<()> {
     run_detached(deletion::purge(manager, name?.0)).await
 }
 
-async fn lock_snapshot(Acting(manager): Acting, names: TwoNamePath, body: Body<LockSnapshot>) -> Answer<SnapshotView> {
+async fn lock_snapshot(
+    Acting(manager): Acting,
+    names: TwoNamePath,
+    body: Body<LockSnapshot>,
+) -> Answer<SnapshotView> {
     let Path((group, name)) = names?;
     run_detached(snapshots::lock(manager, group, name, body?.0.until)).await
 }
 
-async fn change_snapshots(Acting(manager): Acting, body: Body<Bulk<ChangeSnapshots>>) -> Answer<Outcomes> {
+async fn change_snapshots(
+    Acting(manager): Acting,
+    body: Body<Bulk<ChangeSnapshots>>,
+) -> Answer<Outcomes> {
     run_detached(bulk::snapshots(manager, body?.0)).await
 }
 
-async fn list_schedules(State(manager): State<Manager>, filter: Filter) -> Answer<Vec<ScheduleView>> {
+async fn list_schedules(
+    State(manager): State<Manager>,
+    filter: Filter,
+) -> Answer<Vec<ScheduleView>> {
     let GroupFilter { group, limit } = filter?.0;
     Ok(first(limit, schedules::list(&manager.state(), group.as_ref())?))
 }

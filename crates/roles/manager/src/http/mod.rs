@@ -116,6 +116,7 @@ fn status_of(error: &Error) -> StatusCode {
         | BeingDeleted(_)
         | SeveralDeleted { .. }
         | NameReused(_)
+        | OpenAtRename { .. }
         | SnapshotLocked { .. }
         | GroupNotEmpty { .. }
         | GatewayInUse(_)

@@ -117,11 +117,17 @@ impl StatusCapture {
         let schedules = Vec::from_iter(groups().flat_map(schedules::views));
         let deleted = Vec::from_iter(groups().flat_map(|group| deleted::views(&state, group)));
         let mut totals = Totals {
-            locked_snapshots: groups().flat_map(|it| &it.snapshots).filter_map(|it| it.lock()).count(),
+            locked_snapshots: groups()
+                .flat_map(|it| &it.snapshots)
+                .filter_map(|it| it.lock())
+                .count(),
             schedules: schedules.len(),
             late_schedules: schedules.iter().filter(|it| it.late).count(),
             deleted_volumes: deleted.len(),
-            deleted_bytes: deleted.iter().filter_map(|it| it.used_bytes).fold(0, u64::saturating_add),
+            deleted_bytes: deleted
+                .iter()
+                .filter_map(|it| it.used_bytes)
+                .fold(0, u64::saturating_add),
             snapshots: state.wanted.groups().map(|group| group.kept_snapshots().count()).sum(),
             snapshot_bytes: state.usage.of_all_snapshots(),
             ..Totals::default()

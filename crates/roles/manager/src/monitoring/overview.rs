@@ -5,7 +5,8 @@
 
 use serde::{Deserialize, Serialize};
 use twinsite_api::admin::{
-    Capacity, DeletedVolume, ScheduleView, GroupState, GroupView, MaintenanceView, ResyncControl, SnapshotView,
+    Capacity, DeletedVolume, GroupState, GroupView, MaintenanceView, ResyncControl, ScheduleView,
+    SnapshotView,
 };
 use twinsite_protocol::types::time::WallTime;
 

@@ -38,11 +38,16 @@ fn groups(page: &mut Page, totals: &Totals) {
     page.gauge("snapshots", "How many there are.").set(&[], totals.snapshots as f64);
     page.gauge("snapshot_bytes", "An estimate of what only snapshots hold, in all copies.")
         .set(&[], totals.snapshot_bytes as f64);
-    page.gauge("locked_snapshots", "Those that nobody can delete now.").set(&[], totals.locked_snapshots as f64);
-    page.gauge("schedules", "How many the groups have between them.").set(&[], totals.schedules as f64);
-    page.gauge("late_schedules", "Those whose snapshot has been due for five minutes.").set(&[], totals.late_schedules as f64);
-    page.gauge("deleted_volumes", "Those that can still be undeleted.").set(&[], totals.deleted_volumes as f64);
-    page.gauge("deleted_volume_bytes", "An estimate of their data, in one copy of each.").set(&[], totals.deleted_bytes as f64);
+    page.gauge("locked_snapshots", "Those that nobody can delete now.")
+        .set(&[], totals.locked_snapshots as f64);
+    page.gauge("schedules", "How many the groups have between them.")
+        .set(&[], totals.schedules as f64);
+    page.gauge("late_schedules", "Those whose snapshot has been due for five minutes.")
+        .set(&[], totals.late_schedules as f64);
+    page.gauge("deleted_volumes", "Those that can still be undeleted.")
+        .set(&[], totals.deleted_volumes as f64);
+    page.gauge("deleted_volume_bytes", "An estimate of their data, in one copy of each.")
+        .set(&[], totals.deleted_bytes as f64);
     page.gauge(
         "scrubbed_bytes",
         "How much of the volumes the scrub's current passes have covered.",

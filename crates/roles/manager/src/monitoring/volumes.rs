@@ -3,11 +3,11 @@
 use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
-use twinsite_api::admin::{SetLimit, VolumeView};
+use twinsite_api::admin::{Latency, SetLimit, VolumeView};
 
 use super::overview::Page;
 use crate::catalog::{Group, Volume};
-use crate::ops::inspect;
+use crate::ops::{inspect, traffic};
 use crate::state::State;
 
 #[derive(Clone, Copy, Debug, Default, Deserialize)]
@@ -28,6 +28,7 @@ pub(super) struct Row {
     writes_per_s: f64,
     reads_per_s: f64,
     bytes_per_s: f64,
+    write_latency: Option<Latency>,
 }
 
 /// `is_found` says whether the name of a volume or of its group matches the search.
@@ -63,6 +64,7 @@ pub(super) fn page(
             limits: [volume.limit, group.limit].map(|it| SetLimit::from(it).describe()),
             writes_per_s: rates.writes,
             reads_per_s: rates.reads,
+            write_latency: traffic::latency(state, volume, |it| it.writes),
             bytes_per_s: rates.written_bytes + rates.read_bytes,
         }
     })

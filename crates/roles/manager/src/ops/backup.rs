@@ -271,8 +271,15 @@ fn can_rise(counter: u64) -> bool {
 }
 
 fn fence_counters(volume: &Volume) -> impl Iterator<Item = u64> {
-    let FencePolicy { revoked, access, has_detached_host: _, release, barred: _, barred_as_of: _, presence: _ } =
-        &volume.fence;
+    let FencePolicy {
+        revoked,
+        access,
+        has_detached_host: _,
+        release,
+        barred: _,
+        barred_as_of: _,
+        presence: _,
+    } = &volume.fence;
     let attachments = volume.hosts.values().map(|epoch| epoch.0);
     [revoked.bound().0, access.epoch.0, release.serial].into_iter().chain(attachments)
 }

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures_util::{StreamExt, stream};
 use twinsite_api::Name;
 use twinsite_api::admin::{
-    Bulk, ChangeSnapshots, SnapshotAct, Failure, GroupLoss, Outcomes, Promote, Promotions, ResumeSite, Serving, SetGroup,
-    SetVolume, Switchover,
+    Bulk, ChangeSnapshots, Failure, GroupLoss, Outcomes, Promote, Promotions, ResumeSite, Serving,
+    SetGroup, SetVolume, SnapshotAct, Switchover,
 };
 
 use super::{hosts, inspect, preference, recovery, resync, snapshots};
@@ -117,12 +117,17 @@ pub(crate) async fn set_volumes(
     Ok(outcomes(each(by_group.into_values().collect(), set).await, |names| names))
 }
 
-pub(crate) async fn snapshots(manager: Manager, bulk: Bulk<ChangeSnapshots>) -> Result<Outcomes, Error> {
+pub(crate) async fn snapshots(
+    manager: Manager,
+    bulk: Bulk<ChangeSnapshots>,
+) -> Result<Outcomes, Error> {
     let act = |group: Name| async {
         let (manager, of) = (manager.clone(), group.clone());
         let outcome = match bulk.request.act.clone() {
             SnapshotAct::Create(request) => snapshots::create(manager, of, request).await.map(drop),
-            SnapshotAct::Lock { name, until } => snapshots::lock(manager, of, name, until).await.map(drop),
+            SnapshotAct::Lock { name, until } => {
+                snapshots::lock(manager, of, name, until).await.map(drop)
+            }
             SnapshotAct::Delete { name } => snapshots::delete(manager, of, name).await,
         };
         (group, outcome)

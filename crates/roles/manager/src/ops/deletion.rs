@@ -1,4 +1,4 @@
-//! Deletes, undeletes and purges volumes. Each returns once hosts can see the change.
+//! Deletes, undeletes, renames and purges volumes. Each returns once hosts can see the change.
 
 use twinsite_api::Name;
 use twinsite_api::admin::{DeleteVolume, DeletedVolume, UndeleteVolume, VolumeView};
@@ -78,6 +78,29 @@ pub(crate) async fn undelete(
     await_unused(&manager, &name, &group).await?;
     change(&manager, &name, plan, format!("volume {former_name} undeleted as {name}")).await?;
     inspect::volume(&manager.state(), &name)
+}
+
+/// To the log and the gateways, this is an undeletion that follows no deletion.
+pub(crate) async fn rename(manager: Manager, old: Name, new: Name) -> Result<VolumeView, Error> {
+    let group = manager.state().wanted.volume(&old)?.0.name.clone();
+    await_gateway_statuses(&manager, &old).await;
+    await_unused(&manager, &new, &group).await?;
+    let (event, planned) = (format!("volume {old} renamed to {new}"), new.clone());
+    let plan = move |state: &State| {
+        revise(state, state.wanted.volume(&old)?, |group, volume| {
+            if let Some(gateway) = guests::in_use_at(state, group, volume).pop() {
+                return Err(Error::OpenAtRename { volume: old.clone(), gateway });
+            } else if volume.is_being_deleted() || volume.ordered_deletion.is_some() {
+                return Err(Error::BeingDeleted(old.clone()));
+            }
+            check_new(state, &planned, volume.spec.size)?;
+            names::require_unused(state, [&planned].into_iter())?;
+            volume.rename(planned.clone());
+            Ok(())
+        })
+    };
+    change(&manager, &new, plan, event).await?;
+    inspect::volume(&manager.state(), &new)
 }
 
 pub(crate) async fn purge(manager: Manager, which: Name) -> Result<(), Error> {

@@ -68,7 +68,8 @@ pub(super) async fn purge_now(manager: &Manager, group: GroupId) -> Result<Vec<N
         let Some(Ok(mut next)) = next else { return Ok((Vec::new(), done)) };
         let has_changed = done.purge(&mut next, &room::needed(state));
         // The task may have come first.
-        let purging = next.volumes.iter().filter(|it| it.deleted.is_some() && it.is_being_deleted());
+        let purging =
+            next.volumes.iter().filter(|it| it.deleted.is_some() && it.is_being_deleted());
         done.purged = purging.map(|it| it.name.clone()).collect();
         Ok((Vec::from_iter(has_changed.then(|| next.into())), done))
     };
@@ -81,12 +82,17 @@ fn plan(state: &State) -> (Vec<Edit>, Done) {
         needed.snapshots.clear();
     }
     let (mut edits, mut done, mut turns_left) = (Vec::new(), Done::default(), GROUPS_AT_ONCE);
-    let turn = |it: &Group| Some(schedules::due(state, it).filter(|_| it.ordered_snapshot().is_none())?.0);
+    let turn =
+        |it: &Group| Some(schedules::due(state, it).filter(|_| it.ordered_snapshot().is_none())?.0);
     let mut groups = Vec::from_iter(state.wanted.groups().map(|group| (turn(group), group)));
     groups.sort_by_key(|(turn, _)| *turn);
     for (turn, known) in groups {
-        let has_turn = turns_left > 0 && (turn.is_some() || !schedules::surplus(state, known).is_empty());
-        if !has_turn && !needed.snapshots.contains_key(&known.id) && deleted::due(known, &needed).is_empty() {
+        let has_turn =
+            turns_left > 0 && (turn.is_some() || !schedules::surplus(state, known).is_empty());
+        if !has_turn
+            && !needed.snapshots.contains_key(&known.id)
+            && deleted::due(known, &needed).is_empty()
+        {
             continue;
         }
         let Ok(mut group) = revisions::next_for_erasing(state, known) else { continue };
@@ -120,7 +126,8 @@ impl Done {
     fn purge(&mut self, group: &mut Group, needed: &Needed) -> bool {
         let before = self.events.len();
         for (id, event) in deleted::due(group, needed) {
-            let at = group.volumes.iter().position(|it| it.spec.id == id).expect("it is the group's");
+            let at =
+                group.volumes.iter().position(|it| it.spec.id == id).expect("it is the group's");
             if edit_volume(group, at, order_purge).is_ok() {
                 let is_early = needed.volumes.contains_key(&id);
                 let kind = if is_early { EventKind::Warning } else { EventKind::Administration };
@@ -133,7 +140,8 @@ impl Done {
 
     /// Returns whether it has changed the group.
     fn give_way(&mut self, group: &mut Group, needed: &Needed) -> bool {
-        let Some((node, oldest)) = needed.snapshots.get(&group.id).zip(room::first_to_go(group)) else {
+        let Some((node, oldest)) = needed.snapshots.get(&group.id).zip(room::first_to_go(group))
+        else {
             return false;
         };
         let event = format!("snapshot {} deleted, because {node} had no space free", oldest.name);

@@ -175,7 +175,7 @@ pub(crate) fn volumes(state: &State, group: Option<&Name>) -> Result<Vec<VolumeV
         let (statuses, bundles) = (fences::statuses(state, group), group.bundles());
         views.extend(
             group
-.live_volumes()
+                .live_volumes()
                 .map(|volume| volume_view(state, group, volume, &statuses, &bundles)),
         );
     }

@@ -11,7 +11,7 @@ use std::time::{Duration, SystemTime};
 use twinsite_api::Name;
 use twinsite_api::admin::AdminState;
 use twinsite_api::joining::{AskPeers, Enrol, Enrolled, PeerNews, Renewal};
-use twinsite_identity::joining::Issuers;
+use twinsite_identity::joining::{Issuers, Token};
 use twinsite_identity::{Authority, Identity, Role, Terms};
 use twinsite_protocol::types::ids::{GatewayId, NodeId, Peer};
 use twinsite_settings::{Check, Joining, NodeEntry};
@@ -48,6 +48,7 @@ impl Registrar {
 
     pub(crate) async fn enrol(&self, caller: &Identity, request: Enrol) -> Result<Enrolled, Error> {
         require(caller, caller.role() == Role::Joiner, "add a machine")?;
+        self.require_current(caller).await?;
         let Enrol { name, site, is_node, public_key, address } = request;
         let id = free_id(&self.manager.state(), &name)?;
         let role =
@@ -66,6 +67,9 @@ impl Registrar {
     pub(crate) async fn renew(&self, caller: &Identity, old: Renewal) -> Result<Renewal, Error> {
         let has_token = caller.role() == Role::Joiner;
         require(caller, has_token || caller.role().peer().is_some(), "renew a certificate")?;
+        if has_token {
+            self.require_current(caller).await?;
+        }
         let issuers = if has_token { Issuers::Trusted } else { Issuers::Signing };
         let renewed = self.authority().await?.renew(&old.certificates, issuers, self.expiry());
         let (certificates, holder) = renewed.map_err(malformed)?;
@@ -117,6 +121,19 @@ impl Registrar {
             record(&self.manager, None, message);
         }
         Ok(())
+    }
+
+    async fn require_current(&self, token: &Identity) -> Result<(), Error> {
+        let file = self.settings.authority.clone();
+        match joined(tokio::task::spawn_blocking(move || Token::current_name(&file))).await {
+            Ok(name) if name == token.name() => Ok(()),
+            Ok(_) => Err(Error::Joining(
+                "the token has been withdrawn; `twinsite token` prints another".into(),
+            )),
+            Err(error) => {
+                Err(Error::Joining(format!("the manager cannot check the token: {error}")))
+            }
+        }
     }
 
     /// It is read for each use, so that a rotation needs no restart.

@@ -27,7 +27,9 @@ pub(crate) async fn set(manager: Manager, bulk: Bulk<SetSchedule>) -> Result<Out
     let SetSchedule { name, rule } = bulk.request;
     rule.map_or(Ok(()), check_rule).map_err(|why| Error::Malformed(why.to_owned()))?;
     if schedules::snapshot_name(&name, clock::wall_time()).is_err() {
-        return Err(Error::Malformed("that name is too long to have a date added to it".to_owned()));
+        return Err(Error::Malformed(
+            "that name is too long to have a date added to it".to_owned(),
+        ));
     }
     let done = Vec::from_iter(bulk::groups(&manager, bulk.names)?);
     let deed = rule.map_or("removed".to_owned(), |rule| format!("set ({rule})"));
@@ -35,7 +37,9 @@ pub(crate) async fn set(manager: Manager, bulk: Bulk<SetSchedule>) -> Result<Out
     let edit = move |state: &State, group: &Name| {
         let mut group = state.wanted.founded_group(group)?.clone();
         match (rule, group.schedules.remove(&name)) {
-            (None, None) => return Err(Error::NoSuchSchedule { group: group.name, schedule: name.clone() }),
+            (None, None) => {
+                return Err(Error::NoSuchSchedule { group: group.name, schedule: name.clone() });
+            }
             (None, Some(_)) => {}
             (Some(rule), old) => {
                 let served_at = old.map_or_else(clock::wall_time, |it| it.served_at);

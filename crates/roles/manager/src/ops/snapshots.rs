@@ -55,7 +55,8 @@ pub(crate) async fn create(
             Ok(_) => {}
         }
     };
-    let locked = lock.map_or(String::new(), |it| format!(", and locked until {}", clock::rfc3339(it)));
+    let locked =
+        lock.map_or(String::new(), |it| format!(", and locked until {}", clock::rfc3339(it)));
     record(&manager, Some(&group), format!("snapshot {name} taken{locked}"));
     if lock.is_some() {
         await_lock(&manager, &group, id, order).await?;
@@ -78,7 +79,12 @@ fn check_new(group: &Group, name: &Name) -> Result<(), Error> {
 
 type Planned<T> = Result<(Vec<Edit>, T), Error>;
 
-fn order(state: &State, group: &Name, name: Name, lock: Option<WallTime>) -> Planned<(GroupId, SnapshotOrder)> {
+fn order(
+    state: &State,
+    group: &Name,
+    name: Name,
+    lock: Option<WallTime>,
+) -> Planned<(GroupId, SnapshotOrder)> {
     let mut group = revisions::next(state, state.wanted.founded_group(group)?)?;
     let id = group.id;
     let snapshot = add_order(state, &mut group, name)?;
@@ -88,10 +94,17 @@ fn order(state: &State, group: &Name, name: Name, lock: Option<WallTime>) -> Pla
 }
 
 /// The group's revision must have been raised.
-pub(super) fn add_order<'a>(state: &State, group: &'a mut Group, name: Name) -> Result<&'a mut Snapshot, Error> {
+pub(super) fn add_order<'a>(
+    state: &State,
+    group: &'a mut Group,
+    name: Name,
+) -> Result<&'a mut Snapshot, Error> {
     check_new(group, &name)?;
     if let Some(other) = group.ordered_snapshot() {
-        return Err(Error::SnapshotUnderWay { snapshot: other.name.clone(), group: group.name.clone() });
+        return Err(Error::SnapshotUnderWay {
+            snapshot: other.name.clone(),
+            group: group.name.clone(),
+        });
     }
     // The layout tells the shards which of them take part, and it leaves such volumes out.
     if group.volumes.iter().any(|volume| volume.unconfirmed) {
@@ -181,10 +194,14 @@ pub(crate) async fn lock(
         let snapshot = &mut group.snapshots[at];
         let (of, name) = (group.name.clone(), snapshot.name.clone());
         match snapshot.lock() {
-            _ if snapshot.mark().is_none() => Err(Error::SnapshotUnderWay { group: of, snapshot: name }),
-            Some(later) if later > until => {
-                Err(Error::SnapshotLocked { group: of, snapshot: name, until: clock::rfc3339(later) })
+            _ if snapshot.mark().is_none() => {
+                Err(Error::SnapshotUnderWay { group: of, snapshot: name })
             }
+            Some(later) if later > until => Err(Error::SnapshotLocked {
+                group: of,
+                snapshot: name,
+                until: clock::rfc3339(later),
+            }),
             _ => {
                 snapshot.locked_until = Some(until);
                 Ok(())
@@ -193,7 +210,11 @@ pub(crate) async fn lock(
     };
     let _fast_reports = manager.request_fast_reports();
     let (id, order) = change(&manager, &group, &name, extend).await?;
-    record(&manager, Some(&group), format!("snapshot {name} locked until {}", clock::rfc3339(until)));
+    record(
+        &manager,
+        Some(&group),
+        format!("snapshot {name} locked until {}", clock::rfc3339(until)),
+    );
     await_lock(&manager, &group, id, order).await?;
     view(&manager.state(), group, name)
 }
@@ -208,13 +229,21 @@ fn parse_lock(until: &str) -> Result<WallTime, Error> {
     })
 }
 
-async fn await_lock(manager: &Manager, group: &Name, id: GroupId, order: SnapshotOrder) -> Result<(), Error> {
+async fn await_lock(
+    manager: &Manager,
+    group: &Name,
+    id: GroupId,
+    order: SnapshotOrder,
+) -> Result<(), Error> {
     let is_logged = |state: &State| {
         let (group, snapshot) = find(state, id, order)?;
         snapshots::is_lock_logged(state, group, snapshot).then_some(())
     };
     let logged = manager.wait_until(manager.command_timeout(), is_logged).await;
-    logged.ok_or_else(|| Error::LockUncommitted { reason: reason(manager, group), group: group.clone() })
+    logged.ok_or_else(|| Error::LockUncommitted {
+        reason: reason(manager, group),
+        group: group.clone(),
+    })
 }
 
 /// Calls `edit` with the group's next revision and the snapshot's place in it, and commits that.

@@ -62,7 +62,11 @@ pub(crate) async fn grow(manager: Manager, name: Name, size: u64) -> Result<Volu
 }
 
 /// Fails unless the name turns out to be free for a volume of `group`.
-pub(super) async fn await_unused(manager: &Manager, name: &Name, group: &Name) -> Result<(), Error> {
+pub(super) async fn await_unused(
+    manager: &Manager,
+    name: &Name,
+    group: &Name,
+) -> Result<(), Error> {
     await_directories(manager).await;
     let is_unused = names::require_unused(&manager.state(), [name].into_iter());
     if matches!(is_unused, Err(Error::NamesUnheard(_))) {
@@ -89,7 +93,9 @@ pub(super) async fn await_directories(manager: &Manager) {
 pub(super) fn check_new(state: &State, name: &Name, size: u64) -> Result<(), Error> {
     check_size(name, size)?;
     match state.wanted.volume(name) {
-        Ok((_, volume)) if volume.is_being_deleted() || volume.ordered_deletion.is_some() => Err(Error::BeingDeleted(name.clone())),
+        Ok((_, volume)) if volume.is_being_deleted() || volume.ordered_deletion.is_some() => {
+            Err(Error::BeingDeleted(name.clone()))
+        }
         Ok((group, _)) => {
             Err(Error::VolumeExists { volume: name.clone(), group: group.name.clone() })
         }
@@ -169,7 +175,8 @@ pub(super) async fn change(
 ) -> Result<(), Error> {
     let group = match plan(&manager.state()) {
         // A manager that has just started will hear the members during the wait for service below.
-        Ok(Group { name: group, .. }) | Err(Error::MembersUnheard(group) | Error::Unavailable { group, .. }) => group,
+        Ok(Group { name: group, .. })
+        | Err(Error::MembersUnheard(group) | Error::Unavailable { group, .. }) => group,
         Err(error) => return Err(error),
     };
     let _fast_reports = manager.request_fast_reports();

@@ -20,7 +20,7 @@ pub(super) fn follow(state: &State, group: &Group, volume: &mut Volume, logged: 
         return;
     }
     volume.ordered_deletion.take_if(|ordered| logged.is_deleted() || *ordered <= logged);
-    let Some(hash) = logged.undeleted_as else { return volume.note_deletion(group.revision) };
+    let Some(hash) = logged.named else { return volume.note_deletion(group.revision) };
     // The catalog has missed that, and the name that it has may be another volume's by now.
     let former = volume.deleted.take().map(|it| it.former_name);
     let name = former.filter(|it| state.wanted.volume(it).is_err()).unwrap_or(volume.name.clone());
@@ -33,7 +33,10 @@ pub(super) fn list_survivors(state: &State, group: &Group) -> Option<Group> {
     let has_survived = |volume: &Volume| {
         volume.deleted.is_some()
             && !(volume.unconfirmed || volume.fence.presence.is_deleted())
-            && state.reports.serving_copies(group.id).any(|it| it.placement.shard == volume.spec.shard)
+            && state
+                .reports
+                .serving_copies(group.id)
+                .any(|it| it.placement.shard == volume.spec.shard)
     };
     let mut next = group.volumes.iter().any(has_survived).then(|| group.clone())?;
     for volume in next.volumes.iter_mut().filter(|it| has_survived(it)) {
@@ -46,7 +49,8 @@ pub(super) fn list_survivors(state: &State, group: &Group) -> Option<Group> {
 /// Finds a deleted volume by its former name, or by its handle.
 pub(crate) fn find<'a>(state: &'a State, name: &Name) -> Result<(&'a Group, &'a Volume), Error> {
     let mut found = state.wanted.groups().flat_map(|group| {
-        let is_meant = |(volume, it): &(&Volume, &Deleted)| [&volume.name, &it.former_name].contains(&name);
+        let is_meant =
+            |(volume, it): &(&Volume, &Deleted)| [&volume.name, &it.former_name].contains(&name);
         group.kept_volumes().filter(is_meant).map(move |(volume, _)| (group, volume))
     });
     match (found.next(), found.count()) {
@@ -83,7 +87,10 @@ pub(crate) fn due(group: &Group, needed: &room::Needed) -> Vec<(VolumeId, String
             None if age < surplus => format!("a group keeps {KEPT_MAX} at most"),
             None => return None,
         };
-        Some((volume.spec.id, format!("deleted volume {} purged, because {why}", deleted.former_name)))
+        Some((
+            volume.spec.id,
+            format!("deleted volume {} purged, because {why}", deleted.former_name),
+        ))
     };
     kept.into_iter().enumerate().filter_map(judge).collect()
 }

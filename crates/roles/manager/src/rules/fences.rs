@@ -133,7 +133,8 @@ pub(crate) fn with_fenced_writers(group: &Group, copies: &[&ReplicaStatus]) -> V
 
 /// That two writers have met matters even after one has left. The operator knows of the other causes.
 fn needs_attention(refusal: Refusal) -> bool {
-    refusal.is_connected || !matches!(refusal.reason, Fenced::Detached | Fenced::Promoted | Fenced::Ended)
+    refusal.is_connected
+        || !matches!(refusal.reason, Fenced::Detached | Fenced::Promoted | Fenced::Ended)
 }
 
 /// Whether a reported fence policy has yet to be saved. Always false while the catalog is down, so

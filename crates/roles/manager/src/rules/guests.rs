@@ -8,7 +8,7 @@ use twinsite_protocol::types::ids::{Peer, Site};
 
 use super::fences::{self, Statuses};
 use super::{attachments, gateways};
-use crate::catalog::Volume;
+use crate::catalog::{Group, Volume};
 use crate::error::Error;
 use crate::state::State;
 
@@ -29,10 +29,8 @@ pub(crate) fn open_at(state: &State, volume: &Volume) -> Vec<String> {
     open.map(|(gateway, _)| state.name_of(Peer::Gateway(gateway))).collect()
 }
 
-/// Fails if the volume is open, or attached other than with its whole group. The log speaks for a
-/// gateway that is silent.
-pub(crate) fn require_unused(state: &State, name: &Name) -> Result<(), Error> {
-    let (group, volume) = state.wanted.volume(name)?;
+/// The same, but the log speaks for a gateway that is silent.
+pub(crate) fn in_use_at(state: &State, group: &Group, volume: &Volume) -> Vec<String> {
     let heard = || state.reports.gateway_statuses(state.now);
     let connected = holders(&fences::statuses(state, group), volume).filter(|it| it.is_connected);
     let unheard = connected
@@ -40,6 +38,13 @@ pub(crate) fn require_unused(state: &State, name: &Name) -> Result<(), Error> {
         .filter(|gateway| heard().all(|(other, _)| other != *gateway));
     let mut gateways = open_at(state, volume);
     gateways.extend(unheard.map(|it| state.name_of(Peer::Gateway(it))));
+    gateways
+}
+
+/// Fails if the volume is open, or attached other than with its whole group.
+pub(crate) fn require_unused(state: &State, name: &Name) -> Result<(), Error> {
+    let (group, volume) = state.wanted.volume(name)?;
+    let gateways = in_use_at(state, group, volume);
     let inherited = attachments::hosts_of_sets(state.host_sets.values(), group.id);
     let hosts = Vec::from_iter(volume.hosts.keys().filter(|host| !inherited.contains(host)));
     let how = if !gateways.is_empty() {

@@ -140,12 +140,13 @@ pub(crate) fn nameless(state: &State) -> Vec<&Volume> {
     state.wanted.groups().flat_map(|group| &group.volumes).filter(is_nameless).collect()
 }
 
-/// A gateway keeps the name of a volume whose deletion it has missed. Such a volume is known to be
+/// A gateway keeps the name of a volume whose deletion or renaming it has missed. Such a volume is known to be
 /// gone if the catalog records that, or if every node has reported and none has revealed it.
 fn may_exist(state: &State, listing: &Listing) -> bool {
     let (group, id) = (state.wanted.get(listing.address.group), listing.address.volume);
     let is_kept = |group: &Group| {
-        group.ignored.contains(&id) || group.live_volumes().any(|volume| volume.spec.id == id)
+        group.ignored.contains(&id)
+            || group.live_volumes().any(|it| it.spec.id == id && !it.has_logged_name())
     };
     if group.is_some_and(is_kept) {
         return true;

@@ -75,10 +75,14 @@ fn held_on_disks(
     let config = state.config(group.id).filter(|_| !group.snapshots.is_empty());
     let members = config.into_iter().flat_map(|config| &config.members).map(|it| it.node);
     let mut disks = BTreeMap::<NodeId, u64>::new();
-    for node in members.filter(|it| state.reports.hears(it.disk(), state.now) && is_short(it.disk())) {
+    for node in
+        members.filter(|it| state.reports.hears(it.disk(), state.now) && is_short(it.disk()))
+    {
         let marks = group.snapshots.iter().filter(|it| is_chosen(it)).filter_map(Snapshot::mark);
         let held = disks.entry(node.disk()).or_default();
-        *held = marks.map(|it| state.usage.of_snapshot(node, group.id, it.id)).fold(*held, u64::saturating_add);
+        *held = marks
+            .map(|it| state.usage.of_snapshot(node, group.id, it.id))
+            .fold(*held, u64::saturating_add);
     }
     disks.retain(|_, held| *held > 0);
     disks

@@ -27,7 +27,8 @@ pub(crate) fn due<'a>(state: &State, group: &'a Group) -> Option<(WallTime, &'a 
         resyncs.any(|it| matches!(it.state, ResyncState::Comparing | ResyncState::Copying))
     };
     let rests = |it: &Schedule| {
-        (it.served_at..clock::after(it.served_at, PERIOD_MIN_IN_RESYNC)).contains(&now) && is_resyncing()
+        (it.served_at..clock::after(it.served_at, PERIOD_MIN_IN_RESYNC)).contains(&now)
+            && is_resyncing()
     };
     let awake = group.schedules.iter().filter(|(_, it)| !rests(it));
     awake.map(|(name, it)| (it.next_turn(group.id, now), name)).min().filter(|it| it.0 <= now)
@@ -40,7 +41,10 @@ pub(crate) fn snapshot_name(schedule: &Name, at: WallTime) -> Result<Name, twins
 }
 
 fn taken_by<'a>(group: &'a Group, name: &Name) -> impl DoubleEndedIterator<Item = &'a Snapshot> {
-    group.snapshots.iter().filter(move |it| it.mark().is_some() && it.schedule.as_ref() == Some(name))
+    group
+        .snapshots
+        .iter()
+        .filter(move |it| it.mark().is_some() && it.schedule.as_ref() == Some(name))
 }
 
 /// The snapshots that are older than all those that their schedule keeps. One that a promotion has given

@@ -76,7 +76,9 @@ pub(super) fn follow(state: &State, group: &Group) -> Option<Group> {
     for snapshot in &mut next.snapshots {
         if let Some(mark) = taken.filter(|mark| mark.order == snapshot.order) {
             snapshot.phase = Phase::Taken(mark.id);
-            if let Some(schedule) = snapshot.schedule.as_ref().and_then(|it| next.schedules.get_mut(it)) {
+            if let Some(schedule) =
+                snapshot.schedule.as_ref().and_then(|it| next.schedules.get_mut(it))
+            {
                 schedule.served_at = snapshot.ordered_at;
             }
         }
@@ -85,7 +87,10 @@ pub(super) fn follow(state: &State, group: &Group) -> Option<Group> {
     let ordered_in = next.revision;
     // Nothing tells whether they are older than a deletion.
     if !unlisted.is_empty() {
-        next.volumes.iter_mut().flat_map(|it| &mut it.deleted).for_each(|it| it.revision = ordered_in);
+        next.volumes
+            .iter_mut()
+            .flat_map(|it| &mut it.deleted)
+            .for_each(|it| it.revision = ordered_in);
     }
     next.snapshots.extend(unlisted.into_iter().map(|it| Snapshot { ordered_in, ..it }));
     for snapshot in &mut next.snapshots {
@@ -98,9 +103,13 @@ pub(super) fn follow(state: &State, group: &Group) -> Option<Group> {
 }
 
 /// A lock that a log has, if it lasts longer than the catalog's.
-fn missed_lock(serving: &[&ReplicaStatus], snapshot: &Snapshot) -> Option<(WallTime, SnapshotMark)> {
+fn missed_lock(
+    serving: &[&ReplicaStatus],
+    snapshot: &Snapshot,
+) -> Option<(WallTime, SnapshotMark)> {
     let logged = serving.iter().filter_map(|copy| {
-        let until = copy.locks.get(&snapshot.order).filter(|it| Some(**it) > snapshot.locked_until)?;
+        let until =
+            copy.locks.get(&snapshot.order).filter(|it| Some(**it) > snapshot.locked_until)?;
         Some((*until, *copy.snapshots.iter().find(|mark| mark.order == snapshot.order)?))
     });
     logged.max()
@@ -140,10 +149,15 @@ pub(crate) fn require_locked_elsewhere(state: &State, node: NodeId) -> Result<()
     for group in state.wanted.groups() {
         for snapshot in group.snapshots.iter().filter(|it| it.lock().is_some()) {
             let heard = state.reports.copies(group).filter(|it| it.is_fresh(state.now));
-            let holders = heard.map(|it| it.status).filter(|it| it.snapshots.iter().any(|it| it.order == snapshot.order));
-            let (here, mut others): (Vec<_>, Vec<_>) = holders.partition(|it| it.placement.node.disk() == node);
+            let holders = heard
+                .map(|it| it.status)
+                .filter(|it| it.snapshots.iter().any(|it| it.order == snapshot.order));
+            let (here, mut others): (Vec<_>, Vec<_>) =
+                holders.partition(|it| it.placement.node.disk() == node);
             others.retain(|it| it.state == ReplicaState::Serving);
-            let is_last = |copy: &&ReplicaStatus| others.iter().all(|it| it.placement.shard != copy.placement.shard);
+            let is_last = |copy: &&ReplicaStatus| {
+                others.iter().all(|it| it.placement.shard != copy.placement.shard)
+            };
             if here.iter().any(is_last) {
                 return require_unlocked(group, snapshot);
             }
@@ -228,4 +242,3 @@ pub(super) fn lacking_from(group: &Group, copies: &[&ReplicaStatus]) -> Vec<Name
     let is_lacked = |it: &&Snapshot| it.mark().is_some_and(|mark| !is_whole_in(copies, it, mark));
     group.snapshots.iter().filter(is_lacked).map(|snapshot| snapshot.name.clone()).collect()
 }
-

@@ -7,7 +7,7 @@
 use std::collections::{BTreeSet, HashMap};
 
 use twinsite_api::Name;
-use twinsite_api::sync::wire::{GatewayOrder, NodeOrder, WitnessOrder};
+use twinsite_api::sync::wire::{GatewayOrder, NodeOrder, OtherNames, WitnessOrder};
 use twinsite_api::sync::{ExportChunk, Listing, OrderId, SnapshotNames, Upload};
 use twinsite_protocol::gateway::VolumeAddress;
 use twinsite_protocol::types::config::ConfigId;
@@ -107,8 +107,13 @@ impl Orders {
                 _ if volume.fence.presence.is_deleted() => {
                     GatewayOrder::Withdraw(volume.name.clone(), group.id, id)
                 }
-                true if volume.fence.presence.undeleted_as.is_some() => {
-                    GatewayOrder::Revive(volume.name.clone(), listing)
+                true if volume.fence.presence.named.is_some() => {
+                    let others = if volume.has_logged_name() {
+                        OtherNames::Dropped
+                    } else {
+                        OtherNames::Kept
+                    };
+                    GatewayOrder::Revive(volume.name.clone(), listing, others)
                 }
                 true => GatewayOrder::Publish(volume.name.clone(), listing),
                 false => GatewayOrder::Refresh(volume.name.clone(), listing),

@@ -233,7 +233,8 @@ impl Reports {
     pub(super) fn hear_gateway(&mut self, id: GatewayId, after: Moment, status: GatewayStatus) {
         let latest = self.gateway_statuses.entry(id).or_default();
         if after > latest.0 {
-            *latest = (after, status);
+            let latencies = status.latencies.or(latest.1.latencies.take());
+            *latest = (after, GatewayStatus { latencies, ..status });
         }
     }
 

@@ -602,7 +602,10 @@ fn the_same_holds_for_a_deletion_that_keeps_the_data() {
         }
         lab.restart_manager(COMMAND_TIMEOUT);
         let orders_deletion = |node| {
-            lab.world().layouts[&node].values().flat_map(|it| &it.fences).any(|it| it.1.presence.is_deleted())
+            lab.world().layouts[&node]
+                .values()
+                .flat_map(|it| &it.fences)
+                .any(|it| it.1.presence.is_deleted())
         };
         eventually([is_in_log; 2], || [A0, B0].map(orders_deletion));
         lab.world().commits_stall = false;

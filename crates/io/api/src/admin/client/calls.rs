@@ -76,11 +76,20 @@ impl Client {
     }
 
     /// Returns once hosts can read the snapshot.
-    pub fn create_snapshot(&self, group: &Name, request: &CreateSnapshot) -> Result<SnapshotView, Error> {
+    pub fn create_snapshot(
+        &self,
+        group: &Name,
+        request: &CreateSnapshot,
+    ) -> Result<SnapshotView, Error> {
         self.post(&format!("groups/{group}/snapshots"), request, Some(CHANGE_TIMEOUT))
     }
 
-    pub fn lock_snapshot(&self, group: &Name, name: &Name, until: String) -> Result<SnapshotView, Error> {
+    pub fn lock_snapshot(
+        &self,
+        group: &Name,
+        name: &Name,
+        until: String,
+    ) -> Result<SnapshotView, Error> {
         let path = format!("groups/{group}/snapshots/{name}/lock");
         self.post(&path, &LockSnapshot { until }, Some(CHANGE_TIMEOUT))
     }
@@ -215,8 +224,8 @@ impl Client {
         self.post("load-balancing", &request, Some(CHANGE_TIMEOUT))
     }
 
-    pub fn top_volumes(&self) -> Result<TopVolumes, Error> {
-        self.get("top-volumes")
+    pub fn top_volumes(&self, group: Option<&Name>) -> Result<Vec<VolumeTraffic>, Error> {
+        self.get(&filtered("top-volumes", group))
     }
 
     /// Starts to rebalance the nodes. It returns before the copies have moved.
@@ -322,6 +331,10 @@ impl Client {
     pub fn undelete_volume(&self, volume: &Name, name: Option<Name>) -> Result<VolumeView, Error> {
         let path = format!("deleted-volumes/{volume}/undelete");
         self.post(&path, &UndeleteVolume { name }, Some(CHANGE_TIMEOUT))
+    }
+
+    pub fn rename_volume(&self, volume: &Name, name: Name) -> Result<VolumeView, Error> {
+        self.post(&format!("volumes/{volume}/rename"), &RenameVolume { name }, Some(CHANGE_TIMEOUT))
     }
 
     pub fn purge_volume(&self, volume: &Name) -> Result<(), Error> {

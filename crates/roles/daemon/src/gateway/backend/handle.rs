@@ -15,7 +15,7 @@ use twinsite_protocol::gateway::{
     Accepted, ConnectionId, Handshake, HostEvent, Identity, VolumeAddress,
 };
 use twinsite_protocol::types::fence::{Attachment, ProcessRecord};
-use twinsite_protocol::types::ids::Lane;
+use twinsite_protocol::types::ids::{Lane, VolumeId};
 use twinsite_protocol::types::outcome::Failure;
 use twinsite_protocol::types::snapshot::{Bitmaps, SnapshotId};
 
@@ -62,8 +62,9 @@ pub(super) struct Connection {
 
 /// An NBD connection's handle on a volume. Dropping it tells the state machine that the host has gone.
 pub(in crate::gateway) struct ExportHandle {
-    /// It is the connection's, which a request then need not touch.
+    /// These two are the connection's, which a request then need not touch.
     pub(super) id: ConnectionId,
+    pub(super) image: VolumeId,
     pub(super) connection: Rc<Connection>,
     /// Set if the client has selected any.
     pub(super) bitmaps: Option<Box<Bitmaps>>,
@@ -112,6 +113,7 @@ impl NbdBackend {
         connection.tell(HostEvent::Connected(Box::new(handshake)));
         let handle = ExportHandle {
             id,
+            image: address.volume,
             connection,
             bitmaps: None,
             all: self.connections.clone(),

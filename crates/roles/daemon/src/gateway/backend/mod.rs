@@ -39,6 +39,7 @@ use self::listings::KnownPlacements;
 use self::machine::SharedMachine;
 use self::requests::Hosts;
 use super::directory::Volumes;
+use super::latencies::Answers;
 use super::listen::ExportAcl;
 use super::points::{Ended, PointsFile, Saves, create_ring};
 use crate::monitor::Monitor;
@@ -75,6 +76,7 @@ pub(super) struct NbdBackend {
     /// The last id of a connection or tag of a request. No two lanes have the same.
     last_number: Cell<u64>,
     monitor: RefCell<Monitor>,
+    answers: Answers,
     busy_poll: RefCell<BusyPoll>,
     lane: Lane,
     cuts: watch::Sender<Vec<Cuts>>,
@@ -101,8 +103,10 @@ impl NbdBackend {
         monitor: Monitor,
         busy_poll: BusyPoll,
     ) -> NbdBackend {
+        let answers = volumes.latencies().add_lane();
         NbdBackend {
             machine: Rc::new(SharedMachine::new(gateway, Saves::new(points, saves_in_background))),
+            answers,
             volumes,
             acl,
             connections: Connections::default(),

@@ -9,6 +9,7 @@ use twinsite_net::clock;
 use twinsite_protocol::gateway::{
     CheckId, ConnectionId, Demand, HostEffect, HostEvent, Proof, Tag,
 };
+use twinsite_protocol::types::ids::VolumeId;
 use twinsite_protocol::types::time::Instant;
 use twinsite_protocol::util::series::Series;
 
@@ -29,6 +30,7 @@ pub(super) struct Hosts {
 /// write can no longer be applied, so the entry is removed only when it answers.
 pub(super) struct Running {
     ticket: Ticket,
+    image: VolumeId,
     arrived: Instant,
     writes: bool,
     data_bytes: u64,
@@ -99,7 +101,10 @@ impl NbdBackend {
                 let (answer, mut monitor) = (translate::answer(result), self.monitor.borrow_mut());
                 monitor.vitals.unserved += u64::from(is_unserved);
                 let bytes = answer.is_ok().then_some(running.data_bytes);
-                monitor.answered(running.writes, running.arrived, bytes);
+                let took = monitor.answered(running.writes, running.arrived, bytes);
+                if answer.is_ok() {
+                    self.answers.add(running.image, running.writes, took);
+                }
                 table.reply(running.ticket, answer);
                 self.busy_poll.borrow_mut().worked();
             }
@@ -165,7 +170,8 @@ impl nbd::Backend for Events<'_> {
         let (tag, now) = (Tag(self.backend.new_number()), clock::now());
         let arrived = self.time_of(ticket.waiting_since());
         let (writes, data_bytes) = translate::work(&command);
-        self.running.insert(tag, Running { ticket, arrived, writes, data_bytes });
+        self.running
+            .insert(tag, Running { ticket, image: handle.image, arrived, writes, data_bytes });
         self.tell(
             now,
             handle,

@@ -79,7 +79,8 @@ pub(crate) fn view_with_unlisted(state: &State, group: &Group, unlisted: usize) 
     if view.state == GroupState::Unavailable && state.is_held_nowhere(group) {
         view.warnings.push(warnings::held_nowhere(&group.name));
     }
-    view.warnings.extend(super::room::warnings(state, group).chain(super::schedules::warnings(group)));
+    view.warnings
+        .extend(super::room::warnings(state, group).chain(super::schedules::warnings(group)));
     match unlisted {
         0 => {}
         count => view.warnings.push(warnings::unlisted_volumes(count)),

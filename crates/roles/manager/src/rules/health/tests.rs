@@ -72,7 +72,7 @@ impl Fixture {
                 slowness: None,
                 within_reach: Vec::new(),
                 locks: Default::default(),
-snapshots: Vec::new(),
+                snapshots: Vec::new(),
                 unvouched: false,
                 repaired_bytes: 0,
                 completeness: Completeness::Whole,

@@ -23,7 +23,7 @@ pub(crate) struct VolumeTotals {
 impl VolumeTotals {
     pub(crate) fn of(group: &Group) -> VolumeTotals {
         group
-.live_volumes()
+            .live_volumes()
             .fold(VolumeTotals::default(), |totals, volume| totals.with(volume.spec.size))
     }
 
