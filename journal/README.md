@@ -141,6 +141,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [audit-checks-a-record](audit-checks-a-record.md): linearizability from outside, without a search.
 - [testing-the-claims](testing-the-claims.md): destroying a site whenever `status` or `doctor` allows it.
 - [separate-machines](separate-machines.md): the audit with real losses of power.
+- [lanes-on-separate-machines](lanes-on-separate-machines.md): the whole peak, with the load and the mirror on machines of their own.
 - [fuzzing-the-decoders](fuzzing-the-decoders.md): getting past checksums and magic numbers.
 - [guests-for-tests](guests-for-tests.md): QEMU and PostgreSQL, unpacked and not installed.
 - [lab-processes](lab-processes.md): how the lab keeps track of processes and ports.
@@ -443,5 +444,5 @@ The [known issues](../docs/known-issues.md) say which are open.
 - [New](bugs/new-simulated-operator-gave-up.md): The simulated operator did not promote a group whose survivor had rotted.
 - [New](bugs/new-simulated-operator-gives-up.md): The simulated operator did not promote a group whose survivor had a rotten journal.
 - [New](bugs/new-simulated-operator-withholds-a-recorder.md): The simulated operator kept off the node that a survivor waited for.
-- [New](bugs/new-brief-omissions-part-lanes.md): Brief omissions part a disk's lanes. It is open.
+- [New](bugs/new-brief-omissions-part-lanes.md): Brief omissions part a disk's lanes.
 - [New](bugs/new-simulator-harms-the-last-image.md): The simulator emptied the only copy that its operator could promote.
