@@ -361,6 +361,11 @@ impl Log {
         })
     }
 
+    pub(crate) fn has_data_that_can_give_way(&self) -> bool {
+        self.snapshots.marks().next().is_some()
+            || self.fences.values().any(|it| it.policy().presence.is_deleted())
+    }
+
     pub(crate) fn locks(&self) -> &Locks {
         &self.locks
     }

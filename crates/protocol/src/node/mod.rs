@@ -67,6 +67,9 @@ pub struct Node {
     last_tick: Instant,
 }
 
+/// How long writes wait for snapshots or deleted volumes to give way. It is well within a request's deadline.
+const ROOM_WAIT: std::time::Duration = std::time::Duration::from_secs(5);
+
 impl Node {
     /// Starts from a recovered durable state, all of which is durable, and the last record in it.
     pub fn new(options: NodeOptions, durable_state: DurableState, last: Lsn, now: Instant) -> Node {
@@ -379,6 +382,12 @@ impl Node {
             NodeInput::FreeSpace(bytes) => self.shared.space.staging.free = bytes,
             NodeInput::NearlyFull(is) => {
                 if std::mem::replace(&mut self.shared.space.nearly_full, is) != is {
+                    let replicas = || {
+                        self.durable_state.groups().filter_map(|it| self.durable_state.replica(it))
+                    };
+                    if is && replicas().any(|it| it.log.has_data_that_can_give_way()) {
+                        self.shared.space.room_expected_by = now + ROOM_WAIT;
+                    }
                     self.wake_all(now);
                 }
             }

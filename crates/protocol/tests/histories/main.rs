@@ -14,6 +14,7 @@ mod grants;
 mod growth;
 mod hung_recorder;
 mod last_count;
+mod locks;
 mod maintenance;
 mod many_scrubs;
 mod moves;

@@ -189,3 +189,20 @@ fn a_deleted_volume_gives_way_first_and_a_locked_snapshot_never() {
     eventually("the newer has given way", || column(&lab, "snapshot list", "name") == ["locked"]);
     lab.expect_contents("b", "v@locked", &noise(1, 32 * MIB));
 }
+
+#[test]
+fn no_write_fails_while_snapshots_keep_giving_way() {
+    let lab = Lab::with_volume("16MiB");
+    SITES
+        .iter()
+        .for_each(|site| drop(lab.control(&format!("disk-fault {site}-node-0 small")).succeeds()));
+    let mut host = lab.connect("a", "v");
+    for round in 0..30 {
+        for at in (0..4).map(|it| (4 * round + it) % 16 * MIB) {
+            host.write(at, &noise(round, MIB)).unwrap();
+        }
+        lab.admin(&format!("snapshot create s{round} --group g")).succeeds();
+    }
+    let kept = column(&lab, "snapshot list", "name");
+    assert!((6..30).contains(&kept.len()) && kept[0] != "s0", "{kept:?}");
+}

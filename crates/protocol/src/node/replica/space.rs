@@ -32,7 +32,8 @@ impl Replica {
 
     pub(super) fn write_policy(&self, cx: &mut Cx) -> WritePolicy {
         if cx.shared.space.nearly_full || cx.shared.space.full {
-            return WritePolicy::RefuseData;
+            let has_waited = cx.has_passed(cx.shared.space.room_expected_by);
+            return if has_waited { WritePolicy::RefuseData } else { WritePolicy::Wait };
         }
         let members = cx.membership().into_iter().flat_map(|config| self.participants(config));
         match members.filter_map(|peer| peer.full_since).min() {

@@ -78,6 +78,8 @@ pub(super) struct Shared {
 #[derive(Default)]
 pub(super) struct DiskSpace {
     pub(super) nearly_full: bool,
+    /// Until then a nearly full node has writes wait, since the manager is about to make room.
+    pub(super) room_expected_by: Instant,
     pub(super) full: bool,
     /// The space that resyncs may use for staging.
     pub(super) staging: SpaceReservations,

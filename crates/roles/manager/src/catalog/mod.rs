@@ -108,6 +108,7 @@ pub(crate) enum Key {
 
 /// One change to the catalog.
 #[derive(Clone, Debug)]
+#[expect(clippy::large_enum_variant, reason = "nearly every edit is the large one")]
 pub(crate) enum Edit {
     Put(Record),
     Remove(Key),

@@ -16,7 +16,7 @@ use crate::clock;
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::room::{self, Needed};
-use crate::rules::{deleted, revisions, schedules};
+use crate::rules::{deleted, revisions, schedules, snapshots};
 use crate::state::State;
 
 const PERIOD: Duration = Duration::from_millis(250);
@@ -28,7 +28,7 @@ const IDLE_FACTOR: u32 = 10;
 const GROUPS_AT_ONCE: usize = 8;
 
 /// No snapshot gives way for this long after anything has, so that the nodes can begin to free that
-/// space and say so.
+/// space and say so. The pause ends once they have room.
 const GIVING_WAY_PAUSE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
@@ -42,6 +42,10 @@ struct Done {
 pub(crate) async fn run(manager: Manager) {
     super::inspect::await_first_reports(&manager).await;
     loop {
+        {
+            let mut state = manager.state();
+            state.made_room_at = state.made_room_at.filter(|_| !room::is_left_everywhere(&state));
+        }
         let timed = |state: &State| {
             let began = std::time::Instant::now();
             let (edits, done) = plan(state);
@@ -140,15 +144,20 @@ impl Done {
 
     /// Returns whether it has changed the group.
     fn give_way(&mut self, group: &mut Group, needed: &Needed) -> bool {
-        let Some((node, oldest)) = needed.snapshots.get(&group.id).zip(room::first_to_go(group))
-        else {
-            return false;
-        };
-        let event = format!("snapshot {} deleted, because {node} had no space free", oldest.name);
-        self.events.push((EventKind::Warning, group.name.clone(), event));
-        self.has_made_room = true;
-        group.delete_snapshot(oldest.order);
-        true
+        let Some(chosen) = needed.snapshots.get(&group.id) else { return false };
+        let before = self.events.len();
+        for snapshot in group.snapshots.clone() {
+            if let Some(node) = chosen.get(&snapshot.order)
+                && snapshots::require_deletable(group, &snapshot).is_ok()
+            {
+                let event =
+                    format!("snapshot {} deleted, because {node} had no space free", snapshot.name);
+                self.events.push((EventKind::Warning, group.name.clone(), event));
+                self.has_made_room = true;
+                group.delete_snapshot(snapshot.order);
+            }
+        }
+        self.events.len() > before
     }
 
     fn record(self, manager: &Manager) -> Vec<Name> {

@@ -1,14 +1,15 @@
 //! Chooses what gives way when a node is short of space: first deleted volumes, and then snapshots.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BinaryHeap, HashMap};
 
 use twinsite_api::words::size;
 use twinsite_protocol::types::ids::{GroupId, NodeId, VolumeId};
+use twinsite_protocol::types::snapshot::SnapshotOrder;
 use twinsite_protocol::types::status::ResyncState;
 
+use super::health::GroupHealth;
 use super::{capacity, deleted, snapshots};
-use crate::catalog::{Group, Snapshot};
+use crate::catalog::Group;
 use crate::state::State;
 
 /// `status` warns once less than one part in so many of a disk is free.
@@ -18,13 +19,12 @@ const WARNING_PARTS: u64 = 10;
 #[derive(Default)]
 pub(crate) struct Needed {
     pub volumes: HashMap<VolumeId, String>,
-    /// The groups that lose their [`first_to_go`].
-    pub snapshots: HashMap<GroupId, String>,
+    pub snapshots: HashMap<GroupId, BTreeMap<SnapshotOrder, String>>,
 }
 
 pub(crate) fn needed(state: &State) -> Needed {
     let volumes = deleted_volumes(state);
-    let snapshots = if volumes.is_empty() { groups_giving_way(state) } else { HashMap::new() };
+    let snapshots = if volumes.is_empty() { snapshots_giving_way(state) } else { HashMap::new() };
     Needed { volumes, snapshots }
 }
 
@@ -59,32 +59,26 @@ fn short_disks(state: &State) -> Vec<NodeId> {
     filling.chain(stuck.map(|it| it.joiner.disk())).collect()
 }
 
-/// The group's oldest snapshot that may be deleted.
-pub(crate) fn first_to_go(group: &Group) -> Option<&Snapshot> {
-    let mut taken = group.snapshots.iter().filter(|it| it.mark().is_some());
-    taken.find(|it| snapshots::require_deletable(group, it).is_ok())
-}
-
-/// The members' disks on which the chosen snapshots of the group hold data, with how much.
+/// The members' disks that are short of space, with how much each snapshot of the group holds there.
 fn held_on_disks(
     state: &State,
     group: &Group,
     is_short: impl Fn(NodeId) -> bool,
-    is_chosen: impl Fn(&Snapshot) -> bool,
-) -> BTreeMap<NodeId, u64> {
+) -> BTreeMap<NodeId, Vec<u64>> {
     let config = state.config(group.id).filter(|_| !group.snapshots.is_empty());
     let members = config.into_iter().flat_map(|config| &config.members).map(|it| it.node);
-    let mut disks = BTreeMap::<NodeId, u64>::new();
+    let mut disks = BTreeMap::new();
     for node in
-        members.filter(|it| state.reports.hears(it.disk(), state.now) && is_short(it.disk()))
+        members.filter(|it| is_short(it.disk()) && state.reports.hears(it.disk(), state.now))
     {
-        let marks = group.snapshots.iter().filter(|it| is_chosen(it)).filter_map(Snapshot::mark);
-        let held = disks.entry(node.disk()).or_default();
-        *held = marks
-            .map(|it| state.usage.of_snapshot(node, group.id, it.id))
-            .fold(*held, u64::saturating_add);
+        let sums = disks.entry(node.disk()).or_insert_with(|| vec![0_u64; group.snapshots.len()]);
+        for (sum, snapshot) in sums.iter_mut().zip(&group.snapshots) {
+            let held =
+                snapshot.mark().map_or(0, |it| state.usage.of_snapshot(node, group.id, it.id));
+            *sum = sum.saturating_add(held);
+        }
     }
-    disks.retain(|_, held| *held > 0);
+    disks.retain(|_, sums| sums.iter().any(|held| *held > 0));
     disks
 }
 
@@ -92,31 +86,55 @@ pub(super) fn warnings(state: &State, group: &Group) -> impl Iterator<Item = Str
     let is_short = |node| {
         state.reports.disk(node).is_some_and(|it| it.free_bytes < it.capacity_bytes / WARNING_PARTS)
     };
-    held_on_disks(state, group, is_short, |_| true).into_iter().map(|(node, held)| {
+    held_on_disks(state, group, is_short).into_iter().map(|(node, held)| {
         format!(
             "{} is short of space, and the group's snapshots hold {} there; the oldest that are not \
              locked are deleted once it has none free, so make room, or choose from `twinsite \
              snapshot list`",
             state.fleet.name(node),
-            size(held)
+            size(held.into_iter().fold(0, u64::saturating_add))
         )
     })
 }
 
-/// For each member's disk that has no space free and is freeing none, the group that holds the most
-/// there in snapshots that may be deleted.
-fn groups_giving_way(state: &State) -> HashMap<GroupId, String> {
-    let is_full = |node: &NodeId| {
-        state.reports.disk(*node).is_some_and(|disk| disk.free_bytes == 0)
-            && !state.usage.is_freeing(*node)
-    };
-    let full = Vec::from_iter(state.fleet.present().map(|node| node.id).filter(is_full));
-    let mut all = Vec::from_iter(state.wanted.groups().flat_map(|group| {
-        let may_go = |it: &Snapshot| snapshots::require_deletable(group, it).is_ok();
-        let disks = held_on_disks(state, group, |node| full.contains(&node), may_go);
-        disks.into_iter().map(|(node, held)| (node, Reverse(held), group.id))
-    }));
-    all.sort_unstable();
-    all.dedup_by_key(|(node, ..)| *node);
-    all.into_iter().map(|(node, _, group)| (group, state.fleet.name(node))).collect()
+/// How much a full disk is to get back at once: the 2% that hosts could still write, and some more.
+fn wanted_bytes(capacity: u64) -> u64 {
+    capacity / 50 + (capacity / 25).min(16 << 30)
+}
+
+/// On each member's disk that has no space free and is freeing none, the group whose snapshots hold the
+/// most there loses its oldest, until they add up to enough. Only those count that may be deleted.
+fn snapshots_giving_way(state: &State) -> HashMap<GroupId, BTreeMap<SnapshotOrder, String>> {
+    let mut chosen = HashMap::<_, BTreeMap<_, _>>::new();
+    for node in state.fleet.present() {
+        let full = state
+            .reports
+            .disk(node.id)
+            .filter(|it| it.free_bytes == 0 && !state.usage.is_freeing(node.id));
+        let Some(mut wanted) = full.map(|disk| wanted_bytes(disk.capacity_bytes)) else { continue };
+        let mut groups = BinaryHeap::from_iter(state.wanted.groups().filter_map(|group| {
+            let held = held_on_disks(state, group, |it| it == node.id).remove(&node.id)?;
+            let newest_first = group.snapshots.iter().zip(held).rev();
+            let may_go = newest_first.filter(|(it, _)| {
+                it.mark().is_some() && snapshots::require_deletable(group, it).is_ok()
+            });
+            let may_go = Vec::from_iter(may_go.map(|(it, held)| (it.order, held)));
+            let total = may_go.iter().map(|(_, held)| *held).fold(0, u64::saturating_add);
+            GroupHealth::of(state, group).serves().then_some((total, group.id, may_go))
+        }));
+        while let Some((total, group, mut may_go)) =
+            groups.pop().filter(|it| it.0 > 0 && wanted > 0)
+        {
+            let (oldest, held) = may_go.pop().expect("they hold something");
+            chosen.entry(group).or_default().insert(oldest, node.name.clone());
+            wanted = wanted.saturating_sub(held);
+            groups.push((total.saturating_sub(held), group, may_go));
+        }
+    }
+    chosen
+}
+
+/// Whether no node has run out of space.
+pub(crate) fn is_left_everywhere(state: &State) -> bool {
+    state.fleet.present().all(|node| state.reports.disk(node.id).is_none_or(|it| it.free_bytes > 0))
 }
