@@ -26,8 +26,9 @@ use crate::types::ids::{NodeId, VolumeId};
 use crate::types::outcome::{Description, Failure};
 use crate::types::position::{Index, Origin, Position, View};
 use crate::types::scrub::ScrubState;
-use crate::types::snapshot::{SnapshotMark, SnapshotOrder};
+use crate::types::snapshot::{Locks, SnapshotMark, SnapshotOrder};
 use crate::types::summed::Summed;
+use crate::types::time::WallTime;
 use crate::types::validate::{self, RECORD_LEN_MAX, VOLUMES_MAX, Validate, Validity, at_most};
 use crate::types::version::Version;
 
@@ -71,6 +72,7 @@ pub enum Entry {
     Version(Version),
     /// Takes a snapshot of every volume, unless the log has one for the same order.
     Snapshot(SnapshotMark),
+    LockSnapshot(SnapshotOrder, WallTime),
     DeleteSnapshot(SnapshotOrder),
     /// Like [`Entry::Compare`], but each member fingerprints only what it has in the image's layer.
     CompareLayer {
@@ -151,6 +153,7 @@ impl Entry {
             | Entry::Format12(volume, _) => *volume == target,
             Entry::Rollback(_) => true,
             Entry::Snapshot(_)
+            | Entry::LockSnapshot(..)
             | Entry::DeleteSnapshot(_)
             | Entry::CompareLayer { .. }
             | Entry::Compare { .. }
@@ -265,6 +268,7 @@ pub struct Log {
     /// The last entry that changed any fences, or was a whole write and yet changed nothing. No write
     /// goes beneath an entry up to there, which may not have taken effect, or be a former holder's.
     last_void: Index,
+    locks: Locks,
     version: LogVersion,
     snapshots: Snapshots,
     rollbacks: Rollbacks,
@@ -371,6 +375,15 @@ impl Log {
                 _ => false,
             })
         })
+    }
+
+    pub(crate) fn has_data_that_can_give_way(&self) -> bool {
+        self.snapshots.marks().next().is_some()
+            || self.fences.values().any(|it| it.policy().presence.is_deleted())
+    }
+
+    pub(crate) fn locks(&self) -> &Locks {
+        &self.locks
     }
 
     /// Whether a snapshot for `order` has been committed, or is in the tail.
@@ -594,10 +607,17 @@ impl Log {
             Entry::Snapshot(mark) => {
                 Some(Applied::Moved(self.snapshots.take(self.tail.base.index, mark, &self.volumes)))
             }
+            Entry::LockSnapshot(order, until) => {
+                if self.snapshots.has(order) && self.locks.get(&order) < Some(&until) {
+                    self.locks.insert(order, until);
+                }
+                None
+            }
             Entry::Rollback(step) => self.apply_rollback(step),
             // The sequencer logs it again after the rollback.
             Entry::DeleteSnapshot(order) if self.rollbacks.need(order) => None,
             Entry::DeleteSnapshot(order) => {
+                self.locks.remove(&order);
                 Some(Applied::Moved(self.snapshots.delete(self.tail.base.index, order)))
             }
             Entry::Compare { .. } | Entry::CompareLayer { .. } => None,
@@ -706,6 +726,7 @@ impl Validate for Log {
             tail_limits,
             reservations,
             last_void: _,
+            locks: _,
             snapshots,
             version: _,
             rollbacks,

@@ -296,7 +296,7 @@ impl Validate for Entry {
             }
             Entry::Rollback(RollbackStep::Prepare(rollback)) => rollback.validate(),
             Entry::Rollback(RollbackStep::Commit(_) | RollbackStep::Abort(_)) => Ok(()),
-            Entry::Snapshot(_) | Entry::DeleteSnapshot(_) => Ok(()),
+            Entry::Snapshot(_) | Entry::DeleteSnapshot(_) | Entry::LockSnapshot(..) => Ok(()),
             Entry::Compare { volume: _, from }
             | Entry::CompareLayer { image: _, parent: _, from } => block_or_end(*from),
             Entry::Scrubbed(state) => state.validate(),

@@ -14,7 +14,7 @@ export function render({ snapshots }) {
   list.render(snapshots, row);
 }
 
-function row({ name, group, created, state, used_bytes, before_rollback_to, clones }) {
+function row({ name, group, created, state, used_bytes, locked_until, before_rollback_to, clones }) {
   const notes = [
     before_rollback_to && `what the rollback to ${before_rollback_to} replaced`,
     clones.length && plural(clones.length, "clone"),
@@ -25,7 +25,7 @@ function row({ name, group, created, state, used_bytes, before_rollback_to, clon
     html("td.muted", group),
     html("td", created ? time(created) : "unknown"),
     html("td.number", bytes(used_bytes)),
-    html("td", html(`span.pill.${TONES[state]}`, state.replace("-", " "))),
+    html("td", html(`span.pill.${TONES[state]}`, state.replace("-", " ")), locked_until && ` locked until ${time(locked_until)}`),
     html("td", html("p", notes.filter(Boolean).join(" · "))),
   );
 }

@@ -32,6 +32,7 @@ mod promotion;
 mod restores;
 mod resync;
 mod resync_bench;
+mod retention;
 mod rollbacks;
 mod rolling_restart;
 mod rolling_upgrade;

@@ -175,7 +175,7 @@ fn a_clone_shares_its_blocks_holds_its_snapshot_and_outlives_its_volume() {
         lab.control(&format!("{verb} b-node-0")).succeeds();
     }
     lab.wait_in_sync();
-    lab.admin("volume delete v --force").succeeds();
+    lab.admin("volume delete v --force --purge").succeeds();
     lab.admin("snapshot delete golden --group g").succeeds();
     for node in ["a-node-0", "b-node-0"] {
         eventually("the blocks are stored once", || {

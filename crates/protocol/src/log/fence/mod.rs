@@ -51,11 +51,11 @@ pub struct Fences {
     policy: FencePolicy,
     /// When each host or gateway was last detached. To attach it again revives no older token.
     detached: BTreeMap<NameHash, Index>,
+    /// When every token was last ended.
+    ended: Index,
     seats: Seats,
     /// When the plain seat was last taken or released. Older anonymous connections never write again.
     anonymous_floor: Index,
-    /// The last rollback of the group, which has ended all older tokens.
-    rolled_back: Index,
     stamp: Stamp,
     last_writes: LastWrites,
     /// The writer that was last refused, with its [`Authority::since`].
@@ -95,7 +95,7 @@ impl Fences {
             .detached
             .values()
             .copied()
-            .fold(self.seats.highest_floor().max(self.rolled_back), Ord::max);
+            .fold(self.seats.highest_floor().max(self.ended), Ord::max);
         let (policy, seats) = (self.policy.clone(), self.seats.status());
         Some(FenceStatus { policy, seats, refused, last_fence })
             .filter(|status| *status != FenceStatus::default())
@@ -107,11 +107,10 @@ impl Fences {
         (self.last_writes, self.refused) = Default::default();
     }
 
-    pub(super) fn note_rollback(&mut self, now: Index) {
-        if !mutants::active(Mutant::OutliveRollback) {
-            self.rolled_back = now;
-            self.note_new_era();
-        }
+    /// Ends every token, as a new era does.
+    pub(crate) fn end_all(&mut self, now: Index) {
+        self.note_new_era();
+        self.ended = now;
     }
 
     /// Takes in whatever `wanted` has that is new. It undoes nothing, however old `wanted` is.
@@ -124,6 +123,9 @@ impl Fences {
             .filter(|_| !self.is_shared() && self.policy.release == before.release);
         let detached = self.policy.revoked.detached_since(&before.revoked);
         self.detached.extend(detached.map(|name| (name, now)));
+        if self.policy.presence != before.presence {
+            self.end_all(now);
+        }
         if self.policy.release != before.release {
             let was_held = self.seats.plain.has_holder();
             self.seats.release(&self.policy.release.grants, now);
@@ -142,8 +144,8 @@ impl Fences {
     /// The verdict on a read, and the first on every other request.
     pub(crate) fn check_access(&self, now: Now, token: FencingToken) -> Result<(), Failure> {
         self.check_attachment(now, token)?;
-        let has_ended = token.authority.since() < self.rolled_back;
-        if has_ended { Err(Fenced::RolledBack.into()) } else { Ok(()) }
+        let has_ended = token.authority.since() < self.ended;
+        if has_ended { Err(Fenced::Ended.into()) } else { Ok(()) }
     }
 
     /// The verdict on a read of a snapshot.
@@ -154,6 +156,9 @@ impl Fences {
             if grant.max(path) > now.index);
         if is_ahead || era != now.era && !mutants::active(Mutant::OutlivePromotion) {
             return Err(Fenced::Promoted.into());
+        }
+        if self.policy.presence.is_deleted() {
+            return Err(Failure::OutOfRange);
         }
         let is_detached_since = |name: NameHash| {
             self.detached.get(&name).is_some_and(|at| *at > authority.since())
@@ -429,8 +434,8 @@ impl Validate for Fences {
             policy,
             detached,
             seats,
+            ended: _,
             anonymous_floor: _,
-            rolled_back: _,
             stamp,
             last_writes,
             refused: _,

@@ -17,7 +17,7 @@ pub use self::change::{Applicant, FenceChange, QUIET, Taker};
 pub use self::grant::{BadGrant, Grant, GrantId, ProcessRecord, SEAT_NAME_MAX, SEATS_MAX, SeatId};
 pub use self::policy::{
     Access, AccessEpoch, AccessSetting, Attachment, AttachmentEpoch, BarsVersion, Detachment,
-    FencePolicy, NameHash, Release, Revocations,
+    FencePolicy, NameHash, Presence, Release, Revocations,
 };
 pub use self::stamp::{ConnectionNonce, StampHold, WriterStamp};
 pub use self::status::{FenceStatus, Refusal, SeatStatus, Tenant};
@@ -85,7 +85,7 @@ pub enum Fenced {
     NeedsCertificate,
     NoSeats,
     Locked,
-    RolledBack,
+    Ended,
 }
 
 impl Fenced {
@@ -97,9 +97,6 @@ impl Fenced {
             }
             Fenced::Promoted => {
                 "a promotion may have given up writes that this client has seen; restart the client"
-            }
-            Fenced::RolledBack => {
-                "the group has been rolled back to a snapshot; restart the client"
             }
             Fenced::Replaced => {
                 "another writer has taken the volume, or it has been released; restart the client"
@@ -119,6 +116,9 @@ impl Fenced {
             Fenced::NeedsCertificate => {
                 "a host has been detached from the volume, so a writer must show a certificate or use the \
                  gateway's Unix socket, until `twinsite volume release`"
+            }
+            Fenced::Ended => {
+                "the volume has been rolled back or undeleted since the client began to use it; restart the client"
             }
             Fenced::NoSeats => "only a shared volume has seats",
             Fenced::Locked => {

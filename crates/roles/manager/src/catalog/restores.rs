@@ -47,7 +47,7 @@ impl Group {
     }
 
     pub(crate) fn clones_of(&self, order: SnapshotOrder) -> impl Iterator<Item = &Volume> {
-        self.volumes.iter().filter(move |it| {
+        self.live_volumes().filter(move |it| {
             it.origin.is_some_and(|origin| origin.snapshot.order == order)
                 && !it.is_being_deleted()
                 && self.origin_of(it).is_some()

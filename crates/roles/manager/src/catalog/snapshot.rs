@@ -1,6 +1,7 @@
 //! The catalog's records of a group's snapshots.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use twinsite_api::Name;
@@ -10,6 +11,10 @@ use twinsite_protocol::types::snapshot::{SnapshotId, SnapshotMark, SnapshotOrder
 use twinsite_protocol::types::time::WallTime;
 
 use super::{Group, Volume};
+use crate::clock;
+
+/// The longest lock. Nobody can take back a slip of the finger.
+pub(crate) const LOCK_MAX: Duration = Duration::from_secs(3660 * 24 * 3600);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Snapshot {
@@ -26,6 +31,11 @@ pub(crate) struct Snapshot {
     pub ordered_in: u64,
     /// Those that had volumes then.
     pub shards: BTreeSet<ShardIndex>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub locked_until: Option<WallTime>,
+    /// The schedule that took it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub schedule: Option<Name>,
     pub phase: Phase,
 }
 
@@ -51,6 +61,12 @@ impl Snapshot {
 
     pub(crate) fn has(&self, volume: &Volume) -> bool {
         volume.created_in < self.ordered_in
+            && volume.deleted.as_ref().is_none_or(|it| self.ordered_in <= it.revision)
+    }
+
+    /// The end of its lock, unless that has passed. An order can be withdrawn until it is carried out.
+    pub(crate) fn lock(&self) -> Option<WallTime> {
+        self.locked_until.filter(|until| self.mark().is_some() && *until > clock::wall_time())
     }
 }
 
@@ -75,11 +91,13 @@ impl Group {
         let deleted = self.snapshots.iter().filter(|it| it.is_deleted()).map(|it| it.order);
         let is_withdrawn = self.rollback_under_way().is_some_and(|it| it.withdrawn_in.is_some());
         let clones = self.volumes.iter().filter_map(|it| Some((it.spec.id, it.origin?.image())));
+        let taken = self.snapshots.iter().filter(|it| it.phase != Phase::Ordered);
         SnapshotOrders {
             rollback: self.last_rollback.as_ref().map(|it| Box::new(it.order.clone())),
             clones: clones.collect(),
             take: self.ordered_snapshot().map(|it| it.order).filter(|_| !is_withdrawn),
             deleted: deleted.collect(),
+            locks: taken.filter_map(|it| Some((it.order, it.locked_until?))).collect(),
         }
     }
 

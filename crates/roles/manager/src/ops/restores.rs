@@ -10,7 +10,7 @@ use twinsite_protocol::types::ids::GroupId;
 use twinsite_protocol::types::snapshot::{RollbackOrder, SnapshotMark, SnapshotOrder};
 use twinsite_protocol::types::version::Version;
 
-use super::snapshots::{check_new, find, with_order};
+use super::snapshots::{add_order, check_new, find};
 use super::{await_service, inspect, reason, record, volumes};
 use crate::catalog::{Group, Origin, Phase, Rollback, Snapshot};
 use crate::error::Error;
@@ -92,15 +92,15 @@ fn check(state: &State, group: &Name, request: &RollBack) -> Result<Name, Error>
 
 fn order(state: &State, name: &Name, request: &RollBack) -> Result<(Group, RolledBack), Error> {
     let kept_as = check(state, name, request)?;
-    let mut group = with_order(state, name, kept_as.clone())?;
+    let mut group = revisions::next(state, state.wanted.founded_group(name)?)?;
     let config = state.config(group.id).ok_or_else(|| Error::MembersUnheard(name.clone()))?.id;
-    let kept = group.snapshots.last_mut().expect("it has just been ordered");
+    let kept = add_order(state, &mut group, kept_as.clone())?;
     kept.before_rollback_to = Some(request.snapshot.clone());
     let (keeps, shards) = (kept.order, kept.shards.clone());
     let (target, to) = ready(state, &group, &request.snapshot)?;
     let names = |are_in_it| {
         let volumes =
-            group.volumes.iter().filter(|it| !it.is_being_deleted() && target.has(it) == are_in_it);
+            group.live_volumes().filter(|it| !it.is_being_deleted() && target.has(it) == are_in_it);
         volumes.map(|it| it.name.clone()).collect()
     };
     let (snapshot, volumes, unchanged) = (target.name.clone(), names(true), names(false));
