@@ -95,6 +95,5 @@ That bounds the hold, and says little about `peak`, or about reads whose index d
 
 ## Not built, and how it would fit
 - **Backup** copies one volume at a time.
-- **Rollback and clones** need a stack that branches: an image whose parent is a snapshot in another chain. The pinned layer must then outlive its snapshot, and `moves_to` must learn trees.
-  Rollback could instead copy the blocks that `Query::Written` lists, under a fence, with no new structure.
+- **Rollback and clones** have [since been built](rollback-and-clones.md).
 - **L22.** A survivor could log a snapshot as it leaves the other site. Not tried.

@@ -424,7 +424,7 @@ impl Simulation {
                         let left = clients.failovers.on_success(evidence, tag, world.now);
                         left.into_iter().for_each(|write| clients.rewrite(world.now, write));
                     }
-                    Err(Failure::Fenced(Fenced::Promoted | Fenced::RolledBack)) => {
+                    Err(Failure::Fenced(Fenced::Promoted | Fenced::Ended)) => {
                         sockets::close(world, evidence, id)
                     }
                     Err(_) => {}

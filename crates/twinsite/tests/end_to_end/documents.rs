@@ -72,6 +72,11 @@ fn undelete_schedules_and_locks() {
 }
 
 #[test]
+fn the_page_on_rollback_and_clones_works() {
+    follow("docs/rollback.md", 12);
+}
+
+#[test]
 fn the_page_on_backup_works() {
     follow("docs/backup.md", 10);
 }

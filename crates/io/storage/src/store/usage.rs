@@ -41,12 +41,16 @@ impl Usage {
     }
 
     /// Each snapshot with its volume, and an estimate of the bytes that it is the last to have. The
-    /// volume's [`estimate_bytes`](Usage::estimate_bytes) includes those.
+    /// volume's [`estimate_bytes`](Usage::estimate_bytes) includes those. One that a rollback or a clone
+    /// has put to use again counts as holding nothing.
     pub fn snapshots(&self) -> impl Iterator<Item = (ImageId, ImageId, u64)> {
         let Root { stacks, layers, .. } = &*self.0;
         let saved =
             move |ids: &[LayerId]| Vec::from_iter(ids.iter().filter_map(|id| layers.get(id)));
         stacks.snapshots().map(move |(snapshot, volume)| {
+            if stacks.has_branch_on(snapshot) {
+                return (snapshot, volume, 0);
+            }
             let next = stacks.image_after(snapshot, volume);
             let Difference { shared, undone } = stacks.difference(&next, snapshot);
             let (mut beneath, above) = (saved(&next[..shared]), saved(&next[shared..]));

@@ -296,9 +296,8 @@ pub(crate) fn on_refusal(evidence: &Evidence, request: &Request, fenced: Fenced)
         Fenced::Detached => {
             guest.attachment.epoch().is_some_and(|it| connections.revoked.contains(it))
         }
-        Fenced::Ended => false,
         Fenced::Promoted => may_be_outdated(evidence, id),
-        Fenced::RolledBack => super::p11_rollbacks::may_have_ended(evidence, id),
+        Fenced::Ended => super::p11_rollbacks::may_have_ended(evidence, id),
         // A shown grant may be refused in its handshake. Nothing else that only reads ever is.
         _ if !is_contested || !request.is_write() && !guest.has_claimed() => false,
         Fenced::Replaced => {

@@ -88,6 +88,10 @@ impl Stacks {
         Difference { shared, undone: older[shared..].to_vec() }
     }
 
+    pub(in crate::store) fn has_branch_on(&self, snapshot: ImageId) -> bool {
+        self.stack(snapshot).last().is_some_and(|layer| self.pins.branches.is_base(*layer))
+    }
+
     /// How many of these layers a snapshot has, through which they can be repaired for all images.
     pub(in crate::store) fn pinned_depth(&self, layers: &[LayerId]) -> usize {
         layers.iter().rposition(|it| self.pins.layers.contains(it)).map_or(0, |at| at + 1)
