@@ -64,7 +64,7 @@ pub(super) fn follow(state: &State, group: &Group) -> Option<Group> {
         taken.is_none() && is_heard && is_overdue(it) && group.rollback_under_way().is_none()
     });
     let unlisted = unlisted(group, &serving);
-    let is_given_up = |it: &Snapshot| is_given_up(group, &serving, it);
+    let is_given_up = |it: &Snapshot| is_surely_given_up(group, &serving, it);
     let has_missed_a_lock = group.snapshots.iter().any(|it| missed_lock(&serving, it).is_some());
     let is_news = taken.is_some()
  || has_missed_a_lock
@@ -121,7 +121,7 @@ fn is_lost(copies: &[&ReplicaStatus], snapshot: &Snapshot, mark: SnapshotMark) -
 }
 
 /// A report of an older layout may be from before the snapshot.
-fn is_given_up(group: &Group, serving: &[&ReplicaStatus], snapshot: &Snapshot) -> bool {
+fn is_surely_given_up(group: &Group, serving: &[&ReplicaStatus], snapshot: &Snapshot) -> bool {
     snapshot.mark().is_some_and(|mark| {
         let current = serving.iter().copied().filter(|it| it.layout_revision >= group.revision);
         !is_whole_in(serving, snapshot, mark)
@@ -251,12 +251,6 @@ pub(super) fn is_given_up(state: &State, group: &Group, snapshot: &Snapshot) -> 
     snapshot.mark().is_some_and(|mark| is_lost(&serving(state, group), snapshot, mark))
 }
 
-fn is_lost(serving: &[&ReplicaStatus], snapshot: &Snapshot, mark: SnapshotMark) -> bool {
-    snapshot.shards.iter().any(|shard| {
-        let mut copies = serving.iter().filter(|it| it.placement.shard == *shard).peekable();
-        copies.peek().is_some() && copies.all(|copy| !copy.snapshots.contains(&mark))
-    })
-}
 
 pub(crate) fn views(state: &State, group: &Group) -> Vec<SnapshotView> {
     let serving = serving(state, group);
