@@ -151,7 +151,9 @@ impl Log {
                 let it = state.prepared.take_if(|it| it.keeps == mark)?;
                 state.committed = Some((mark, it.revision));
                 self.snapshots.note_rollback(index);
-                for volume in self.volumes.keys().filter(|_| !mutants::active(Mutant::OutliveRollback)) {
+                for volume in
+                    self.volumes.keys().filter(|_| !mutants::active(Mutant::OutliveRollback))
+                {
                     self.fences.entry(*volume).or_default().end_all(index);
                 }
                 let volumes = it.volumes.iter().filter(|volume| self.volumes.contains_key(volume));

@@ -188,7 +188,15 @@ fn list(snapshots: &[SnapshotView]) -> String {
             (!view.clones.is_empty()).then(|| count(view.clones.len() as u64, "clone")),
         ];
         let notes = Vec::from_iter(notes.into_iter().flatten()).join("; ");
-        [name.to_string(), group.to_string(), created, state.into(), size::show(*used_bytes), lock, notes]
+        [
+            name.to_string(),
+            group.to_string(),
+            created,
+            state.into(),
+            size::show(*used_bytes),
+            lock,
+            notes,
+        ]
     });
     table(["SNAPSHOT", "GROUP", "CREATED", "STATE", "HOLDS", "LOCKED UNTIL", "NOTES"], rows)
 }

@@ -8,8 +8,8 @@ use indicatif::ProgressBar;
 use serde_json::json;
 use twinsite_api::Name;
 use twinsite_api::admin::{
-    Bulk, Client, CloneVolume, CreateVolume, DeleteVolume, Holder, Import, Imported, ReleaseVolume, SetVolume,
-    VolumeView,
+    Bulk, Client, CloneVolume, CreateVolume, DeleteVolume, Holder, Import, Imported, ReleaseVolume,
+    SetVolume, VolumeView,
 };
 use twinsite_protocol::types::fence::Access;
 

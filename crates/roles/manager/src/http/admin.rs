@@ -19,7 +19,8 @@ use crate::manager::{Manager, joined};
 use crate::ops::backup::{self, Backup};
 use crate::ops::{
     adoption, bulk, deletion, diverged, groups, host_sets, hosts, import, inspect, limits,
-    maintenance, nodes, recovery, restores, resync, schedules, snapshots, traffic, upgrade, verify, volumes,
+    maintenance, nodes, recovery, restores, resync, schedules, snapshots, traffic, upgrade, verify,
+    volumes,
 };
 
 // Handlers receive the extractors' rejections, so that those get the same JSON body as other

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use twinsite_protocol::types::ids::GroupId;
 
-use super::{deleted, fences, gateways, relocation, revisions, rollback, snapshots, versions, volumes};
+use super::{
+    deleted, fences, gateways, relocation, revisions, rollback, snapshots, versions, volumes,
+};
 use crate::catalog::{Edit, Group, Key, LastKnown, Record};
 use crate::state::State;
 

@@ -22,7 +22,7 @@ use crate::state::State;
 const ORDER_LIFE: Duration = Duration::from_secs(60);
 
 /// The copies that served in the group's present timeline when they last reported.
-fn serving<'a>(state: &'a State, group: &'a Group) -> Vec<&'a ReplicaStatus> {
+pub(super) fn serving<'a>(state: &'a State, group: &'a Group) -> Vec<&'a ReplicaStatus> {
     let timeline = state.config(group.id).map(|config| config.id.timeline);
     let is_current = |copy: &&ReplicaStatus| {
         copy.state == ReplicaState::Serving
@@ -67,7 +67,7 @@ pub(super) fn follow(state: &State, group: &Group) -> Option<Group> {
     let is_given_up = |it: &Snapshot| is_surely_given_up(group, &serving, it);
     let has_missed_a_lock = group.snapshots.iter().any(|it| missed_lock(&serving, it).is_some());
     let is_news = taken.is_some()
- || has_missed_a_lock
+        || has_missed_a_lock
         || overdue.is_some()
         || !unlisted.is_empty()
         || group.snapshots.iter().any(|it| it.is_given_up != is_given_up(it));
@@ -250,7 +250,6 @@ pub(crate) fn is_served(state: &State, group: &Group, snapshot: &Snapshot) -> bo
 pub(super) fn is_given_up(state: &State, group: &Group, snapshot: &Snapshot) -> bool {
     snapshot.mark().is_some_and(|mark| is_lost(&serving(state, group), snapshot, mark))
 }
-
 
 pub(crate) fn views(state: &State, group: &Group) -> Vec<SnapshotView> {
     let serving = serving(state, group);
