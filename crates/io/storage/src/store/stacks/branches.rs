@@ -100,6 +100,9 @@ impl Stacks {
     pub(in crate::store) fn restore(&mut self, volume: ImageId, snapshot: VolumeId) {
         let snapshot = ImageId { volume: snapshot, ..volume };
         let Some(&base) = self.pins.snapshots.get(&snapshot) else { return };
+        if base.0 != volume.volume && !self.stack(volume).is_empty() {
+            return;
+        }
         self.last.0 += 1;
         self.images.entry(volume).or_default().push(self.last);
         self.pins.branches.insert(self.last, base);
