@@ -20,4 +20,4 @@ mod window;
 pub mod wire;
 pub mod witness;
 
-pub use machine::{Effect, Event, LONG_MESSAGE, Machine};
+pub use machine::{Effect, Event, LONG_MESSAGE, Machine, Rejection};

@@ -105,10 +105,7 @@ impl Connections {
     /// Handles connection events and heartbeats, and returns any other event. The caller must
     /// handle [`Connections::take_changes`] before the returned event.
     pub(crate) fn handle<I>(&mut self, now: Instant, event: Event<I>) -> Option<Heard<I>> {
-        if now.since(self.last_tick) > PAUSE_THRESHOLD {
-            self.awake_since = now;
-            self.last_tick = now;
-        }
+        self.notice_pause(now);
         match event {
             Event::Connected(peer) => self.open(now, peer),
             Event::Disconnected(peer) => self.drop_connection(peer),
@@ -163,6 +160,13 @@ impl Connections {
             Event::Local(input) => return Some(Heard::Local(input)),
         }
         None
+    }
+
+    pub(crate) fn notice_pause(&mut self, now: Instant) {
+        if now.since(self.last_tick) > PAUSE_THRESHOLD {
+            self.awake_since = now;
+            self.last_tick = now;
+        }
     }
 
     pub(crate) fn take_changes(&mut self) -> Vec<Change> {

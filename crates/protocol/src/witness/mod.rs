@@ -15,6 +15,7 @@
 //! has given up its seal. So the witness then stays aside until its disk is quick, or a member needs it.
 
 mod group_record;
+mod lanes;
 mod questions;
 mod quota;
 mod saves;
@@ -26,17 +27,19 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 pub use self::group_record::{GroupRecord, RecordChange};
+use self::lanes::{Letter, News, Nodes};
+pub use self::lanes::{Mail, WitnessLanes};
 use self::quota::Quotas;
 use self::saves::{Saves, Waiter};
 use self::state::GroupState;
-use crate::connections::{Change, Connections, Heard};
+use crate::connections::Heard;
 use crate::machine::{GROUPS_PER_POLL, Rejection};
 use crate::membership::{Fitness, Proposer, StepContext, Timeout, Voucher};
 pub use crate::membership::{Promotion, PromotionRefused};
 use crate::mutants::{self, Mutant};
 use crate::timers::Timers;
 use crate::types::config::{Config, TailLimit, Timeline};
-use crate::types::ids::{GroupId, GroupKey, NodeId, Peer, ShardIndex, WitnessId, newtype};
+use crate::types::ids::{GroupId, GroupKey, Lane, NodeId, Peer, ShardIndex, WitnessId, newtype};
 use crate::types::position::Index;
 use crate::types::report::Report;
 use crate::types::status::{Arbitration, Changes, GroupStatus, Rule, Slowness};
@@ -75,6 +78,8 @@ newtype! {
 /// What the driver tells a witness, apart from ticks and network events.
 #[derive(Debug)]
 pub enum WitnessInput {
+    /// The disk has turned to this lane's saves. It may have been busy with those of the others.
+    SaveBegun,
     /// The saves up to this one are durable.
     Saved(SaveId),
     /// The time of day, for reports. A driver sends it with every tick.
@@ -86,6 +91,26 @@ pub enum WitnessInput {
     Recall(Vec<Recollection>),
     /// The operator's word that the group's copies may be believed.
     Vouch(GroupId),
+}
+
+impl WitnessInput {
+    /// Divides an input for the whole witness among the lanes that it concerns.
+    pub fn among(self, lanes: WitnessLanes) -> Vec<(Lane, WitnessInput)> {
+        match self {
+            Self::Promote(group, _) | Self::DeleteGroup(group) | Self::Vouch(group) => {
+                vec![(lanes.of_group(group), self)]
+            }
+            Self::WallTime(wall) => lanes.all().map(|lane| (lane, Self::WallTime(wall))).collect(),
+            Self::Recall(mut all) => {
+                let part = |lane| {
+                    let own = all.extract_if(.., |it| lanes.of_group(it.group) == lane);
+                    (lane, Self::Recall(own.collect()))
+                };
+                lanes.all().map(part).collect()
+            }
+            Self::SaveBegun | Self::Saved(_) => unreachable!("each lane has its own saves"),
+        }
+    }
 }
 
 /// The newest that the manager has heard of a group, which a witness's disk may lack.
@@ -115,17 +140,19 @@ pub enum WitnessOutput {
     /// Saves become durable in order, in batches of any size.
     Save(SaveId, GroupId, RecordChange),
     Arbitration(Arbitration),
+    /// Mail for the other lanes, which get it by [`Witness::receive`].
+    Post(Vec<(Lane, Mail)>),
     /// The answer to a promotion. `Ok` means that it has been proposed, and the group's status
     /// shows when it is active.
     Promotion(GroupId, Result<(), PromotionRefused>),
 }
 
-/// The state machine of a witness, which serves many groups.
+/// The state machine of one lane of a witness, which serves many groups.
 pub struct Witness {
     id: WitnessId,
     rng: Rng,
     wall: WallTime,
-    connections: Connections,
+    nodes: Nodes,
     groups: Map<GroupId, Box<GroupState>>,
     quotas: Quotas,
     /// The groups whose status may have changed.
@@ -140,6 +167,8 @@ pub struct Witness {
     /// When the witness started, while it waits for the manager.
     awaits_recall: Option<Instant>,
     disk_state: DiskState,
+    /// Whether mail has come since the last poll.
+    has_received: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -155,23 +184,36 @@ struct DiskState {
 }
 
 impl Witness {
-    /// `seed` is fresh at every start. The group records may be old or missing.
+    /// A witness with one lane. `seed` is fresh at every start. The group records may be old or missing.
     pub fn new(
         id: WitnessId,
         seed: u64,
         group_records: Vec<(GroupId, GroupRecord)>,
         now: Instant,
     ) -> Witness {
+        Witness::on_lane(Lane(0), WitnessLanes::ONE, id, seed, &group_records, now)
+    }
+
+    /// One of several lanes, which takes its own groups from `all_records`.
+    pub fn on_lane(
+        lane: Lane,
+        lanes: WitnessLanes,
+        id: WitnessId,
+        seed: u64,
+        all_records: &[(GroupId, GroupRecord)],
+        now: Instant,
+    ) -> Witness {
+        let group_records = || all_records.iter().filter(|it| lanes.of_group(it.0) == lane);
         let reopen = |(group, group_record)| (group, Box::new(GroupState::reopen(group_record)));
         Witness {
             id,
             rng: Rng::new(seed),
             wall: WallTime::default(),
-            connections: Connections::new(now),
-            changed: group_records.iter().map(|(group, _)| *group).collect(),
-            groups: group_records.into_iter().map(reopen).collect(),
+            nodes: Nodes::new(lane, lanes, now),
+            changed: group_records().map(|(group, _)| *group).collect(),
+            groups: group_records().cloned().map(reopen).collect(),
             report: None,
-            quotas: Quotas::default(),
+            quotas: Quotas::for_one_of(lanes),
             pending: ReadyQueue::default(),
             timers: Timers::default(),
             progressed: Set::default(),
@@ -179,6 +221,7 @@ impl Witness {
             disk: Saves::default(),
             awaits_recall: None,
             disk_state: DiskState::default(),
+            has_received: false,
         }
     }
 
@@ -186,6 +229,20 @@ impl Witness {
     /// disk and a survivor's have both gone back, only the manager can show that.
     pub fn awaiting_recall(self, now: Instant) -> Witness {
         Witness { awaits_recall: Some(now), ..self }
+    }
+
+    /// Takes another lane's mail. See `lanes.rs` for when a driver must call this.
+    pub fn receive(&mut self, now: Instant, Mail(letters): Mail) {
+        self.nodes.connections.notice_pause(now);
+        self.spread_news(false);
+        for letter in letters {
+            match letter {
+                Letter::News(news) => self.handle_news(news),
+                Letter::From(node, group, it) => self.handle_message(now, node, group, it),
+                Letter::To(node, serial, group, it) => self.nodes.send_on(node, serial, group, it),
+            }
+        }
+        self.has_received = true;
     }
 
     pub fn status(&self) -> Vec<GroupStatus> {
@@ -199,7 +256,7 @@ impl Witness {
             UnsureGroup {
                 group,
                 members: config.iter().flat_map(|it| &it.members).map(|it| it.node).collect(),
-                unheard: copies.filter(|it| !self.connections.is_up(Peer::Node(*it))).collect(),
+                unheard: copies.filter(|it| !self.nodes.is_up(*it)).collect(),
             }
         };
         unsure.map(|(group, state)| describe(*group, state.proposer.active_config())).collect()
@@ -222,7 +279,7 @@ impl Witness {
         let state = self.groups.get(&group)?;
         let group_record = state.shown.as_ref().unwrap_or(&state.group_record).as_ref()?;
         let members = group_record.active_config().members.iter().map(|placement| placement.node);
-        let has_slow_path = |node| self.connections.verdict(Peer::Node(node)).holds_out;
+        let has_slow_path = |node| self.nodes.has_slow_path(node);
         let slowness = match self.disk_state.is_too_slow {
             true => Some(Slowness::Disk),
             false => members.clone().any(has_slow_path).then_some(Slowness::Path),
@@ -234,7 +291,7 @@ impl Witness {
             waiting_for: state.proposer.waiting_for(),
             is_unsure: state.proposer.is_unsure(),
             awaits_witness: state.proposer.awaits_witness(),
-            heard: members.filter(|node| self.connections.is_up(Peer::Node(*node))).collect(),
+            heard: members.filter(|node| self.nodes.is_up(*node)).collect(),
             at_risk: group_record.at_risk(),
             watermarks: group_record.exposed_watermarks(),
             tail_limits: group_record.tail_limits().to_vec(),
@@ -242,9 +299,18 @@ impl Witness {
         })
     }
 
-    fn handle_change(&mut self, change: Change) {
-        let (Change::Up(Peer::Node(node)) | Change::Down(Peer::Node(node))) = change else {
-            return;
+    fn spread_news(&mut self, has_ticked: bool) {
+        for news in self.nodes.take_news(has_ticked) {
+            self.handle_news(news);
+        }
+    }
+
+    fn handle_news(&mut self, news: News) {
+        self.nodes.learn(news);
+        let node = match news {
+            News::Up(node, _) | News::Down(node) => node,
+            News::SlowPath(..) => return self.changed.extend(self.groups.keys()),
+            News::Woke(_) => return,
         };
         for (group, state) in &mut self.groups {
             if state.proposer.concerns(node) || state.questions.has(node) {
@@ -265,6 +331,7 @@ impl Witness {
     ) {
         match message {
             GroupMessage::Report(key, report) => {
+                self.nodes.count_report(now, node);
                 let configs = report.active_config.iter().chain(&report.accepted);
                 let Some(state) = self.admit(node, group, key, configs) else { return };
                 // Send the announcement again. The node may not have known the group when it was
@@ -321,7 +388,7 @@ impl Witness {
                     return self.answer_at_once(now, group);
                 }
                 let unknown = Box::new(Watermark { id: further.id, ..Watermark::default() });
-                self.connections.send(Peer::Node(node), group, GroupMessage::Watermark(unknown));
+                self.nodes.send(node, group, GroupMessage::Watermark(unknown));
             }
             GroupMessage::Progress(progress) => {
                 let Some(state) = self.groups.get_mut(&group) else { return };
@@ -351,7 +418,7 @@ impl Witness {
     fn answer_at_once(&mut self, now: Instant, group: GroupId) {
         match self.groups.get_mut(&group) {
             Some(state) if state.is_answering && !self.pending.contains(group) => {
-                state.answer_requests(now, group, &mut self.disk, &mut self.connections);
+                state.answer_requests(now, group, &mut self.disk, &mut self.nodes);
                 self.changed.insert(group);
             }
             _ => self.pending.push(group),
@@ -400,13 +467,10 @@ impl Witness {
             }
         }
         self.mind_disk(now);
-        if !self.connections.new_verdicts().is_empty() {
-            self.changed.extend(self.groups.keys());
-        }
     }
 
     fn mind_disk(&mut self, now: Instant) {
-        let present = self.disk.waited(now, self.connections.awake_since());
+        let present = self.disk.waited(now, self.nodes.awake_since());
         let longest = present.max(self.disk.last_took());
         let state = DiskState {
             is_slow: present > SLOW_SAVE,
@@ -422,8 +486,9 @@ impl Witness {
 
     fn handle_input(&mut self, now: Instant, input: WitnessInput) {
         match input {
+            WitnessInput::SaveBegun => self.disk.handle_begun(now),
             WitnessInput::Saved(saved) => {
-                let awake_since = self.connections.awake_since();
+                let awake_since = self.nodes.awake_since();
                 for (group, waiter) in self.disk.handle_saved(now, awake_since, saved) {
                     if let Waiter::Answers = waiter {
                         self.answer_at_once(now, group);
@@ -499,7 +564,7 @@ impl Witness {
         timeout: Timeout,
         act: impl FnOnce(&mut Proposer, &StepContext) -> T,
     ) -> Option<T> {
-        let connected = &|node| self.connections.is_up(Peer::Node(node));
+        let connected = &|node| self.nodes.is_up(node);
         let (witness, nonce, wall) = (self.id, self.rng.next_u32(), self.wall);
         let GroupState { proposer, group_record, .. } = &mut **self.groups.get_mut(&group)?;
         let watermarks = &|node| group_record.as_ref()?.log_point(node);
@@ -532,17 +597,17 @@ impl Witness {
             }
             let state = self.groups.get_mut(&group)?;
             if state.is_unannounced && state.shown.is_none() {
-                state.announce(group, &mut self.connections);
+                state.announce(group, &mut self.nodes);
             }
             if has_hung || state.shown.is_some() {
-                state.step_aside(now, group, &mut self.connections);
+                state.step_aside(now, group, &mut self.nodes);
             }
             return Some(());
         }
         if was_slow && state.is_change_set_aside(now, |at| self.timers.set(group, at)) {
             return Some(());
         }
-        let timeout = self.groups.get(&group)?.timeout(now, self.connections.awake_since());
+        let timeout = self.groups.get(&group)?.timeout(now, &self.nodes);
         if mutants::active(Mutant::JoinerClaims) {
             self.consider(group, timeout, |proposer, context| {
                 let survivor = proposer
@@ -562,17 +627,17 @@ impl Witness {
         let rule = if is_probing { None } else { self.consider(group, timeout, Proposer::step)? };
         self.probe_disk(now, group);
         let state = self.groups.get_mut(&group)?;
-        match state.time(now, self.connections.awake_since()) {
+        match state.time(now, &self.nodes) {
             Some(timer) => self.timers.set(group, timer),
             None => self.timers.cancel(group),
         }
         self.save_group_record(now, group, rule);
         let state = self.groups.get_mut(&group)?;
         state.is_answering = true;
-        state.answer_requests(now, group, &mut self.disk, &mut self.connections);
+        state.answer_requests(now, group, &mut self.disk, &mut self.nodes);
         match state.shown {
-            None => state.announce(group, &mut self.connections),
-            Some(_) if is_slow => state.step_aside(now, group, &mut self.connections),
+            None => state.announce(group, &mut self.nodes),
+            Some(_) if is_slow => state.step_aside(now, group, &mut self.nodes),
             Some(_) => {}
         }
         Some(())
@@ -617,13 +682,13 @@ impl Machine for Witness {
     type Output = WitnessOutput;
 
     fn handle(&mut self, now: Instant, event: Event<WitnessInput>) {
-        let heard = self.connections.handle(now, event);
-        for change in self.connections.take_changes() {
-            self.handle_change(change);
-        }
+        let heard = self.nodes.connections.handle(now, event);
+        self.spread_news(matches!(heard, Some(Heard::Tick)));
         match heard {
             Some(Heard::Group(Peer::Node(node), group, message)) => {
-                self.handle_message(now, node, group, message)
+                if let Some(message) = self.nodes.route(node, group, message) {
+                    self.handle_message(now, node, group, message);
+                }
             }
             Some(Heard::Tick) => self.handle_tick(now),
             Some(Heard::Local(input)) => self.handle_input(now, input),
@@ -637,20 +702,23 @@ impl Machine for Witness {
             self.advance(now, group);
             self.changed.insert(group);
         }
+        self.has_received = false;
+        let mail = self.nodes.take_mail();
+        effects.extend((!mail.is_empty()).then_some(Effect::Local(WitnessOutput::Post(mail))));
         effects.extend(self.disk.outputs.drain(..).map(Effect::Local));
-        self.connections.flush(effects);
+        self.nodes.connections.flush(effects);
     }
 
     fn has_backlog(&self) -> bool {
-        !self.pending.is_empty()
+        self.has_received || !self.pending.is_empty()
     }
 
     fn take_rejections(&mut self) -> BTreeMap<Peer, Rejection> {
-        self.connections.take_rejections()
+        self.nodes.connections.take_rejections()
     }
 
     fn round_trip(&self, peer: Peer) -> Option<Duration> {
-        self.connections.round_trip(peer)
+        self.nodes.connections.round_trip(peer)
     }
 }
 

@@ -3,10 +3,10 @@
 //! A group has one save of answers under way. Meanwhile a member's newer request replaces its older one,
 //! so a disk that hangs costs no memory.
 
+use super::lanes::Nodes;
 use super::saves::Saves;
 use super::{GroupRecord, RecordChange, SaveId};
-use crate::connections::Connections;
-use crate::types::ids::{GroupId, NodeId, Peer};
+use crate::types::ids::{GroupId, NodeId};
 use crate::types::time::Instant;
 use crate::util::tables::SmallMap;
 use crate::wire::message::{FurtherRaise, GroupMessage, Watermark, WatermarkRequest};
@@ -67,14 +67,14 @@ impl Questions {
         now: Instant,
         mut filing: Filing,
         disk: &mut Saves,
-        connections: &mut Connections,
+        nodes: &mut Nodes,
     ) {
         while disk.is_durable(self.due) {
             let mut has_answers = false;
             for (node, asker) in self.askers.iter_mut() {
                 if let Some(answer) = asker.answer.take() {
                     let message = GroupMessage::Watermark(answer);
-                    connections.send(Peer::Node(node), filing.group, message);
+                    nodes.send(node, filing.group, message);
                 }
                 if std::mem::take(&mut asker.waits) {
                     let (answer, change) = filing.carry_out(node, &asker.last);

@@ -5,6 +5,7 @@
 //! also charged that square, to the node that last made it grow. The two charges have separate
 //! limits, because an honest node passes on a large configuration that a hostile one has made up.
 
+use super::WitnessLanes;
 use crate::types::config::Config;
 use crate::types::ids::NodeId;
 use crate::util::tables::Map;
@@ -15,11 +16,11 @@ const GROUPS_MAX: usize = 1 << 17;
 /// A group with at most this many copies is charged only as a group.
 const SMALL_COPIES_MAX: usize = 16;
 
-/// The most that the squares of one node's large groups may add up to.
+/// The most that the squares of one node's large groups may add up to, on each lane.
 const SQUARES_MAX: usize = 1 << 22;
 
-#[derive(Default)]
 pub(super) struct Quotas {
+    groups_max: usize,
     groups: Map<NodeId, usize>,
     squares: Map<NodeId, usize>,
 }
@@ -44,9 +45,15 @@ impl Charges {
 }
 
 impl Quotas {
+    pub(super) fn for_one_of(lanes: WitnessLanes) -> Quotas {
+        let groups_max = GROUPS_MAX / usize::from(lanes.0.get());
+        Quotas { groups_max, groups: Map::default(), squares: Map::default() }
+    }
+
     /// Charges `node` for a new group, unless it has reached its limit.
     pub(super) fn introduce(&mut self, node: NodeId) -> Option<Charges> {
-        let groups = Some(self.groups.entry(node).or_default()).filter(|it| **it < GROUPS_MAX)?;
+        let groups =
+            Some(self.groups.entry(node).or_default()).filter(|it| **it < self.groups_max)?;
         *groups += 1;
         Some(Charges { introducer: Some(node), ..Charges::default() })
     }

@@ -96,6 +96,10 @@ impl Saves {
         self.hold(group, Waiter::Proposer, None)
     }
 
+    pub(super) fn handle_begun(&mut self, now: Instant) {
+        self.busy_since = self.busy_since.and(Some(now));
+    }
+
     /// Notes that the saves up to `saved` are durable, and returns the groups that
     /// were waiting for them.
     pub(super) fn handle_saved(

@@ -4,14 +4,14 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use super::lanes::Nodes;
 use super::questions::{Filing, Questions};
 use super::quota::Charges;
 use super::saves::Saves;
 use super::{GroupRecord, RecordChange, SaveId};
-use crate::connections::Connections;
 use crate::membership::{Announcement, HealthCheck, Proposer, Timeout};
 use crate::types::config::Term;
-use crate::types::ids::{GroupId, GroupKey, NodeId, Peer};
+use crate::types::ids::{GroupId, GroupKey, NodeId};
 use crate::types::time::Instant;
 use crate::util::tables::SmallMap;
 use crate::wire::message::{GroupMessage, Progress};
@@ -104,11 +104,11 @@ impl GroupState {
         now: Instant,
         group: GroupId,
         disk: &mut Saves,
-        connections: &mut Connections,
+        nodes: &mut Nodes,
     ) {
         let (record, is_unsaved) = (self.group_record.as_mut(), &mut self.is_unsaved);
         let filing = Filing { group, record, is_unsaved, config_save: self.save };
-        self.questions.answer(now, filing, disk, connections);
+        self.questions.answer(now, filing, disk, nodes);
     }
 
     fn waiting_since(&self, awake_since: Instant) -> Option<Instant> {
@@ -116,39 +116,41 @@ impl GroupState {
         timed.map(|(_, since)| since.max(awake_since))
     }
 
-    pub(super) fn timeout(&self, now: Instant, awake_since: Instant) -> Timeout {
-        match self.waiting_since(awake_since).map(|since| now.since(since)) {
-            Some(waited) if waited >= PATIENCE => Timeout::Expired,
-            Some(waited) if waited >= HEAD_START => Timeout::Grace,
+    /// The head start does not run while a member that has yet to answer is busy with other groups.
+    fn deadlines(&self, since: Instant, nodes: &Nodes) -> [Instant; 2] {
+        let busy = self.proposer.unanswered().map(|node| nodes.busy_at(node));
+        let end = since + PATIENCE;
+        [end.min(busy.fold(since, Instant::max) + HEAD_START), end]
+    }
+
+    pub(super) fn timeout(&self, now: Instant, nodes: &Nodes) -> Timeout {
+        let since = self.waiting_since(nodes.awake_since()).filter(|it| now >= *it + HEAD_START);
+        match since.map(|since| self.deadlines(since, nodes)) {
+            Some([_, end]) if now >= end => Timeout::Expired,
+            Some([grace, _]) if now >= grace => Timeout::Grace,
             _ => Timeout::None,
         }
     }
 
     /// Times the health check or proposal that the proposer waits for, and returns when its
     /// [`Timeout`] next changes.
-    pub(super) fn time(&mut self, now: Instant, awake_since: Instant) -> Option<Instant> {
-        let since = self.waiting_since(awake_since).unwrap_or(now);
+    pub(super) fn time(&mut self, now: Instant, nodes: &Nodes) -> Option<Instant> {
+        let since = self.waiting_since(nodes.awake_since()).unwrap_or(now);
         self.timed = self.proposer.awaited().map(|awaited| (awaited, since));
         self.timed?;
-        [since + HEAD_START, since + PATIENCE].into_iter().find(|timer| *timer > now)
+        if now < since + HEAD_START {
+            return Some(since + HEAD_START);
+        }
+        self.deadlines(since, nodes).into_iter().find(|timer| *timer > now)
     }
 
     /// Tells the copies that this witness cannot decide, so that they try a standby. It is called
     /// when the next announcement waits for a slow disk, or the disk has hung.
-    pub(super) fn step_aside(
-        &mut self,
-        now: Instant,
-        group: GroupId,
-        connections: &mut Connections,
-    ) {
+    pub(super) fn step_aside(&mut self, now: Instant, group: GroupId, nodes: &mut Nodes) {
         self.aside_since.get_or_insert(now);
         for (node, told) in self.told.iter_mut().filter(|(_, told)| told.decides) {
             told.decides = false;
-            connections.revoke(
-                Peer::Node(node),
-                group,
-                GroupMessage::Announcement(Box::new(told.clone())),
-            );
+            nodes.send(node, group, GroupMessage::Announcement(Box::new(told.clone())));
         }
     }
 
@@ -169,15 +171,15 @@ impl GroupState {
         all_have || is_imminent
     }
 
-    pub(super) fn announce(&mut self, group: GroupId, connections: &mut Connections) {
+    pub(super) fn announce(&mut self, group: GroupId, nodes: &mut Nodes) {
         (self.is_unannounced, self.aside_since) = (false, None);
-        let connected = &|node| connections.is_up(Peer::Node(node));
+        let connected = &|node| nodes.is_up(node);
         let Some(mut announcer) = self.proposer.announcer(connected) else { return };
         for node in self.proposer.audience() {
             let announcement = announcer.address(node);
             let is_known =
                 self.told.get(node) == Some(announcement) && self.to_repeat.get(node).is_none();
-            if is_known || !connections.is_up(Peer::Node(node)) {
+            if is_known || !nodes.is_up(node) {
                 continue;
             }
             let watermark =
@@ -187,11 +189,7 @@ impl GroupState {
                 .as_ref()
                 .and_then(|it| it.tail_limit_for(node, announcement.proposal.as_ref()));
             let vouched = Announcement { watermark, tail_limit, ..announcement.clone() };
-            connections.revoke(
-                Peer::Node(node),
-                group,
-                GroupMessage::Announcement(Box::new(vouched)),
-            );
+            nodes.send(node, group, GroupMessage::Announcement(Box::new(vouched)));
             self.told.insert(node, announcement.clone());
             self.to_repeat.remove(node);
         }

@@ -36,9 +36,13 @@ impl<Input, Status> MailboxSender<Input, Status> {
 
     /// Returns the state machine's status after it has handled all earlier orders.
     pub(crate) fn status(&self) -> Option<Status> {
+        self.ask_status()?.blocking_recv().ok()
+    }
+
+    /// The same without the wait, so that several lanes can gather theirs at once.
+    pub(crate) fn ask_status(&self) -> Option<oneshot::Receiver<Status>> {
         let (reply, status) = oneshot::channel();
-        self.0.blocking_send(Command::StatusWanted(reply)).ok()?;
-        status.blocking_recv().ok()
+        self.0.blocking_send(Command::StatusWanted(reply)).ok().and(Some(status))
     }
 }
 

@@ -3,6 +3,8 @@
 //! Each shard becomes one for each lane of the disks that held it. The faults and the demands stay as
 //! they were, so the wide group must do all that the narrow one does.
 
+use std::num::NonZeroU8;
+
 use twinsite_protocol::types::ids::{NodeId, ShardIndex};
 use twinsite_protocol::types::layout::Placement;
 
@@ -20,6 +22,9 @@ pub struct Lanes {
     /// Let no outage, rollback or move single out a lane, so that the service can be compared with one lane's.
     #[arg(long)]
     pub whole_nodes: bool,
+    /// Give each witness this many lanes, whose mail to each other is sometimes late.
+    #[arg(long = "witness-lanes", value_name = "LANES")]
+    pub of_witness: Option<NonZeroU8>,
 }
 
 impl Scenario {

@@ -11,6 +11,7 @@ use twinsite_protocol::types::ids::{GroupId, NodeId, Peer, WitnessId};
 use twinsite_protocol::types::outcome::Failure;
 use twinsite_protocol::types::status::{GroupStatus, ReplicaStatus};
 use twinsite_protocol::witness::PromotionRefused;
+use twinsite_protocol::witness::WitnessLanes;
 
 use crate::actors::{Clients, Hosts, Manager, snapshots, sockets};
 use crate::agenda::{Time, ms};
@@ -67,6 +68,7 @@ impl Simulation {
         let mut world =
             World::new(scenario.topology, scenario.medium, scenario.times_bulk(), rng, trace);
         world.witnesses_await_recall = scenario.recalls;
+        world.witness_lanes = options.lanes.of_witness.map_or(WitnessLanes::ONE, WitnessLanes);
         world.records_at_siblings = options.record_at_sibling;
         world.has_local_reads = options.local_reads;
         world.has_limits = options.limits;

@@ -21,7 +21,16 @@ fn only(family: Family) -> Options {
     Options { family, ..Options::default() }
 }
 
-const LANES: Lanes = Lanes { most: 8, whole_nodes: false };
+const LANES: Lanes = Lanes { most: 8, whole_nodes: false, of_witness: None };
+
+#[test]
+fn every_promise_holds_at_a_witness_with_lanes() {
+    let lanes = Lanes { most: 2, of_witness: 3.try_into().ok(), ..LANES };
+    for family in [Family::Mixed, Family::WitnessStorms, Family::StoppedClocks] {
+        let summary = sweep(0..SEEDS / 20, Options { lanes, ..only(family) }, 20);
+        assert_eq!(summary.failed(), 0, "{family:?}: {summary}");
+    }
+}
 
 #[test]
 fn every_promise_holds_on_nodes_with_lanes() {

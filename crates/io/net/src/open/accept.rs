@@ -12,6 +12,7 @@ use twinsite_handshakes::{Handshakes, Slot};
 use twinsite_protocol::types::ids::{Lane, Peer};
 use twinsite_protocol::types::version::Version;
 use twinsite_protocol::wire::message::Channel;
+use twinsite_protocol::witness::WitnessLanes;
 use twinsite_settings::LANES_MAX;
 
 use super::{
@@ -94,7 +95,7 @@ async fn answer(
     }
     let hello = hello?;
     check(&hello, proven.peer, endpoint.me)?;
-    let lane = lanes.iter().position(|it| it.me == hello.to && it.runs.load(Relaxed));
+    let lane = lane_for(&hello, lanes).filter(|it| lanes[*it].runs.load(Relaxed));
     let lane = lane.ok_or(Error::NoSuchLane(hello.to))?;
     let proven = AuthenticatedPeer { peer: hello.from, ..proven };
     endpoint.mutes.lifted(hello.from).await;
@@ -105,6 +106,15 @@ async fn answer(
         [CONFIRMATION] => Ok(ConfirmedChannel { lane, proven, hello, version, answered, socket }),
         _ => Err(Error::Handshake),
     }
+}
+
+/// A dialler knows the lanes of a node, but not those of a witness.
+fn lane_for(hello: &Hello, lanes: &[Endpoint]) -> Option<usize> {
+    if let Peer::Witness(_) = hello.to {
+        let count = u8::try_from(lanes.len()).ok()?.try_into().ok()?;
+        return Some(WitnessLanes(count).of_peer(hello.from).0.into());
+    }
+    lanes.iter().position(|it| it.me == hello.to)
 }
 
 fn check(hello: &Hello, proven: Peer, me: Peer) -> Result<(), Error> {

@@ -45,6 +45,12 @@ impl Proposer {
         is_awaited && (is_new_run || is_new_offer) && !mutants::active(Mutant::PollAcrossRestart)
     }
 
+    /// The connected members that have yet to answer the latest health check.
+    pub(crate) fn unanswered(&self) -> impl Iterator<Item = NodeId> {
+        let late = self.members_present().filter(|(_, it)| it.answered != self.health_check);
+        late.map(|(node, _)| node)
+    }
+
     pub(super) fn follow_health_check(&mut self, context: &StepContext) {
         let answered = |report: &Report| report.answered == self.health_check;
         let answers = self.members_present().filter(|(_, report)| answered(report));

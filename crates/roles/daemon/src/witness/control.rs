@@ -14,7 +14,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::{mpsc, oneshot};
 use twinsite_protocol::types::ids::GroupId;
-use twinsite_protocol::witness::UnsureGroup;
+use twinsite_protocol::witness::{UnsureGroup, WitnessLanes};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
@@ -35,8 +35,8 @@ impl Control {
         Ok(Control { address, owner: folder.uid() })
     }
 
-    /// Passes on one request at a time.
-    pub(super) async fn serve(self, requests: mpsc::Sender<Request>) {
+    /// Passes on one request at a time, to each lane.
+    pub(super) async fn serve(self, lanes: WitnessLanes, senders: Vec<mpsc::Sender<Request>>) {
         let listener = match UnixListener::bind(&self.address) {
             Ok(listener) => listener,
             Err(error) => {
@@ -50,9 +50,15 @@ impl Control {
             };
             let exchange = async {
                 self.check_peer(&stream)?;
-                let (reply, answer) = oneshot::channel();
-                requests.send((receive(&mut stream).await?, reply)).await?;
-                send(&mut stream, &answer.await?).await
+                let (groups, mut waiting): (Vec<GroupId>, _) =
+                    (receive(&mut stream).await?, Vec::new());
+                for (lane, requests) in lanes.all().zip(&senders) {
+                    let own = groups.iter().copied().filter(|it| lanes.of_group(*it) == lane);
+                    let (reply, answer) = oneshot::channel();
+                    requests.send((own.collect(), reply)).await?;
+                    waiting.extend(answer.await?);
+                }
+                send(&mut stream, &waiting).await
             };
             if let Err(error) = within_timeout(exchange).await {
                 tracing::warn!(%error, "a command was not served");

@@ -8,6 +8,7 @@ use twinsite_protocol::witness::{
     GroupRecord, RecordChange, SaveId, Witness, WitnessInput, WitnessOutput,
 };
 
+use super::witness::WitnessProcess;
 use super::{DiskHealth, Happening, Input, Notice, World};
 use crate::agenda::Time;
 use crate::coverage::Mark;
@@ -72,10 +73,18 @@ impl World {
         self.cabinets[usize::from(witness.0)].sluggish_until <= time
     }
 
-    pub(super) fn boot_witness(&mut self, id: WitnessId, seed: u64, now: Instant) -> Witness {
-        let witness =
-            Witness::new(id, seed, self.group_records(id).clone().into_iter().collect(), now);
-        if self.witnesses_await_recall { witness.awaiting_recall(now) } else { witness }
+    pub(super) fn boot_witness(
+        &mut self,
+        id: WitnessId,
+        seed: u64,
+        now: Instant,
+    ) -> WitnessProcess {
+        let (lanes, records) = (self.witness_lanes, Vec::from_iter(self.group_records(id).clone()));
+        WitnessProcess::new(lanes, seed, |lane| {
+            let witness =
+                Witness::on_lane(lane, lanes, id, seed ^ u64::from(lane.0), &records, now);
+            if self.witnesses_await_recall { witness.awaiting_recall(now) } else { witness }
+        })
     }
 
     pub(super) fn file(&mut self, witness: WitnessId, output: WitnessOutput) {
@@ -89,6 +98,7 @@ impl World {
                 self.cabinets[usize::from(witness.0)].unsaved.push_back((id, group, change));
                 self.notices.push_back(Notice::Did(peer, Mark::new("witness", "Save")));
             }
+            WitnessOutput::Post(_) => unreachable!("mail stays inside the process"),
             WitnessOutput::Arbitration(arbitration) => {
                 self.notices.push_back(Notice::Arbitration(witness, arbitration));
             }

@@ -15,6 +15,7 @@ mod salvage;
 mod server;
 mod upgrade;
 mod wire;
+mod witness;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -29,6 +30,7 @@ use twinsite_protocol::types::store::ImageId;
 use twinsite_protocol::types::time::WallTime;
 use twinsite_protocol::wire::message::Channel;
 use twinsite_protocol::witness::PromotionRefused;
+use twinsite_protocol::witness::WitnessLanes;
 
 pub(crate) use self::cabinet::GroupRecords;
 pub(crate) use self::drive::FileDamage;
@@ -53,6 +55,7 @@ pub(crate) struct World {
     pub(crate) trace: Trace,
     pub(crate) trace_heartbeats: bool,
     pub(crate) witnesses_await_recall: bool,
+    pub(crate) witness_lanes: WitnessLanes,
     pub(crate) records_at_siblings: bool,
     pub(crate) has_local_reads: bool,
     pub(crate) has_limits: bool,
@@ -169,6 +172,7 @@ impl World {
             trace,
             trace_heartbeats: false,
             witnesses_await_recall: false,
+            witness_lanes: WitnessLanes::ONE,
             records_at_siblings: false,
             has_local_reads: false,
             has_limits: false,

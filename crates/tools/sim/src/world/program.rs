@@ -3,14 +3,15 @@
 use twinsite_protocol::gateway::{ConnectionId, GatewayInput, GatewayOutput, HostRequest, Tag};
 use twinsite_protocol::node::{Node, NodeInput, NodeOutput};
 use twinsite_protocol::types::time::Instant;
-use twinsite_protocol::witness::{Witness, WitnessInput, WitnessOutput};
+use twinsite_protocol::witness::{WitnessInput, WitnessOutput};
 use twinsite_protocol::{Effect, Event, Machine};
 
 use super::server::{Server, ServerInput};
+use super::witness::WitnessProcess;
 
 pub(super) enum Program {
     Node(Box<Node>),
-    Witness(Box<Witness>),
+    Witness(Box<WitnessProcess>),
     Gateway(Box<Server>),
 }
 
