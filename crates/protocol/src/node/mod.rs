@@ -280,6 +280,7 @@ impl Node {
 
     /// Times the disk, and wakes the replicas that a new verdict on it or on a path concerns.
     fn mind_pace(&mut self, now: Instant) {
+        let has_new_hold = self.shared.pauses.tick(now, now.since(self.last_tick));
         let Shared { connections, journal, disk, queries, .. } = &mut self.shared;
         // Time for which this process was paused is not the disk's.
         let since = std::mem::replace(&mut self.last_tick, now).max(connections.awake_since());
@@ -293,6 +294,7 @@ impl Node {
         let has_new_read_pace = queries.tick(now, now.since(since));
         if std::mem::replace(disk, verdict) != verdict
             || has_new_pass
+            || has_new_hold
             || has_new_read_pace
             || connections.new_verdicts().iter().any(is_node)
         {

@@ -10,17 +10,18 @@ use crate::util::tables::SmallVec;
 
 #[derive(Default)]
 pub(super) struct OtherShards {
-    placements: SmallVec<Placement>,
+    placements: SmallVec<Placement, 3>,
 }
 
 impl OtherShards {
-    /// Connects to every copy of the other shards if that is `needed`, and otherwise to none. Of each
-    /// pair the node with the lower id dials, so both must see the need.
-    pub(super) fn connect(&mut self, cx: &mut Cx, needed: bool) {
+    /// Connects to every copy of the other shards if it `confers` with them, or else to those of the other site
+    /// if that is needed. Of each pair the node with the lower id dials, so both must see the need.
+    pub(super) fn connect(&mut self, cx: &mut Cx, confers: bool, needs_other_site: bool) {
         let (me, config) = (cx.durable.placement, cx.durable.acceptor.active_config.as_ref());
         let mut placements = SmallVec::new();
-        if needed {
+        if confers || needs_other_site {
             let all = config.iter().flat_map(|it| &it.members).chain(&cx.durable.layout.placements);
+            let all = all.filter(|it| confers || it.site != me.site);
             placements.extend(all.copied().filter(|it| it.shard != me.shard && it.node != me.node));
             placements.sort();
             placements.dedup();

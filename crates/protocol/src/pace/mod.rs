@@ -15,12 +15,14 @@
 
 mod disk;
 mod path;
+mod pauses;
 mod reads;
 
 use std::time::Duration;
 
 pub(crate) use self::disk::{DiskPace, DiskVerdict};
 pub(crate) use self::path::PathPace;
+pub(crate) use self::pauses::Pauses;
 pub(crate) use self::reads::ReadPace;
 use crate::mutants::{self, Mutant};
 use crate::types::time::Instant;

@@ -95,6 +95,8 @@ pub enum Slowness {
     Disk,
     /// A path carries heartbeats, but too little data.
     Path,
+    /// The node keeps standing still.
+    Pauses,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -583,3 +583,19 @@ fn known_issue_the_admission_of_a_site_waits_for_a_slow_witness() {
     slow_down_at_admission(&mut cluster, B, 12_000);
     demand_a_short_stall(&mut cluster);
 }
+
+#[test]
+fn a_node_that_keeps_pausing_stays_out_until_it_has_stopped() {
+    let mut cluster = Cluster::in_sync();
+    for pause in 1..=8 {
+        cluster.stop(B);
+        cluster.run_for(2000);
+        cluster.resume(B);
+        keep_writing(&mut cluster, Site::A, 1);
+        cluster.run_for(3000);
+        let members = if pause < 3 { [A, B].into() } else { [A].into() };
+        assert_eq!(cluster.serving_members(), Some(members), "after pause {pause}");
+    }
+    cluster.run_for(8000);
+    assert_eq!(cluster.serving_members(), Some([A, B].into()));
+}

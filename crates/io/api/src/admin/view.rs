@@ -324,6 +324,8 @@ pub enum Condition {
     SlowDisk,
     /// The copy is kept out, because its path to a member carries too little data or did so lately.
     SlowPath,
+    /// The copy is kept out, because its node has lately stood still again and again.
+    Pausing,
     /// The copy is behind, and no current copy offers to resync it.
     Behind,
 }
@@ -331,7 +333,10 @@ pub enum Condition {
 impl Condition {
     /// Whether the copy is out, and is not about to return.
     pub fn is_behind(self) -> bool {
-        matches!(self, Self::CutOff | Self::SlowDisk | Self::SlowPath | Self::Behind)
+        matches!(
+            self,
+            Self::CutOff | Self::SlowDisk | Self::SlowPath | Self::Pausing | Self::Behind
+        )
     }
 }
 

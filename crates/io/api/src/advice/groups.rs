@@ -43,6 +43,7 @@ pub(super) enum Problem {
     Stalled,
     SlowDisk,
     SlowPath,
+    Pausing,
     NoRoom,
     Refilling,
     Paused,
@@ -93,6 +94,7 @@ pub(super) fn problems(
         group.witness_disk_is_slow.then_some(Problem::WitnessDisk),
         has(Condition::SlowDisk).then_some(Problem::SlowDisk),
         has(Condition::SlowPath).then_some(Problem::SlowPath),
+        has(Condition::Pausing).then_some(Problem::Pausing),
         (group.needs_both_sites && !is_down).then_some(Problem::Crossed),
         is_cut_off.then_some(cut),
         has(Condition::Stalled).then_some(Problem::Stalled),
@@ -180,6 +182,7 @@ pub(super) fn advise(problem: Problem, groups: &[&GroupView]) -> Advice {
         Problem::WitnessDisk => Advice::urgent("The witness's disk is slow or has hung", text),
         Problem::SlowDisk => Advice::urgent("A disk is too slow", text),
         Problem::SlowPath => Advice::urgent("A path carries too little data", text),
+        Problem::Pausing => Advice::urgent("A node keeps standing still", text),
         Problem::NoRoom => Advice::urgent("No room to resync", text),
         Problem::Refilling => Advice::urgent("A copy may lack blocks", text),
         Problem::Paused => Advice::non_urgent("A resync is paused", text),
@@ -313,6 +316,12 @@ fn remedy(problem: Problem, groups: &[&GroupView]) -> String {
              bandwidth: heartbeats pass, but too little data, so the other copies of {them} go on \
              without it. It returns by itself, at most six minutes after the path is sound.",
             nodes(Condition::SlowPath)
+        ),
+        Problem::Pausing => format!(
+            "Check the machine of {} for an overloaded hypervisor, swapping or too few cores. It \
+             keeps standing still, so its groups go on without it. It returns by itself, at most \
+             six minutes after its last pause.",
+            nodes(Condition::Pausing)
         ),
         Problem::NoRoom => {
             let short = first.resync.iter().flat_map(|resync| &resync.short_of_space);

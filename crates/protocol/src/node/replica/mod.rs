@@ -424,7 +424,7 @@ impl Replica {
     pub(super) fn dissolve(&mut self, cx: &mut Cx) {
         self.leave_view(cx);
         self.sources.stop(cx);
-        self.other_shards.connect(cx, false);
+        self.other_shards.connect(cx, false, false);
         self.peers.part_with(cx, |_| true);
         self.proposer_client.withdraw(cx);
         cx.shared.announce_routes(cx.group, None, |_| (Route::Closed, None));

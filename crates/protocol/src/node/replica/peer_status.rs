@@ -32,6 +32,9 @@ impl Replica {
     pub(super) fn come_under(&mut self, cx: &mut Cx, config: &Config) {
         self.proposer_client.postponed.take_if(|it| it.id <= config.id);
         let Some(step) = cx.durable.acceptor.learn(config) else { return };
+        if cx.membership().is_some() && !config.has(cx.shared.id) {
+            cx.shared.pauses.note_removal(cx.now);
+        }
         self.set_aside = SetAside::No;
         self.leave_view(cx);
         self.sources.stop(cx);
@@ -266,8 +269,9 @@ impl Replica {
     }
 
     pub(super) fn repeat_peer_status(&self, cx: &mut Cx, to: NodeId) {
-        if let Some(peer_status) =
-            self.peer_status.clone().filter(|last| last.view_nonce == self.view_nonce)
+        if cx.shared.connections.is_up(Peer::Node(to))
+            && let Some(peer_status) =
+                self.peer_status.clone().filter(|last| last.view_nonce == self.view_nonce)
         {
             // The peer may have sent its status before we knew of the group, or of its placement.
             let asks = self.peers.get(to).is_some_and(|peer| peer.peer_status.is_none());
@@ -289,8 +293,8 @@ impl Replica {
             None => Default::default(),
         };
         self.suspects_a_peer = cx.membership().is_some() && !suspects.is_empty();
-        let takes_snapshot = cx.durable.layout.snapshots.take.is_some();
-        self.other_shards.connect(cx, takes_snapshot || self.may_need_other_site(cx));
+        let confers = cx.durable.layout.snapshots.take.is_some();
+        self.other_shards.connect(cx, confers, self.may_need_other_site(cx));
         let reaches_other_site = self.may_need_other_site(cx)
             && self
                 .other_site(cx.durable.placement.site)

@@ -61,7 +61,8 @@ impl Replica {
     /// nobody. Nor does it leave beside a copy that lacks blocks, which only it may have.
     pub(super) fn disk_speed(&self, durable: &DurableReplica, shared: &Shared) -> DiskSpeed {
         let is_member = durable.acceptor.membership().is_some();
-        let is_unfit = if is_member { shared.disk.has_failed } else { shared.disk.holds_out };
+        let holds_out = shared.disk.holds_out || shared.pauses.holds_out();
+        let is_unfit = if is_member { shared.disk.has_failed } else { holds_out };
         match is_unfit && self.has_quick_members(durable) {
             true => DiskSpeed::TooSlow,
             false if shared.disk.is_slow => DiskSpeed::Slow,
@@ -83,7 +84,7 @@ impl Replica {
     /// What makes this copy leave the shard, or keeps it out.
     pub(super) fn slowness(&self, durable: &DurableReplica, shared: &Shared) -> Option<Slowness> {
         if self.disk_speed(durable, shared) == DiskSpeed::TooSlow {
-            return Some(Slowness::Disk);
+            return Some(if shared.disk.holds_out { Slowness::Disk } else { Slowness::Pauses });
         }
         let config = durable.acceptor.active_config.as_ref()?;
         let is_member = durable.acceptor.membership().is_some();

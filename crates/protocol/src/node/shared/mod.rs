@@ -19,7 +19,7 @@ use super::replica::Purpose;
 use super::resync::{Diverged, Scheduler, SpaceReservations};
 use super::{NodeOptions, NodeOutput};
 use crate::connections::Connections;
-use crate::pace::DiskVerdict;
+use crate::pace::{DiskVerdict, Pauses};
 use crate::timers::Timers;
 use crate::types::config::Config;
 use crate::types::ids::{
@@ -61,6 +61,7 @@ pub(super) struct Shared {
     pub(super) space: DiskSpace,
     /// The verdict on the journal's pace, as of the last tick.
     pub(super) disk: DiskVerdict,
+    pub(super) pauses: Pauses,
     /// The outputs for the next poll, other than those of the journal.
     pub(super) outputs: Vec<NodeOutput>,
 
@@ -117,6 +118,7 @@ impl Shared {
             diverged_saves: DivergedSaves::new(),
             space: DiskSpace::default(),
             disk: DiskVerdict::default(),
+            pauses: Pauses::default(),
             outputs: Vec::new(),
             touched: ReadyQueue::default(),
             timers: Timers::default(),

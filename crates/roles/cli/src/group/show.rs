@@ -116,6 +116,7 @@ fn row(copy: &CopyView) -> [String; 4] {
         Condition::CutOff => "behind, and cut off",
         Condition::SlowDisk => "kept out by its slow disk",
         Condition::SlowPath => "kept out by a slow path",
+        Condition::Pausing => "kept out by its pauses",
         Condition::Behind => "behind",
     };
     let mut notes = vec![condition.to_owned()];

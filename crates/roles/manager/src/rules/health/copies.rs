@@ -69,7 +69,7 @@ impl GroupHealth<'_> {
             Condition::CatchingUp if !self.has_no_room(placement.node) => 5,
             Condition::CatchingUp => 6,
             Condition::CutOff => 7,
-            Condition::SlowPath => 8,
+            Condition::SlowPath | Condition::Pausing => 8,
             Condition::SlowDisk => 9,
             Condition::OldDisk => 10,
             Condition::Silent => 11,
@@ -113,6 +113,7 @@ impl GroupHealth<'_> {
             ReplicaState::Waiting(Wait::Disk) => Condition::Stalled,
             _ if !is_member && copy.slowness == Some(Slowness::Disk) => Condition::SlowDisk,
             _ if !is_member && copy.slowness == Some(Slowness::Path) => Condition::SlowPath,
+            _ if !is_member && copy.slowness == Some(Slowness::Pauses) => Condition::Pausing,
             _ if self.progress_of(placement.node).is_some() => Condition::CatchingUp,
             ReplicaState::Waiting(Wait::Promotion) if is_member => Condition::OldDisk,
             ReplicaState::Waiting(_) if is_member => Condition::Waiting,
@@ -137,6 +138,7 @@ impl GroupHealth<'_> {
             (Condition::CutOff, _) => "is behind, and cut off from the current copy",
             (Condition::SlowDisk, _) => "is kept out, because its disk is too slow",
             (Condition::SlowPath, _) => "is kept out, because too little data gets through to it",
+            (Condition::Pausing, _) => "is kept out, because it keeps standing still",
             (Condition::Behind, _) => "is not current",
             (Condition::Waiting, Some(ReplicaState::Waiting(Wait::Members(members)))) => {
                 let names = self.fleet.names(members.iter().copied());

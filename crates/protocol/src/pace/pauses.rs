@@ -1,0 +1,80 @@
+//! A node that keeps standing still, as in a virtual machine whose host is overloaded.
+//!
+//! Each long pause stalls its groups until its copies have been removed, and it catches up at once. So once that
+//! has happened a few times, they are held out until the node has run for a while without a pause.
+
+use std::time::Duration;
+
+use super::{HOLD_OUT_MAX, HOLD_OUT_MIN};
+use crate::types::time::{Instant, LEASE};
+
+/// A shorter gap between two ticks is no pause.
+const PAUSE_MIN: Duration = LEASE.checked_div(2).unwrap();
+
+/// A copy that is removed so soon after a pause has been removed for it.
+const AFTERMATH: Duration = Duration::from_secs(2);
+
+/// So many pauses may cost copies before any are held out.
+const EXCUSED: u32 = 2;
+
+/// They are forgotten once copies could have been members for so long.
+const MEMORY: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(crate) struct Pauses {
+    /// When the last pause ended, unless it has been counted.
+    uncounted: Option<Instant>,
+    costly: u32,
+    held_out_until: Instant,
+    holds_out: bool,
+}
+
+impl Pauses {
+    pub(crate) fn holds_out(&self) -> bool {
+        self.holds_out
+    }
+
+    /// Takes the time since the last tick, and returns whether the verdict has changed.
+    pub(crate) fn tick(&mut self, now: Instant, gap: Duration) -> bool {
+        match (gap > PAUSE_MIN, self.holds_out) {
+            (true, true) => self.held_out_until = now + self.hold_out(),
+            (true, false) => self.uncounted = Some(now),
+            (false, _) => {}
+        }
+        std::mem::replace(&mut self.holds_out, now < self.held_out_until) != self.holds_out
+    }
+
+    pub(crate) fn note_removal(&mut self, now: Instant) {
+        if self.uncounted.take().is_some_and(|ended| now.since(ended) < AFTERMATH) {
+            self.costly = if now.since(self.held_out_until) < MEMORY { self.costly + 1 } else { 1 };
+            self.held_out_until = now + self.hold_out();
+        }
+    }
+
+    fn hold_out(&self) -> Duration {
+        let relapses = self.costly.checked_sub(EXCUSED + 1);
+        relapses
+            .map_or(Duration::ZERO, |it| HOLD_OUT_MAX.min(HOLD_OUT_MIN * 2u32.saturating_pow(it)))
+    }
+}
+
+#[test]
+fn the_wait_doubles_from_the_third_removal_and_is_forgotten_after_a_calm_minute() {
+    let (mut pauses, mut now, second) = (Pauses::default(), Instant(0), Duration::from_secs(1));
+    let pause_after = |calm: u32| {
+        now = now + second * calm;
+        pauses.tick(now, second);
+        (0..100).for_each(|_| pauses.note_removal(now));
+        let removed = now;
+        pauses.tick(now, Duration::ZERO);
+        while pauses.holds_out() {
+            now = now + second;
+            pauses.tick(now, Duration::ZERO);
+        }
+        now.since(removed).as_secs()
+    };
+    assert_eq!(
+        [5, 5, 5, 5, 5, 5, 5, 5, 5, 60].map(pause_after),
+        [0, 0, 10, 20, 40, 80, 160, 320, 320, 0]
+    );
+}
