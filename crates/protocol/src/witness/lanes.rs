@@ -17,7 +17,7 @@ use crate::util::tables::Map;
 use crate::wire::message::GroupMessage;
 
 /// A node that sends one lane so many reports in a tick is working through a stampede.
-const BUSY_REPORTS: u32 = 16;
+const BUSY_REPORTS: u32 = 4;
 
 /// How many lanes a witness has. No other process knows, and it may differ from run to run.
 #[derive(Clone, Copy, Debug)]

@@ -599,3 +599,14 @@ fn a_node_that_keeps_pausing_stays_out_until_it_has_stopped() {
     cluster.run_for(8000);
     assert_eq!(cluster.serving_members(), Some([A, B].into()));
 }
+
+/// Its answers wait behind its other groups' reports, for longer than its head start.
+#[test]
+fn the_preferred_site_keeps_every_group_in_a_stampede() {
+    let mut cluster = Cluster::in_sync();
+    cluster.verify_other_groups(199);
+    cluster.slow_down(&[Peer::Node(A)], &[WITNESS]);
+    cluster.cut_link();
+    cluster.run_until("every group is decided", |it| !it.winners().contains(&None));
+    assert_eq!(cluster.winners(), [Some(Site::A); 200]);
+}

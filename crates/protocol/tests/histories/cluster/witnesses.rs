@@ -65,6 +65,11 @@ impl Cluster {
         self.witnesses[index(witness)].witness.status().remove(0)
     }
 
+    /// For each group, the site that has gone on alone.
+    pub(crate) fn winners(&self) -> Vec<Option<Site>> {
+        self.witnesses[0].witness.status().iter().map(|it| it.config.sole_site()).collect()
+    }
+
     /// The witness's count of the writes that only one site holds.
     pub(crate) fn writes_at_risk(&self) -> u64 {
         self.witnesses[0].witness.status()[0].at_risk.writes

@@ -13,13 +13,15 @@ use twinsite_protocol::witness::{SaveId, WitnessInput, WitnessLanes};
 
 use super::store::Change;
 
+type Batch<C> = Vec<(GroupId, C)>;
+
 /// A shorter batch is not worth compacting.
 const COMPACT_MIN: usize = 1 << 16;
 
 /// The next batch. It is compacted whenever it has doubled, so a slow disk cannot make it grow
 /// without bound.
 struct Gathering<C> {
-    changes: Vec<(GroupId, C)>,
+    changes: Batch<C>,
     compact_at: usize,
     /// The last save of each lane that has any.
     last: BTreeMap<Lane, SaveId>,
@@ -47,7 +49,7 @@ impl<C: Change> Gathering<C> {
 pub(super) struct Saver<C> {
     lane: Lane,
     /// The changes of the present turn.
-    queued: Vec<(GroupId, C)>,
+    queued: Batch<C>,
     last_queued: SaveId,
     gathering: Arc<Mutex<Gathering<C>>>,
     bell: mpsc::Sender<()>,
@@ -59,7 +61,7 @@ impl<C: Change> Saver<C> {
     /// Starts the thread that calls `save`, and returns a saver for each lane.
     pub(super) fn start(
         lanes: WitnessLanes,
-        mut save: impl FnMut(Vec<(GroupId, C)>) -> Result<(), redb::Error> + Send + 'static,
+        mut save: impl FnMut(Batch<C>) -> Result<(), redb::Error> + Send + 'static,
     ) -> io::Result<Vec<Saver<C>>> {
         let gathering = Arc::new(Mutex::new(Gathering::new()));
         let (bell, mut rings) = mpsc::channel(1);
@@ -156,7 +158,7 @@ mod tests {
     }
 
     /// Each batch is shown as it begins, and ends when an empty one has been received too.
-    fn on_a_gated_disk() -> (Vec<Saver<u64>>, std::sync::mpsc::Receiver<Vec<(GroupId, u64)>>) {
+    fn on_a_gated_disk() -> (Vec<Saver<u64>>, std::sync::mpsc::Receiver<Batch<u64>>) {
         let (disk, written) = std::sync::mpsc::sync_channel(0);
         let save = move |batch| {
             let done = disk.send(batch).and_then(|()| disk.send(Vec::new()));
