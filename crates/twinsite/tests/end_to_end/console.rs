@@ -72,9 +72,9 @@ fn it_follows_a_cut_from_the_split_to_the_end_of_the_resync() {
     page.wait_for("#risk", "None");
     lab.admin("snapshot create nightly --group dispatch").succeeds();
     page.wait_for("#snapshot-rows", "nightly\tdispatch");
+    assert!(lab.admin("volume show w").succeeds().contains("the newest being nightly"));
     lab.admin("group rollback dispatch --to nightly").succeeds();
     page.wait_for("#snapshot-rows", "what the rollback to nightly replaced");
-    assert!(lab.admin("volume show w").succeeds().contains("the newest being nightly"));
     lab.admin("snapshot lock nightly --group dispatch --until 1d").succeeds();
     lab.admin("snapshot schedule set weekly --group fares --every 7d --keep 4").succeeds();
     lab.admin("volume delete w --force").succeeds();

@@ -210,6 +210,25 @@ fn a_promotion_that_borrows_an_image_says_which_volumes_go_back() {
 }
 
 #[test]
+fn a_rollback_brings_the_images_that_a_promotion_has_joined_to_one_instant() {
+    let scene = Scene::start("--nodes-per-site 2");
+    let lab = &scene.lab;
+    lab.admin("snapshot create hourly --group g").succeeds();
+    lab.fill("b", "w", 0, MIB);
+    scene.control("kill", &[("a", 0)]);
+    lab.wait_alone_at("g", "b");
+    let v = lab.fill("b", "v", 0, MIB);
+    scene.control("kill", &[("b", 1)]);
+    scene.expect_preview(&["order of writes is no longer promised"]);
+    lab.admin(&format!("{PROMOTE} --accept-older-image")).succeeds();
+
+    lab.admin("group rollback g --to hourly --keep-as joined").succeeds();
+    for (export, image) in [("v", &scene.v), ("w", &scene.w), ("v@joined", &v)] {
+        lab.expect_contents("a", export, image);
+    }
+}
+
+#[test]
 fn a_shard_whose_disks_were_both_replaced_is_diverged_only_on_request() {
     let scene = Scene::start("--nodes-per-site 2");
     let lab = &scene.lab;
