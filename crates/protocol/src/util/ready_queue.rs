@@ -19,7 +19,7 @@ impl<T> Default for ReadyQueue<T> {
 
 impl<T: Copy + Eq + Hash> ReadyQueue<T> {
     pub(crate) fn push(&mut self, item: T) {
-        if self.queued.insert(item) {
+        if self.order.back() != Some(&item) && self.queued.insert(item) {
             self.order.push_back(item);
         }
     }

@@ -20,11 +20,11 @@ mod superblock;
 use std::collections::VecDeque;
 
 use aligned_vec::{AVec, ConstAlign};
-use postcard::ser_flavors::Flavor;
 use serde::Serialize;
 use twinsite_protocol::node::Record;
 use twinsite_protocol::types::extent::Piece;
 use twinsite_protocol::types::ids::Lsn;
+use twinsite_protocol::util::encode::encode;
 
 use self::end::End;
 pub(crate) use self::format::ReplayPoint;
@@ -314,27 +314,10 @@ impl OpenBatch {
     fn push(&mut self, lsn: Lsn, record: &impl Serialize) {
         let start = self.bytes.len();
         self.bytes.extend_from_slice(&[0; LENGTH_LEN]);
-        postcard::serialize_with_flavor(record, &mut *self).expect("a record can be encoded");
+        encode(record, |part| self.bytes.extend_from_slice(part)).expect("a record can be encoded");
         let len = u32::try_from(self.bytes.len() - start - LENGTH_LEN).expect("records are short");
         self.bytes[start..start + LENGTH_LEN].copy_from_slice(&len.to_le_bytes());
         self.last = lsn;
-    }
-}
-
-impl Flavor for &mut OpenBatch {
-    type Output = ();
-
-    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-        self.try_extend(&[byte])
-    }
-
-    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        self.bytes.extend_from_slice(bytes);
-        Ok(())
-    }
-
-    fn finalize(self) -> postcard::Result<()> {
-        Ok(())
     }
 }
 

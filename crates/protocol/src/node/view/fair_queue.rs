@@ -1,59 +1,89 @@
 //! A round-robin queue for writes that wait to be admitted to the log.
 
-use std::collections::BTreeMap;
-use std::ops::Bound;
+use std::collections::VecDeque;
 
 use crate::types::ids::VolumeId;
 
+/// An empty queue is kept for its volume's next item, unless there are more queues than this or it has
+/// room for more items.
+const KEPT_MAX: usize = 32;
+
 /// A first-in, first-out queue for each volume. The volumes are served in turn.
 pub(super) struct FairQueue<T> {
-    /// The items, ordered by volume and then by arrival.
-    waiting: BTreeMap<(VolumeId, u64), T>,
-    arrivals: u64,
+    /// In the order of the volumes.
+    queues: Vec<(VolumeId, VecDeque<T>)>,
+    len: usize,
     served_last: VolumeId,
 }
 
 impl<T> Default for FairQueue<T> {
     fn default() -> FairQueue<T> {
-        FairQueue { waiting: BTreeMap::new(), arrivals: 0, served_last: VolumeId::default() }
+        FairQueue { queues: Vec::new(), len: 0, served_last: VolumeId::default() }
     }
 }
 
 impl<T> FairQueue<T> {
     pub(super) fn len(&self) -> usize {
-        self.waiting.len()
+        self.len
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.waiting.is_empty()
+        self.len == 0
+    }
+
+    fn find(&self, volume: VolumeId) -> Result<usize, usize> {
+        self.queues.binary_search_by_key(&volume, |(volume, _)| *volume)
     }
 
     pub(super) fn push(&mut self, volume: VolumeId, item: T) {
-        self.arrivals += 1;
-        self.waiting.insert((volume, self.arrivals), item);
+        let at = self.find(volume).unwrap_or_else(|at| {
+            self.queues.insert(at, (volume, VecDeque::with_capacity(1)));
+            at
+        });
+        self.queues[at].1.push_back(item);
+        self.len += 1;
     }
 
     pub(super) fn pop(&mut self) -> Option<T> {
-        let later =
-            self.waiting.range((Bound::Excluded((self.served_last, u64::MAX)), Bound::Unbounded));
-        let key = *later.chain(&self.waiting).next()?.0;
-        self.served_last = key.0;
-        self.waiting.remove(&key)
+        let later = self.queues.partition_point(|(volume, _)| *volume <= self.served_last);
+        let mut in_turn = (later..self.queues.len()).chain(0..later);
+        let at = in_turn.find(|at| !self.queues[*at].1.is_empty())?;
+        self.served_last = self.queues[at].0;
+        self.pop_from(at)
     }
 
     /// Pops another item of the volume that was served last, without moving on to the next volume.
     pub(super) fn pop_again(&mut self) -> Option<T> {
-        let keys = (self.served_last, 0)..=(self.served_last, u64::MAX);
-        let key = *self.waiting.range(keys).next()?.0;
-        self.waiting.remove(&key)
+        self.pop_from(self.find(self.served_last).ok()?)
     }
 
-    pub(super) fn extract_if(&mut self, leaves: impl Fn(&T) -> bool) -> impl Iterator<Item = T> {
-        self.waiting.extract_if(.., move |_, item| leaves(item)).map(|(_, item)| item)
+    fn pop_from(&mut self, at: usize) -> Option<T> {
+        let (count, (_, queue)) = (self.queues.len(), &mut self.queues[at]);
+        let item = queue.pop_front()?;
+        self.len -= 1;
+        match queue.is_empty() {
+            true if count.max(queue.capacity()) > KEPT_MAX => _ = self.queues.remove(at),
+            // The next item then goes to the start, which is the likeliest to be in the cache.
+            true => queue.clear(),
+            false => {}
+        }
+        Some(item)
+    }
+
+    pub(super) fn extract_if(&mut self, leaves: impl Fn(&T) -> bool) -> Vec<T> {
+        let mut left = Vec::new();
+        self.queues.retain_mut(|(_, queue)| {
+            let (leaving, staying) = queue.drain(..).partition(&leaves);
+            *queue = staying;
+            left.extend(leaving);
+            !queue.is_empty()
+        });
+        self.len -= left.len();
+        left
     }
 
     pub(super) fn into_items(self) -> impl Iterator<Item = T> {
-        self.waiting.into_values()
+        self.queues.into_iter().flat_map(|(_, queue)| queue)
     }
 }
 
@@ -68,6 +98,16 @@ mod tests {
             queue.push(VolumeId(item / 10), item);
         }
         assert!(std::iter::from_fn(|| queue.pop()).eq([10, 20, 30, 11, 21, 12, 13]));
+    }
+
+    #[test]
+    fn many_volumes_leave_few_queues_behind() {
+        let mut queue = FairQueue::default();
+        (0..1000).for_each(|item| queue.push(VolumeId(1 + item / 2), item));
+        assert!(queue.extract_if(|item| item % 2 == 1).into_iter().eq((1..1000).step_by(2)));
+        assert_eq!(queue.len(), 500);
+        assert!(std::iter::from_fn(|| queue.pop()).eq((0..1000).step_by(2)));
+        assert!(queue.is_empty() && queue.queues.len() <= KEPT_MAX);
     }
 
     #[test]

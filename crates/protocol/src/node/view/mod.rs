@@ -52,6 +52,7 @@ use crate::types::ids::{Lsn, NodeId, Peer, VolumeId};
 use crate::types::position::{Index, Position, View};
 use crate::types::scrub::Rescrub;
 use crate::types::store::{Answer, Digests};
+use crate::util::prefetch::prefetch;
 use crate::wire::message::{FetchId, GroupMessage, Reached, Reply, Serial, ViewMessage};
 
 /// The tail is measured whenever it has grown by this many entries.
@@ -337,6 +338,9 @@ impl OpenView {
         let mut comparison = None;
         for (position, entry) in cx.durable.log.unapplied().take_while(|(at, _)| at.index <= limit)
         {
+            if let Entry::Write(write) = entry {
+                prefetch(&**write);
+            }
             self.repairer.exclude_written(entry);
             comparison = Some(match *entry {
                 _ if position.view != self.id => continue,

@@ -4,8 +4,12 @@
 //! carries a [`Mark`]: a point in the history of the node that receives it, which lay before the write
 //! was last sent. A write that was issued after its error reaches the node after that point.
 //!
+//! Most volumes are written by one gateway, in the order of its ids. That shows from the volume's last
+//! writers alone, so its blocks are only queued. They are indexed once a write needs a closer look.
+//!
 //! See `journal/bugs/L13-failed-write-lands-late.md`.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -16,6 +20,7 @@ use crate::types::ids::{GatewayId, Incarnation, VolumeId};
 use crate::types::position::{Index, Origin, RequestId};
 use crate::types::time::{Instant, REQUEST_LIFE};
 use crate::util::queue_map::QueueMap;
+use crate::util::tables::UnorderedMap;
 
 /// The most blocks that one view remembers. The gateway of a write with an older mark is asked.
 const BLOCKS_MAX: usize = 1 << 17;
@@ -51,13 +56,34 @@ impl Logged {
     }
 }
 
-/// The last writes of one block, which all came from one run of one gateway.
+/// The last writes of one block or volume, which all came from one run of one gateway.
+#[derive(Clone, Copy)]
 struct Writers {
     gateway: (GatewayId, Incarnation),
     highest_id: RequestId,
     last: Logged,
     /// The write before those, if it is remembered.
     before: Option<Logged>,
+}
+
+/// One write, as a block or a volume remembers it.
+#[derive(Clone, Copy)]
+struct Noted {
+    gateway: (GatewayId, Incarnation),
+    id: RequestId,
+    logged: Logged,
+}
+
+impl Noted {
+    fn after(self, old: Option<&Writers>) -> Writers {
+        let Noted { gateway, id, logged: last } = self;
+        match old {
+            Some(old) if old.gateway == gateway => {
+                Writers { highest_id: old.highest_id.max(id), last, ..*old }
+            }
+            other => Writers { gateway, highest_id: id, last, before: other.map(|it| it.last) },
+        }
+    }
 }
 
 impl Writers {
@@ -73,11 +99,15 @@ type Block = (VolumeId, u64);
 
 /// The blocks that a view has lately seen writes of.
 pub(super) struct RecentWrites {
+    volumes: UnorderedMap<VolumeId, Writers>,
     blocks: QueueMap<Block, Writers>,
-    /// How many of them are a [`WHOLE_VOLUME`].
+    /// Those that have been written since the last of `blocks`, the oldest first.
+    unindexed: VecDeque<(Block, Noted)>,
+    /// How many of both are a [`WHOLE_VOLUME`].
     whole_volumes: usize,
     /// Nothing is known of the writes up to this one.
     forgotten: Logged,
+    last_noted: Instant,
     next_forgetting: Instant,
 }
 
@@ -91,34 +121,45 @@ impl RecentWrites {
     /// For a view that begins `at` this time, with a log that ends at `index`.
     pub(super) fn new(at: Instant, index: Index) -> RecentWrites {
         RecentWrites {
+            volumes: UnorderedMap::default(),
             blocks: QueueMap::default(),
+            unindexed: VecDeque::new(),
             whole_volumes: 0,
             forgotten: Logged { at, index },
+            last_noted: at,
             next_forgetting: at,
         }
     }
 
     pub(super) fn note(&mut self, write: &Write, at: Instant, index: Index) {
-        let (origin, last) = (write.origin, Logged { at, index });
-        let gateway = (origin.gateway, origin.incarnation);
+        let Origin { gateway, incarnation, id, .. } = write.origin;
+        let noted = Noted { gateway: (gateway, incarnation), id, logged: Logged { at, index } };
+        let writers = self.volumes.entry(write.volume);
+        writers.and_modify(|it| *it = noted.after(Some(it))).or_insert_with(|| noted.after(None));
         let (blocks, is_long) = blocks_of(write.piece.extent());
         for block in blocks.take_while(|_| !is_long).chain(is_long.then_some(WHOLE_VOLUME)) {
-            let new = |before| Writers { gateway, highest_id: origin.id, last, before };
-            self.blocks.push((write.volume, block), |old| match old {
-                Some(old) if old.gateway == gateway => {
-                    Writers { highest_id: old.highest_id.max(origin.id), ..new(old.before) }
-                }
-                other => new(other.map(|it| it.last)),
-            });
+            self.unindexed.push_back(((write.volume, block), noted));
         }
         self.whole_volumes += usize::from(is_long);
+        self.last_noted = at;
         self.forget_old(at);
     }
 
     /// Whether `write` overlaps one that may have been issued after it had failed.
-    pub(super) fn has_overtaken(&self, write: &Write, mark: Mark) -> bool {
+    pub(super) fn has_overtaken(&mut self, write: &Write, mark: Mark) -> bool {
         if [Mutant::ExpireByClockAlone, Mutant::IgnoreExpiry].into_iter().any(mutants::active) {
             return false;
+        }
+        if self.forgotten.may_follow(mark) {
+            return true;
+        }
+        let rival = self.volumes.get(&write.volume).and_then(|it| it.last_rival(write.origin));
+        rival.is_some_and(|it| it.may_follow(mark)) && self.has_overtaken_blocks_of(write, mark)
+    }
+
+    fn has_overtaken_blocks_of(&mut self, write: &Write, mark: Mark) -> bool {
+        for (block, noted) in self.unindexed.drain(..) {
+            self.blocks.push(block, |old| noted.after(old));
         }
         let is_overtaken = |block| {
             let rival =
@@ -127,8 +168,7 @@ impl RecentWrites {
         };
         let (mut blocks, is_long) = blocks_of(write.piece.extent());
         let mut since = self.blocks.iter().rev().take_while(|(_, it)| it.last.may_follow(mark));
-        self.forgotten.may_follow(mark)
-            || self.whole_volumes > 0 && is_overtaken(WHOLE_VOLUME)
+        self.whole_volumes > 0 && is_overtaken(WHOLE_VOLUME)
             || match is_long {
                 true => since.any(|(&(volume, block), _)| {
                     volume == write.volume && blocks.contains(&block) && is_overtaken(block)
@@ -139,21 +179,45 @@ impl RecentWrites {
 
     /// Forgets what only expired writes could ask about. Returns when it would have forgotten the rest.
     pub(super) fn forget_old(&mut self, now: Instant) -> Option<Instant> {
-        if now >= self.next_forgetting || self.blocks.len() > BLOCKS_MAX {
+        if now >= self.next_forgetting {
             self.next_forgetting = now + FORGET_PERIOD;
             self.forget(now);
+            self.give_back_memory(now);
+        } else if self.len() > BLOCKS_MAX {
+            self.forget(now);
         }
-        let last = self.blocks.iter().next_back()?.1.last;
-        Some(self.next_forgetting.max(last.at + REQUEST_LIFE))
+        (self.len() > 0).then(|| self.next_forgetting.max(self.last_noted + REQUEST_LIFE))
+    }
+
+    fn len(&self) -> usize {
+        self.blocks.len() + self.unindexed.len()
+    }
+
+    fn oldest(&self) -> Option<(u64, Logged)> {
+        let indexed = self.blocks.front().map(|((_, block), it)| (*block, it.last));
+        indexed.or_else(|| self.unindexed.front().map(|((_, block), it)| (*block, it.logged)))
     }
 
     fn forget(&mut self, now: Instant) {
-        while let Some((&(_, block), &Writers { last, .. })) = self.blocks.front()
-            && (now.since(last.at) >= REQUEST_LIFE || self.blocks.len() > BLOCKS_MAX)
+        while let Some((block, last)) = self.oldest()
+            && (now.since(last.at) >= REQUEST_LIFE || self.len() > BLOCKS_MAX)
         {
-            self.blocks.pop_front();
+            match self.blocks.len() {
+                0 => _ = self.unindexed.pop_front(),
+                _ => self.blocks.pop_front(),
+            }
             self.whole_volumes -= usize::from(block == WHOLE_VOLUME);
             self.forgotten = last;
+        }
+    }
+
+    fn give_back_memory(&mut self, now: Instant) {
+        self.volumes.retain(|_, it| now.since(it.last.at) < REQUEST_LIFE);
+        if self.volumes.capacity() > 8 * self.volumes.len() {
+            self.volumes.shrink_to_fit();
+        }
+        if self.unindexed.capacity() > 8 * self.len() {
+            self.unindexed.shrink_to(2 * self.unindexed.len());
         }
     }
 }
@@ -222,8 +286,23 @@ mod tests {
     fn an_idle_view_keeps_no_memory() {
         let mut recent = RecentWrites::new(Instant(0), Index(0));
         recent.note(&write(0, 1, 0..64), Instant(1), Index(1));
+        assert!(recent.has_overtaken(&write(1, 1, 0..1), Mark::Time(Instant(1))));
+        recent.note(&write(0, 2, 0..64), Instant(1), Index(2));
         let due = recent.forget_old(Instant(2)).unwrap();
         assert_eq!(recent.forget_old(due), None);
-        assert_eq!(recent.blocks.capacity(), 0);
+        let RecentWrites { volumes, blocks, unindexed, .. } = recent;
+        assert_eq!(volumes.capacity() + blocks.capacity() + unindexed.capacity(), 0);
+    }
+
+    #[test]
+    fn a_lone_writer_needs_no_index_and_a_second_still_finds_its_blocks() {
+        let (mut recent, mark) = (RecentWrites::new(Instant(0), Index(0)), Mark::Time(Instant(1)));
+        for id in 0..100 {
+            assert!(!recent.has_overtaken(&write(0, id, id..id + 2), mark));
+            recent.note(&write(0, id, id..id + 2), Instant(2), Index(id));
+        }
+        assert_eq!(recent.blocks.len(), 0);
+        assert!(!recent.has_overtaken(&write(1, 0, 101..102), mark));
+        assert!(recent.has_overtaken(&write(1, 0, 0..1), mark));
     }
 }
