@@ -9,7 +9,12 @@ use std::cell::RefCell;
 
 use bytes::{Bytes, BytesMut};
 
+use crate::util::prefetch::prefetch;
+
 const SLAB_LEN: usize = 128 << 10;
+
+/// So many bytes are fetched for the next write, while its message is opened and decoded.
+const PREFETCHED: usize = 4 << 10;
 
 /// Data longer than this many bytes gets its own allocation, because it could leave too much of a
 /// slab unused.
@@ -29,7 +34,9 @@ pub(super) fn copy_to_slab(data: &[u8]) -> Bytes {
             *slab = BytesMut::with_capacity(SLAB_LEN);
         }
         slab.extend_from_slice(data);
-        slab.split().freeze()
+        let copy = slab.split().freeze();
+        slab.spare_capacity_mut().first_chunk::<PREFETCHED>().inspect(|next| prefetch(*next));
+        copy
     })
 }
 

@@ -113,7 +113,7 @@ impl<'a> Lookup<'a> {
         root: &'a Root,
         patience: Patience,
     ) -> Lookup<'a> {
-        let mut sources = Vec::new();
+        let mut sources = Vec::with_capacity(generations.len() + 1 + Tier::ALL.len());
         for id in stack.iter().rev() {
             sources
                 .extend(generations.iter().filter_map(|it| it.get(id)).map(LayerSource::Patches));
