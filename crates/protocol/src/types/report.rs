@@ -8,7 +8,7 @@ use crate::types::time::Instant;
 use crate::util::tables::Set;
 
 /// A step takes so many groups, so that it hardly delays a write.
-const STEP_GROUPS: usize = 16;
+const STEP_GROUPS: usize = 2;
 
 /// It takes more if the report would otherwise need longer than this, up to one in [`STEPS_MIN`] of them. The
 /// turns of a stampede are long, and the manager must still hear from the process.
@@ -41,7 +41,7 @@ impl<Status> Report<Status> {
 
 #[test]
 fn steps_are_short_unless_the_turns_between_them_are_long() {
-    for (groups, turn, steps) in [(16, 0, 1), (17, 0, 2), (16_000, 100, 1000), (16_000, 50_000, 17)]
+    for (groups, turn, steps) in [(2, 0, 1), (3, 0, 2), (16_000, 20, 8000), (16_000, 50_000, 17)]
     {
         let mut report = Report::<()>::of(Instant(0), (0..groups).map(GroupId).collect());
         let mut taken = Vec::new();
