@@ -583,3 +583,30 @@ fn known_issue_the_admission_of_a_site_waits_for_a_slow_witness() {
     slow_down_at_admission(&mut cluster, B, 12_000);
     demand_a_short_stall(&mut cluster);
 }
+
+#[test]
+fn a_node_that_keeps_pausing_stays_out_until_it_has_stopped() {
+    let mut cluster = Cluster::in_sync();
+    for pause in 1..=8 {
+        cluster.stop(B);
+        cluster.run_for(2000);
+        cluster.resume(B);
+        keep_writing(&mut cluster, Site::A, 1);
+        cluster.run_for(3000);
+        let members = if pause < 3 { [A, B].into() } else { [A].into() };
+        assert_eq!(cluster.serving_members(), Some(members), "after pause {pause}");
+    }
+    cluster.run_for(8000);
+    assert_eq!(cluster.serving_members(), Some([A, B].into()));
+}
+
+/// Its answers wait behind its other groups' reports, for longer than its head start.
+#[test]
+fn the_preferred_site_keeps_every_group_in_a_stampede() {
+    let mut cluster = Cluster::in_sync();
+    cluster.verify_other_groups(199);
+    cluster.slow_down(&[Peer::Node(A)], &[WITNESS]);
+    cluster.cut_link();
+    cluster.run_until("every group is decided", |it| !it.winners().contains(&None));
+    assert_eq!(cluster.winners(), [Some(Site::A); 200]);
+}
