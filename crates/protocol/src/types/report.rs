@@ -41,8 +41,7 @@ impl<Status> Report<Status> {
 
 #[test]
 fn steps_are_short_unless_the_turns_between_them_are_long() {
-    for (groups, turn, steps) in [(2, 0, 1), (3, 0, 2), (16_000, 20, 8000), (16_000, 50_000, 17)]
-    {
+    for (groups, turn, steps) in [(2, 0, 1), (3, 0, 2), (16_000, 20, 8000), (16_000, 50_000, 17)] {
         let mut report = Report::<()>::of(Instant(0), (0..groups).map(GroupId).collect());
         let mut taken = Vec::new();
         while !report.is_complete() {
