@@ -2,6 +2,7 @@
 
 mod recycler;
 
+use std::collections::BTreeSet;
 use std::ffi::c_long;
 use std::hint::black_box;
 use std::time::Duration;
@@ -49,14 +50,14 @@ pub(crate) fn tend_node() -> io::Result<()> {
 }
 
 fn keep_ahead() {
-    let (mut period, mut writes) = (IDLE_TOUCH_PERIOD, 0);
+    let (mut period, mut writes, mut touched) = (IDLE_TOUCH_PERIOD, 0, BTreeSet::new());
     loop {
         thread::sleep(period);
         let before = std::mem::replace(&mut writes, own_count("io", "syscw:").unwrap_or(0));
         let is_busy = writes.saturating_sub(before) as f64 >= BUSY_WRITES * period.as_secs_f64();
         period = if is_busy { TOUCH_PERIOD } else { IDLE_TOUCH_PERIOD };
         if is_busy {
-            [1, TOUCHED_AHEAD].into_iter().for_each(touch_from_next);
+            [1, TOUCHED_AHEAD].into_iter().for_each(|len| touch_from_next(len, &mut touched));
         }
     }
 }
@@ -64,17 +65,21 @@ fn keep_ahead() {
 /// Touches the memory from where the allocator would put `len` bytes. It takes the lowest free place,
 /// so that is what it will use next. Nothing stays allocated meanwhile, or others would go past it.
 #[allow(unsafe_code)]
-fn touch_from_next(len: usize) {
+fn touch_from_next(len: usize, touched: &mut BTreeSet<usize>) {
     let probe = black_box(Vec::<u8>::with_capacity(len));
     let next = probe.as_ptr().addr();
     drop(probe);
     let start = next - next % TOUCH_STEP;
-    for offset in (0..TOUCHED_AHEAD).step_by(TOUCH_STEP) {
-        let step = std::ptr::without_provenance_mut(start + offset);
+    for address in (start..start + TOUCHED_AHEAD).step_by(TOUCH_STEP) {
+        if touched.contains(&address) {
+            continue;
+        }
+        let step = std::ptr::without_provenance_mut(address);
         // SAFETY: this advice changes no contents and no mapping, and fails where nothing is mapped.
         if unsafe { madvise(step, TOUCH_STEP, Advice::LinuxPopulateWrite) }.is_err() {
             return;
         }
+        touched.insert(address);
     }
 }
 

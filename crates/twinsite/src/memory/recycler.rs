@@ -133,7 +133,8 @@ mod tests {
         let blocks = Vec::from_iter((0..1000).map(|_| black_box(Box::new([1_u8; 200]))));
         let last_kept = blocks[KEPT_MAX / 208 - 1].as_ptr().addr();
         drop(blocks);
-        assert_eq!(black_box(Box::new([2_u128; 13])).as_ptr().addr(), last_kept);
+        let next = black_box(Box::new([2_u128; 13]));
+        assert_eq!(next.as_ptr().addr(), last_kept);
         assert!(last_kept.is_multiple_of(align_of::<u128>()));
     }
 
