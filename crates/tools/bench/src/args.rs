@@ -13,7 +13,7 @@ use twinsite_nbd::{BLOCK_MIN, PAYLOAD_MAX};
 use twinsite_settings::parse_size;
 
 use crate::load::BLOCK;
-use crate::profile::{FULL_SCALE_VOLUMES, Layout, Profile};
+use crate::profile::{FULL_SCALE_VOLUMES, Layout, Profile, VOLUME_BYTES};
 use crate::resync::ResyncArgs;
 
 #[derive(Args, Debug)]
@@ -152,6 +152,9 @@ pub(crate) struct LayoutArgs {
     /// What the names of the profile's groups and volumes start with. [default: its name]
     #[arg(long, value_name = "TEXT", requires = "profile")]
     prefix: Option<String>,
+    /// Use only this much of each volume, so that a disk can hold all that the load overwrites.
+    #[arg(long, value_name = "SIZE", requires = "profile", value_parser = span)]
+    span: Option<u64>,
 }
 
 #[derive(Args, Debug)]
@@ -208,6 +211,9 @@ pub(crate) struct LoadArgs {
     /// Write all of it first, so that no request meets a hole.
     #[arg(long)]
     pub(crate) prefill: bool,
+    /// Do not zero the volumes first. They may hold only zeros, and what earlier runs wrote.
+    #[arg(long, requires = "volume")]
+    pub(crate) keep_contents: bool,
     /// Further requests a second, from all sites together, to the same few blocks.
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub(crate) journal_rate: u32,
@@ -340,7 +346,8 @@ impl BenchArgs {
 impl LayoutArgs {
     pub(crate) fn layout(&self) -> Option<Layout> {
         let volumes = self.volumes.unwrap_or((FULL_SCALE_VOLUMES * self.scale).round() as u32);
-        Some(Layout::new(self.profile?, volumes, self.prefix.as_deref()))
+        let layout = Layout::new(self.profile?, volumes, self.prefix.as_deref());
+        Some(layout.with_span(self.span.unwrap_or(VOLUME_BYTES)))
     }
 }
 
@@ -394,6 +401,12 @@ fn whole_blocks(text: &str) -> Result<u64, String> {
     let bytes = parse_size(text)?;
     let whole = bytes > 0 && bytes.is_multiple_of(BLOCK.into());
     whole.then_some(bytes).ok_or_else(|| "expected a multiple of 4KiB, such as 1GiB".to_owned())
+}
+
+fn span(text: &str) -> Result<u64, String> {
+    let bytes = parse_size(text)?;
+    let fits = (1..=VOLUME_BYTES).contains(&bytes) && bytes.is_multiple_of(1 << 20);
+    fits.then_some(bytes).ok_or_else(|| "expected a multiple of 1MiB, up to 67GiB".to_owned())
 }
 
 fn share(text: &str) -> Result<f64, String> {

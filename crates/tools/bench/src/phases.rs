@@ -90,7 +90,7 @@ impl<'a> Run<'a> {
         let (title, jobs) = match plan {
             Some(plan) => ("filling", plan.prefill(mirror)),
             None if self.args.load.prefill => ("filling", load::fill(site, volumes)),
-            None if self.target.volumes_are_new() => return Ok(()),
+            None if self.target.volumes_are_new() || self.args.load.keep_contents => return Ok(()),
             None => ("zeroing", load::zero(site, volumes)),
         };
         let stats = self.untimed(title, jobs)?;
@@ -190,6 +190,7 @@ impl Phase {
 
 fn new_checker(target: &Target, args: &BenchArgs) -> Checker {
     // A profile's volumes are far too large to be zeroed before each run.
-    let initial = if target.plan.is_some() { Initial::EarlierRuns } else { Initial::Zeros };
+    let is_kept = target.plan.is_some() || args.load.keep_contents;
+    let initial = if is_kept { Initial::EarlierRuns } else { Initial::Zeros };
     Checker::new(&target.volumes, args.compressible(), initial)
 }

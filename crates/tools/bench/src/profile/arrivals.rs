@@ -16,7 +16,7 @@ use rand::{Rng, SeedableRng};
 use rand_distr::Exp1;
 
 use super::plan::{Connection, Role, busiest_groups};
-use super::{Plan, Sizes, Step, VOLUME_BYTES};
+use super::{Plan, Sizes, Step};
 use crate::check::Place;
 use crate::hash::hash;
 use crate::load::{BLOCK, Class, Op, scatter};
@@ -210,12 +210,13 @@ impl VolumeState {
         let (volume, rng) = (self.connection.volume, &mut source.rng);
         let op = |class, offset, len| Op::new(class, Place { volume, offset }, len);
         // Journals and bulk loads start at an address that differs from step to step.
-        let region = |bytes: u64| hash([plan.seed, step, volume.into()]) % (VOLUME_BYTES / bytes);
+        let region = |bytes: u64| hash([plan.seed, step, volume.into()]) % (plan.span / bytes);
         match source.kind {
             Kind::JournalWrite => {
                 let len = size(plan.parameters.journal_sizes, rng);
-                let offset = self.journal_offset(len, time, plan, rng);
-                op(Class::JournalWrite, region(JOURNAL_BYTES) * JOURNAL_BYTES + offset, len)
+                let (offset, ring) =
+                    (self.journal_offset(len, time, plan, rng), journal_bytes(plan));
+                op(Class::JournalWrite, region(ring) * ring + offset, len)
             }
             Kind::DataWrite => {
                 self.writes += 1;
@@ -225,7 +226,7 @@ impl VolumeState {
             Kind::BulkLoad => {
                 let len = u64::from(BULK_REQUEST);
                 self.position += len;
-                op(Class::Write, (region(len) * len + self.position) % VOLUME_BYTES, BULK_REQUEST)
+                op(Class::Write, (region(len) * len + self.position) % plan.span, BULK_REQUEST)
             }
             // As an incremental backup does, it reads the extents in which something was written.
             Kind::Backup => {
@@ -240,11 +241,11 @@ impl VolumeState {
         let mut offset = self.position;
         if self.connection.role == Role::SharedJournal {
             let block = time / SHARED_JOURNAL_ADVANCE + rng.random_range(0..SHARED_JOURNAL_BLOCKS);
-            offset = block * u64::from(BLOCK) % JOURNAL_BYTES;
+            offset = block * u64::from(BLOCK) % journal_bytes(plan);
         } else if rng.random_bool(plan.parameters.journal_rewrites) {
             offset = offset.saturating_sub(plan.parameters.journal_sizes[0].0.into());
         }
-        if offset + u64::from(len) > JOURNAL_BYTES {
+        if offset + u64::from(len) > journal_bytes(plan) {
             offset = 0;
         }
         self.position = offset + u64::from(len);
@@ -276,7 +277,7 @@ fn data_write(plan: &Plan, step: u64, volume: u32, number: u64) -> Op {
     let rng = &mut SmallRng::seed_from_u64(hash([plan.seed, step, volume.into(), number]));
     let sizes = plan.parameters.data_sizes;
     let (len, page) = (size(sizes, rng), u64::from(sizes[0].0));
-    let pages = VOLUME_BYTES / page;
+    let pages = plan.span / page;
     let rank = if step == PREFILL_STEP || rng.random_bool(plan.parameters.scattered) {
         rng.random_range(0..pages)
     } else {
@@ -284,8 +285,12 @@ fn data_write(plan: &Plan, step: u64, volume: u32, number: u64) -> Op {
         (pages as f64).powf(rng.random()) as u64
     };
     let first = hash([plan.seed, volume.into()]) % pages;
-    let offset = (scatter(first + rank, pages) * page).min(VOLUME_BYTES - u64::from(len));
+    let offset = (scatter(first + rank, pages) * page).min(plan.span - u64::from(len));
     Op::new(Class::Write, Place { volume, offset }, len)
+}
+
+fn journal_bytes(plan: &Plan) -> u64 {
+    JOURNAL_BYTES.min(plan.span)
 }
 
 fn size(sizes: Sizes, rng: &mut SmallRng) -> u32 {

@@ -23,6 +23,8 @@ pub(crate) struct Layout {
     pub(super) profile: Profile,
     prefix: String,
     pub(super) groups: Vec<Group>,
+    /// How many bytes of each volume, from its start, the load uses.
+    pub(super) span: u64,
 }
 
 pub(super) struct Group {
@@ -56,14 +58,23 @@ impl Layout {
             groups.push(Group { journals, data, shared_journal, site, preferred_site });
             next = end;
         }
-        Layout { profile, prefix: prefix.unwrap_or(profile.name()).to_owned(), groups }
+        Layout {
+            profile,
+            prefix: prefix.unwrap_or(profile.name()).to_owned(),
+            groups,
+            span: VOLUME_BYTES,
+        }
+    }
+
+    pub(crate) fn with_span(self, span: u64) -> Layout {
+        Layout { span, ..self }
     }
 
     pub(crate) fn volumes(&self) -> Volumes {
         let journal_cell = self.profile.parameters().journal_sizes[0].0;
         let volume = |(index, group, volume): (usize, &Group, u32)| Volume {
             name: self.volume_name(index, volume),
-            used: VOLUME_BYTES,
+            used: self.span,
             cell: if group.journals.contains(&volume) { journal_cell } else { BLOCK },
         };
         Volumes { all: self.rows().map(volume).collect(), journal: None }

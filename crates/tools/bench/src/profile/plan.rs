@@ -19,6 +19,7 @@ pub(crate) struct Plan {
     pub(super) profile: Profile,
     pub(super) parameters: Parameters,
     pub(super) seed: u64,
+    pub(super) span: u64,
     pub(super) heat_period: Duration,
     pub(super) sites: Vec<SitePlan>,
     /// The connections of this load machine's part.
@@ -118,7 +119,15 @@ impl Plan {
         }
         connections.retain(|connection| part.contains(connection.volume));
         connections.sort_by_key(|connection| connection.volume);
-        Arc::new(Plan { profile, parameters, seed, heat_period, sites, connections })
+        Arc::new(Plan {
+            profile,
+            parameters,
+            seed,
+            span: layout.span,
+            heat_period,
+            sites,
+            connections,
+        })
     }
 
     /// The measured load, from those of `sites` that the profile uses.

@@ -25,6 +25,7 @@ struct Sample {
     part: Part,
     threads: usize,
     mix: Mix,
+    span: u64,
 }
 
 const PEAK: Sample = Sample {
@@ -34,11 +35,12 @@ const PEAK: Sample = Sample {
     part: WHOLE,
     threads: 2,
     mix: Mix::Everything,
+    span: VOLUME_BYTES,
 };
 
 impl Sample {
     fn layout(&self) -> Layout {
-        Layout::new(self.profile, 12_000, None)
+        Layout::new(self.profile, 12_000, None).with_span(self.span)
     }
 
     /// The requests of two heat periods, in order.
@@ -145,6 +147,16 @@ fn data_is_spread_over_whole_volumes_and_reads_find_old_and_new_data() {
     let old: BTreeSet<_> = old.map(|write| write.place).collect();
     assert!(share(&reads, |read| new.contains(&read.op.place)) > 0.4);
     assert!(share(&reads, |read| old.contains(&read.op.place)) > 0.25);
+}
+
+#[test]
+fn every_kind_of_request_stays_within_the_span() {
+    let (span, rate) = (3 << 20, 2000.0);
+    let requests = Sample { profile: Profile::Mixed, rate, span, ..PEAK }.requests();
+    assert_eq!(
+        requests.iter().map(|it| it.op.place.offset + u64::from(it.op.len)).max(),
+        Some(span)
+    );
 }
 
 #[test]
