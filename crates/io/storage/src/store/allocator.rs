@@ -1,7 +1,8 @@
 //! Allocates the blocks of the heaps.
 //!
-//! There is no compaction, so a block is never moved. New blocks fill the gaps of the emptiest
-//! segments, and a heap grows only while it has little free space.
+//! There is no compaction, so a block is never moved. New blocks fill gaps, and a heap grows only
+//! while it has little free space. Each gap costs a request to the disk, so a gap of one block is left
+//! to grow for as long as there are longer ones.
 //!
 //! Only a checkpoint allocates and frees, so the bitmaps are changed in place. Blocks that a
 //! checkpoint frees are not reused until the next, because the previous one still refers to them.
@@ -23,6 +24,10 @@ const SPARE_BLOCKS: u64 = (2 << 30) / BLOCK;
 /// A large heap may keep one block free for this many in use.
 const SPARE_SHARE: u64 = 8;
 
+/// Single blocks are filled too if the best segment's longer gaps save fewer requests than this.
+/// Each visit to a segment is a step in the map's log.
+const SAVED_REQUESTS_MIN: u32 = 8;
+
 /// Why a block is no longer needed.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Cause {
@@ -42,7 +47,7 @@ pub(super) struct Allocator {
     bitmap: Bitmap,
     /// The number of blocks in use.
     live: u64,
-    /// The number of free blocks in each segment.
+    /// The [`worth`] of each segment.
     room: MaxTree,
     /// The segments that rewriting has emptied. Their space is returned when data is next deleted.
     emptied: BTreeSet<usize>,
@@ -111,13 +116,22 @@ impl Space {
     }
 }
 
+/// Ranks segments by the requests that their gaps save by being long, and then by their `free` blocks.
+fn worth(free: Mask) -> u16 {
+    (free.followers().count() << 8 | free.count().min(255)) as u16
+}
+
+fn to_fill(free: Mask) -> Mask {
+    if free.followers().count() >= SAVED_REQUESTS_MIN { free.without_singles() } else { free }
+}
+
 impl Allocator {
     /// The bitmap must be valid.
     pub(super) fn new(bitmap: Bitmap) -> Allocator {
         let (mut live, mut room, mut to_punch) = (0, MaxTree::default(), BTreeSet::new());
         for (segment, used) in bitmap.used.iter().enumerate() {
             live += u64::from(used.count());
-            room.set(segment, (bitmap.shape.segment_blocks as u32 - used.count()) as u16);
+            room.set(segment, worth(bitmap.whole_segment() - *used));
             // A crash may have kept this space from being returned.
             to_punch.extend(used.is_empty().then_some(segment));
         }
@@ -136,8 +150,8 @@ impl Allocator {
     pub(super) fn allocate(&mut self) -> Address {
         if self.changes.left.is_empty() {
             let segment = self.next_segment();
-            let free = self.free_in(segment);
-            self.set(segment, self.bitmap.whole_segment());
+            let free = to_fill(self.free_in(segment));
+            self.set(segment, self.bitmap.used[segment] | free);
             self.changes.excess = self.changes.excess.saturating_sub(free.count().into());
             self.changes.taken.push((segment, free));
             self.changes.left = free;
@@ -199,7 +213,8 @@ impl Allocator {
     fn next_segment(&mut self) -> usize {
         let roomy = (self.bitmap.shape.segment_blocks * 7).div_ceil(8);
         let needed = if self.changes.excess > 0 { 1 } else { roomy };
-        let Some((emptiest, _)) = self.room.max().filter(|it| u64::from(it.1) >= needed) else {
+        let has_room = |it: &(usize, _)| u64::from(self.free_in(it.0).count()) >= needed;
+        let Some((emptiest, _)) = self.room.max().filter(has_room) else {
             self.bitmap.used.push(Mask::default());
             return self.bitmap.used.len() - 1;
         };
@@ -218,6 +233,6 @@ impl Allocator {
     fn set(&mut self, segment: usize, blocks: Mask) {
         let before = std::mem::replace(&mut self.bitmap.used[segment], blocks);
         self.live = self.live + u64::from(blocks.count()) - u64::from(before.count());
-        self.room.set(segment, (self.bitmap.shape.segment_blocks as u32 - blocks.count()) as u16);
+        self.room.set(segment, worth(self.free_in(segment)));
     }
 }

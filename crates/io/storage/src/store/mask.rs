@@ -36,6 +36,19 @@ impl Mask {
         self.0.iter().map(|word| word.count_ones()).sum()
     }
 
+    /// The blocks that follow another of the set.
+    pub(super) fn followers(self) -> Mask {
+        let carry = |word: usize| word.checked_sub(1).map_or(0, |lower| self.0[lower] >> 63);
+        Mask(std::array::from_fn(|word| self.0[word] & (self.0[word] << 1 | carry(word))))
+    }
+
+    /// The blocks that are next to another of the set.
+    pub(super) fn without_singles(self) -> Mask {
+        let Mask(followers) = self.followers();
+        let carry = |word: usize| followers.get(word + 1).map_or(0, |higher| higher << 63);
+        Mask(std::array::from_fn(|word| followers[word] | followers[word] >> 1 | carry(word)))
+    }
+
     /// The runs of consecutive blocks, in order.
     pub(super) fn runs(mut self) -> impl Iterator<Item = Range<u64>> {
         std::iter::from_fn(move || {
