@@ -24,6 +24,10 @@ use crate::folder::LANE_PREFIX;
 /// The alignment in bytes that direct I/O requires of buffers, offsets and lengths.
 pub(crate) const DIRECT_ALIGN: usize = 4096;
 
+/// Makes each write to a file durable. rustix's `OFlags::DSYNC` is really `O_SYNC`, which also saves the
+/// file's times, and so makes a write wait for the file system's own journal.
+pub const SYNC_DATA: OFlags = OFlags::from_bits_retain(libc::O_DSYNC.cast_unsigned());
+
 /// The most bytes of the journal in one system call, so that a slow disk is not taken for a hung
 /// one.
 const JOURNAL_STEP: usize = 4 << 20;
@@ -108,7 +112,7 @@ impl FileDisk {
             other => other,
         };
         let file = match id.kind() {
-            FileKind::Journal => direct(OFlags::DSYNC)?,
+            FileKind::Journal => direct(SYNC_DATA)?,
             _ if self.is_queued(id) => direct(OFlags::empty())?,
             _ => open(OFlags::empty())?,
         };
@@ -584,6 +588,14 @@ mod tests {
         let direct = rustix::fs::open(disk.path(DATA), OFlags::DIRECT, Mode::empty());
         assert_eq!(flags.contains(OFlags::DIRECT), direct.is_ok() && !disk.is_in_memory);
         assert_eq!(disk.cached().read_at(DATA, 0, &mut [0; 4096]).is_ok(), disk.is_in_memory);
+    }
+
+    #[test]
+    fn a_write_to_the_journal_syncs_its_data_and_not_its_times() {
+        let dir = folder();
+        let ring = FileDisk::new(dir.path()).open(FileId::Ring, OFlags::CREATE).unwrap();
+        let flags = rustix::fs::fcntl_getfl(ring).unwrap().bits().cast_signed();
+        assert_eq!(flags & libc::O_SYNC, libc::O_DSYNC);
     }
 
     #[test]

@@ -15,7 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 pub(crate) use file::DIRECT_ALIGN;
-pub use file::FileDisk;
+pub use file::{FileDisk, SYNC_DATA};
 pub(crate) use health::Health;
 pub(crate) use retry::{Patience, salvage, try_read};
 pub(crate) use shared_wait::{with_shared_wait, without_wait};

@@ -32,7 +32,7 @@ impl Ring {
             .write(true)
             .create(true)
             .truncate(false)
-            .custom_flags(OFlags::DSYNC.bits() as i32)
+            .custom_flags(libc::O_DSYNC)
             .open(path)?;
         if let Err(error) = fcntl_setfl(&file, OFlags::DIRECT) {
             tracing::warn!(%error, "no direct I/O here, so the floor writes through the cache");
