@@ -45,14 +45,14 @@ fn piece(zone: u64, data: &Bytes) -> Piece {
     }
 }
 
-/// Returns how many writes it took. The journal asks for a checkpoint when it is half full, and
-/// takes as much again while that is saved.
+/// Returns how many writes it took. The journal asks for a checkpoint when it is 40% full, and
+/// may fill up while that is saved.
 fn fill(journal: &mut Journal, last: Lsn, data: &Bytes) -> u64 {
-    let (mut zone, mut half) = (0, None);
-    while half.is_none_or(|half| zone < 2 * half) {
+    let (mut zone, mut due) = (0, None);
+    while due.is_none_or(|due| 2 * zone < 5 * due) {
         journal.append_any(Lsn(last.0 + zone + 1), &(zone, data), Some(&piece(zone, data)), false);
         zone += 1;
-        half = half.or(journal.take_checkpoint_due().then_some(zone));
+        due = due.or(journal.take_checkpoint_due().then_some(zone));
     }
     zone
 }

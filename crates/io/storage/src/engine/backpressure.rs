@@ -57,6 +57,10 @@ impl CheckpointBackpressure {
         Pressure((at_start - room) / (allowed * at_start).max(1.0))
     }
 
+    pub(super) fn total(&self) -> u64 {
+        self.total.load(Relaxed)
+    }
+
     pub(super) fn written(&self) -> u64 {
         self.written.load(Relaxed)
     }

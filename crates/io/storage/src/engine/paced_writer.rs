@@ -24,8 +24,11 @@ const URGENT_GROWTH: f64 = 1.5;
 /// The journal's speed is averaged over about this long.
 const MEMORY: Duration = Duration::from_millis(100);
 
-/// The bytes a second that a checkpoint writes however slowly the journal fills.
-const SPEED_MIN: f64 = 100e6;
+/// However slowly the journal fills, a checkpoint writes fast enough to end in this time, within these
+/// bounds on its bytes a second.
+const IDLE_LENGTH: Duration = Duration::from_secs(2);
+const IDLE_SPEED_MIN: f64 = 20e6;
+const IDLE_SPEED_MAX: f64 = 100e6;
 
 /// Chooses the lengths of the bursts, and the pauses between them.
 struct Pace<'a> {
@@ -57,7 +60,9 @@ impl<'a> Pace<'a> {
             _ if self.backpressure.is_urgent() => (URGENT_GROWTH, Duration::ZERO),
             None => (1.0, Duration::ZERO),
             Some(rate) => {
-                let speed = (rate * self.recent.0 / self.recent.1).max(SPEED_MIN);
+                let in_time = self.backpressure.total() as f64 / IDLE_LENGTH.as_secs_f64();
+                let speed = (rate * self.recent.0 / self.recent.1)
+                    .max(in_time.clamp(IDLE_SPEED_MIN, IDLE_SPEED_MAX));
                 let allowed = self.burst / speed;
                 let change = (took.as_secs_f64() / allowed).clamp(1.0 / CHANGE_MAX, CHANGE_MAX);
                 (change, Duration::from_secs_f64(allowed).saturating_sub(took))

@@ -1,7 +1,7 @@
 //! The write-ahead journal, which makes many records durable with one write.
 //!
 //! Batches are written to a preallocated ring, so a sync changes no file metadata. A batch is
-//! written only after the previous one is durable. When the ring is half full the journal requests
+//! written only after the previous one is durable. When the ring is 40% full the journal requests
 //! a checkpoint, which frees the space of the records that it covers.
 //!
 //! The work of a checkpoint or a replay depends on the number of blocks touched, not on the bytes.
@@ -39,6 +39,10 @@ use crate::geometry::Geometry;
 type Buffer = AVec<u8, ConstAlign<DIRECT_ALIGN>>;
 
 const SPARES_MAX: usize = 2;
+
+/// A checkpoint is due when the ring is this full. It is paced to take as much of the ring again, so under
+/// load each follows the last at once, and the disk's load is even.
+const CHECKPOINT_PERCENT: u64 = 40;
 
 /// The journal's state in memory.
 ///
@@ -250,7 +254,8 @@ impl Journal {
         let queued: u64 =
             self.queue.iter().map(|batch| batch.bytes.len() as u64 + batch.replay_cost).sum();
         let used = (self.head.ring - self.tail.ring) + (self.head.spill - self.tail.spill);
-        if used + self.replay_cost + queued >= self.incarnation.geometry.journal_bytes / 2 {
+        let ring = self.incarnation.geometry.journal_bytes;
+        if used + self.replay_cost + queued >= ring * CHECKPOINT_PERCENT / 100 {
             self.want_checkpoint();
         }
         let due = self.checkpoint == Progress::Wanted;

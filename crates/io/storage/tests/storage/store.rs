@@ -363,7 +363,7 @@ fn rewriting_takes_bounded_space() {
 
 #[test]
 fn a_query_about_very_many_patches_is_answered_in_parts() {
-    let mut rig = Rig::new(Geometry::PRODUCTION.with_journal_bytes(128 << 20));
+    let mut rig = Rig::new(Geometry::PRODUCTION.with_journal_bytes(160 << 20));
     rig.run((0..5000).map(|sector| write(sector..sector + 1, Sector::Data(1))));
     let whole = extent_of(&(0..5000));
     let found = sectors_of(&read(&rig.store, &mut rig.disk, 0, &[whole], u64::MAX));
