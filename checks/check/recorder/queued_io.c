@@ -1,15 +1,13 @@
 /* Linked into a library that gives faults to pread64, pwrite64 and fdatasync, this gives the same faults to the requests
- * that a process queues through AIO or io_uring. Threads make those calls, and the results come back through the queue,
+ * that a process queues through AIO. Threads make those calls, and the results come back through the queue,
  * in any order. While the library's has_disk_faults() returns 0, the kernel gets the requests as usual. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
 #include <linux/aio_abi.h>
-#include <linux/io_uring.h>
 #include <pthread.h>
 #include <stdarg.h>
 #include <stdlib.h>
-#include <sys/mman.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -106,50 +104,6 @@ static long get_events(long *with) {
     return count;
 }
 
-/* This library's view of each io_uring, by its descriptor. */
-static struct ring {
-    struct io_uring_params layout;
-    char *counters;
-    struct io_uring_sqe *entries;
-} *rings[1 << 20];
-
-#define FIELD(ring, name) ((volatile unsigned *)((ring)->counters + (ring)->layout.name))
-
-static long set_up_ring(long *with) {
-    long file = kernel(SYS_io_uring_setup, with);
-    if (file < 0) return file;
-    struct ring *ring = rings[file] = realloc(rings[file], sizeof *ring);
-    ring->layout = *(struct io_uring_params *)with[1];
-    unsigned count = ring->layout.sq_entries, access = PROT_READ | PROT_WRITE;
-    ring->counters = mmap(0, ring->layout.sq_off.array + count * sizeof count, access, MAP_SHARED, file, IORING_OFF_SQ_RING);
-    ring->entries = mmap(0, count * sizeof *ring->entries, access, MAP_SHARED, file, IORING_OFF_SQES);
-    if (ring->counters == MAP_FAILED || ring->entries == MAP_FAILED) abort();
-    return file;
-}
-
-/* A result reaches a ring as a message from another. */
-static void tell_ring(struct request *it) {
-    static long own = -1;
-    if (own < 0 && (own = set_up_ring((long[6]){1, (long)&(struct io_uring_params){0}})) < 0) abort();
-    rings[own]->entries[0] = (struct io_uring_sqe){
-        .opcode = IORING_OP_MSG_RING, .flags = IOSQE_CQE_SKIP_SUCCESS, .fd = it->queue, .off = it->tag, .len = it->result};
-    ++*FIELD(rings[own], sq_off.tail);
-    if (kernel(SYS_io_uring_enter, (long[6]){own, 1}) != 1) abort();
-    free(it);
-}
-
-static long enter_ring(long *with) {
-    struct ring *ring = rings[with[0]];
-    for (unsigned at = *FIELD(ring, sq_off.head); at != *FIELD(ring, sq_off.tail) && has_disk_faults(); at++) {
-        struct io_uring_sqe *it = &ring->entries[FIELD(ring, sq_off.array)[at % ring->layout.sq_entries]];
-        if (it->opcode != IORING_OP_READ && it->opcode != IORING_OP_WRITE) continue;
-        begin((struct request){it->fd, it->opcode == IORING_OP_WRITE, it->rw_flags, it->addr, it->len, it->off, it->user_data,
-                               tell_ring, with[0]});
-        *it = (struct io_uring_sqe){.opcode = IORING_OP_NOP, .flags = IOSQE_CQE_SKIP_SUCCESS};
-    }
-    return kernel(SYS_io_uring_enter, with);
-}
-
 long syscall(long number, ...) {
     long with[6];
     va_list list;
@@ -159,8 +113,6 @@ long syscall(long number, ...) {
     switch (number) {
     case SYS_io_submit: return submit(with);
     case SYS_io_getevents: return get_events(with);
-    case SYS_io_uring_setup: return set_up_ring(with);
-    case SYS_io_uring_enter: return enter_ring(with);
     default: return kernel(number, with);
     }
 }

@@ -2,6 +2,7 @@
 // for a ring, unless HAS_RING is defined. Rings then have the faults of the file acknowledged-1.
 #define _GNU_SOURCE
 #include <errno.h>
+#include <fcntl.h>
 #include <stdio.h>
 #include <string.h>
 #include <sys/syscall.h>
@@ -30,9 +31,9 @@ ssize_t pwrite64(int fd, const void *bytes, size_t length, off64_t offset) {
     while (has(fd, "write-hangs")) usleep(10000);
     if (has(fd, "slow")) usleep(150000);
     int error = has(fd, "full") ? ENOSPC : has(fd, "read-only") ? EROFS : 0;
-    if (!error) return syscall(SYS_pwrite64, fd, bytes, length, offset);
-    errno = error;
-    return -1;
+    if (error) return errno = error, -1;
+    ssize_t written = syscall(SYS_pwrite64, fd, bytes, length, offset);
+    return written > 0 && fcntl(fd, F_GETFL) & O_DSYNC && fdatasync(fd) ? -1 : written;
 }
 
 int fdatasync(int fd) {

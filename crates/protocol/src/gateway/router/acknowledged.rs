@@ -19,8 +19,8 @@ use crate::types::time::Instant;
 use crate::util::tables::{Map, Set};
 use crate::wire::message::GroupMessage;
 
-/// The most saves that are under way at a time.
-const SAVES_MAX: usize = 4;
+/// The most saves that are under way at a time. The driver joins them, so one that waits here loses a turn of the disk.
+const SAVES_MAX: usize = 64;
 
 /// Most saves cover no more commits than this.
 const BATCH_USUAL: usize = 8;

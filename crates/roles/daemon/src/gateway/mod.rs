@@ -48,7 +48,7 @@ use self::backend::{Inbox, Services};
 use self::directory::Volumes;
 use self::lane::{Own, Setup};
 use self::listen::ExportAcl;
-use self::points::PointsFile;
+use self::points::{Appender, PointsFile};
 use self::reception::Reception;
 use self::records::Records;
 use self::saver::Saver;
@@ -119,18 +119,22 @@ async fn serve(
         volumes: volumes.clone(),
         acl: acl.clone(),
         budgets: Limits::default().into(),
-        points: points_file.clone(),
+        points: Appender::new(points_file.clone()),
         saves_in_background: settings.save_in_background == Some(true),
         cuts: watch::Sender::new(parts.iter().map(|it| it.cuts.clone()).collect()),
     };
     saved::keep(&settings.dir, services.cuts.subscribe());
-    spawn_local(points_file.absorb(old_rings));
+    spawn_local(points_file.clone().absorb(old_rings));
+    let is_in_memory = twinsite_settings::is_in_memory(&settings.dir);
     let setup =
         Setup { settings, settings_file, commons: Commons::default(), services, monitor, revoked };
     let (mut lanes, mut failures) = (Vec::new(), JoinSet::new());
     for (saved, port) in parts.into_iter().zip(ports) {
         let (lane, (inbox, orders)) = (Lane(lanes.len() as u8), Inbox::new());
-        let (setup, own) = (setup.clone(), Own { lane, saved, port, orders });
+        let (mut setup, own) = (setup.clone(), Own { lane, saved, port, orders });
+        if is_in_memory {
+            setup.services.points = Appender::new(points_file.clone());
+        }
         failures.spawn_local(process::spawn_lane(lane, || lane::run(setup, own))?);
         lanes.push(inbox);
     }

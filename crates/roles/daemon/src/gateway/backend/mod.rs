@@ -16,6 +16,7 @@ use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::task::Context;
 use std::time::Duration;
 
@@ -40,7 +41,7 @@ use self::machine::SharedMachine;
 use self::requests::Hosts;
 use super::directory::Volumes;
 use super::listen::ExportAcl;
-use super::points::{Ended, PointsFile, Saves, create_ring};
+use super::points::{Appender, Ended, Saves, create_ring};
 use crate::monitor::Monitor;
 
 /// Busy polling stops at this many running requests, because queueing then dominates their latency.
@@ -87,7 +88,7 @@ pub(super) struct Services {
     pub(super) volumes: Volumes,
     pub(super) acl: ExportAcl,
     pub(super) budgets: Budgets,
-    pub(super) points: PointsFile,
+    pub(super) points: Arc<Appender>,
     pub(super) saves_in_background: bool,
     /// Each lane's cuts.
     pub(super) cuts: watch::Sender<Vec<Cuts>>,
@@ -143,7 +144,7 @@ impl NbdBackend {
             record(ended);
             self.machine.tell(GatewayInput::PointsSaved);
         };
-        tokio::join!(saves.follow(report), saves.keep_ring(move || create_ring(&dir)));
+        tokio::join!(saves.follow(report), saves.appender.keep_ring(move || create_ring(&dir)));
     }
 
     /// Submits no more requests, and returns when the writes under way have been answered. A host

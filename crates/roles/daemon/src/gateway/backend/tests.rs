@@ -19,6 +19,7 @@ use twinsite_protocol::{Effect, Event, Machine};
 
 use super::*;
 use crate::gateway::directory::tests::directory_of;
+use crate::gateway::points::{Appender, PointsFile};
 use crate::gateway::reception::Reception;
 
 const READ: u16 = 0;
@@ -126,7 +127,7 @@ async fn with_scene(test: impl AsyncFnOnce(Scene)) {
             acl: acl.clone(),
             budgets: Limits::default().into(),
             saves_in_background: false,
-            points: PointsFile::open(dir.path()).unwrap().0,
+            points: Appender::new(PointsFile::open(dir.path()).unwrap().0),
             cuts: watch::Sender::new(vec![Cuts::new()]),
         };
         let (saved, commons, monitor) = Default::default();

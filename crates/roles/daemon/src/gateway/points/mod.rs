@@ -1,13 +1,14 @@
 //! Keeps on disk how far the gateway has had writes acknowledged, before it answers their hosts.
 //!
-//! A lane's `saves` append the points to its `ring`, on a `device` that needs no other thread. They are
-//! folded from there into the `table`, which all lanes share, and which a lane without a ring waits for.
+//! A lane's `saves` give the points to an `appender`, which writes them to a `ring` on a `device`. They are
+//! folded from there into the `table`, which a save waits for if there is no ring.
 //!
 //! One thread writes the table, after which its points outlive a crash of the process. Another syncs it,
 //! after which they outlive a loss of power. A save waits for the append or the sync. If that is slow it waits
 //! only for the write, and if that is slow too it waits for nothing: see [`Patience`]. The threads go on,
 //! and catch up when they can.
 
+mod appender;
 mod device;
 mod patience;
 mod ring;
@@ -34,6 +35,7 @@ use twinsite_protocol::types::config::LogPoint;
 use twinsite_protocol::types::ids::NodeId;
 use twinsite_protocol::util::tables::Map;
 
+pub(super) use self::appender::Appender;
 pub(super) use self::device::create as create_ring;
 use self::patience::Patience;
 pub(super) use self::saves::{Ended, Saves};

@@ -1,10 +1,11 @@
-//! The bytes of a ring, to which one lane appends its points.
+//! The bytes of a ring, to which points are appended.
 //!
 //! A ring has two halves, which take turns. Each record begins a sector, so a torn append spoils no other.
 //! It carries the number of its turn, and only the last two turns count.
 
 use std::collections::BTreeMap;
 
+use aligned_vec::{AVec, ConstAlign};
 use twinsite_protocol::gateway::PointChanges;
 use twinsite_storage::Format;
 
@@ -13,12 +14,15 @@ use crate::checksummed::{self, Unknown};
 pub(super) const LEN: usize = 4 << 20;
 const HALF: usize = LEN / 2;
 
-/// Every device's sector is a multiple of this.
+/// Every device's sector is a multiple of the first, and divides the second.
 pub(super) const SECTOR_MIN: usize = 512;
+pub(super) const SECTOR_MAX: usize = 4096;
+
+/// They are aligned for direct I/O.
+pub(super) type Bytes = AVec<u8, ConstAlign<SECTOR_MAX>>;
 
 /// The length of the rest of the record follows it.
 const MAGIC: [u8; 4] = *b"ring";
-const HEADER_LEN: usize = 8;
 
 type Record = (u64, PointChanges);
 
@@ -27,21 +31,24 @@ pub(super) struct Cursor {
     sector: usize,
     turn: u64,
     used: usize,
+    /// This is kept only for its memory.
+    body: Vec<u8>,
 }
 
 impl Cursor {
     pub(super) fn new(sector: usize) -> Cursor {
-        Cursor { sector, turn: 0, used: 0 }
+        Cursor { sector, turn: 0, used: 0, body: Vec::new() }
     }
 
     /// Puts a record in `bytes` and returns its offset, unless this half has no room for it.
-    pub(super) fn encode(&mut self, changes: &PointChanges, bytes: &mut Vec<u8>) -> Option<u64> {
+    pub(super) fn encode(&mut self, changes: &PointChanges, bytes: &mut Bytes) -> Option<u64> {
+        let body = &mut self.body;
+        body.clear();
+        postcard::to_io(&(self.turn, changes), &mut *body).expect("points can be encoded");
+        body.extend(checksummed::checksum(Format::CURRENT, body));
         bytes.clear();
-        bytes.resize(HEADER_LEN, 0);
-        postcard::to_io(&(self.turn, changes), &mut *bytes).expect("points can be encoded");
-        bytes.extend(checksummed::checksum(Format::CURRENT, &bytes[HEADER_LEN..]));
-        let len = (bytes.len() - HEADER_LEN) as u32;
-        bytes[..HEADER_LEN].copy_from_slice([MAGIC, len.to_le_bytes()].as_flattened());
+        bytes.extend_from_slice([MAGIC, (body.len() as u32).to_le_bytes()].as_flattened());
+        bytes.extend_from_slice(body);
         bytes.resize(bytes.len().next_multiple_of(self.sector), 0);
         let end = Some(self.used + bytes.len()).filter(|end| *end <= HALF)?;
         Some(self.turn % 2 * HALF as u64 + std::mem::replace(&mut self.used, end) as u64)

@@ -2,40 +2,33 @@
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
-use std::task::{Context, Poll};
 
+use super::super::appender::RENEWAL_PAUSE;
 use super::super::device::Device;
 use super::super::ring::Cursor;
-use super::super::saves::{BACKGROUND_PAUSE, RENEWAL_PAUSE};
+use super::super::saves::BACKGROUND_PAUSE;
 use super::*;
 
 /// It has the faults of writes, and takes a lap of eight appends.
-struct FakeRing(FakeDisk, VecDeque<(u64, Vec<u8>)>);
+struct FakeRing(FakeDisk);
 
 impl Device for FakeRing {
     fn sector(&self) -> usize {
         ring::LEN / 8
     }
 
-    fn append(&mut self, offset: u64, bytes: &[u8]) -> io::Result<bool> {
-        self.1.push_back((offset, bytes.into()));
-        Ok(false)
+    fn may_block(&self) -> bool {
+        true
     }
 
-    fn poll_oldest(&mut self, _: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let mut contents = lock(&self.0.0.0);
-        if contents.fault == Some(Fault::HungWrite) {
-            return Poll::Pending;
-        }
-        let (offset, bytes) = self.1.pop_front().unwrap();
+    fn append(&self, offset: u64, record: &ring::Bytes) -> io::Result<()> {
+        let mut contents = self.0.unless(Fault::HungWrite);
         contents.check(Fault::FailedWrite)?;
-        put(&mut contents.durable, offset, &bytes);
-        Poll::Ready(Ok(()))
+        put(&mut contents.durable, offset, record);
+        Ok(())
     }
-}
 
-impl Drop for FakeRing {
-    fn drop(&mut self) {
+    fn delete(&self) {
         lock(&self.0.0.0).durable.clear();
     }
 }
@@ -50,7 +43,7 @@ struct Lane {
 impl Lane {
     fn new((table, file): (FakeDisk, PointsFile)) -> Lane {
         Lane {
-            saves: Saves::new(file, false),
+            saves: Saves::new(Appender::new(file), false),
             ended: RefCell::default(),
             table,
             ring: FakeDisk::default(),
@@ -66,7 +59,7 @@ impl Lane {
         tokio::select! {
             biased;
             () = self.saves.follow(|it| self.ended.borrow_mut().push_back(it)) => {}
-            () = self.saves.keep_ring(create) => {}
+            () = self.saves.appender.keep_ring(create) => {}
             () = test => {}
         }
     }
@@ -115,7 +108,7 @@ async fn until(holds: impl Fn() -> bool) {
 async fn with_ring(test: impl AsyncFnOnce(&Lane)) {
     let lane = Lane::new(FakeDisk::start(None));
     let ring = lane.ring.clone();
-    let create = move || Ok(Box::new(FakeRing(ring.clone(), VecDeque::new())) as _);
+    let create = move || Ok(Box::new(FakeRing(ring.clone())) as _);
     let test = async {
         lane.save_until(|| lane.has_ring()).await;
         test(&lane).await;
@@ -175,10 +168,59 @@ async fn the_table_stands_in_for_a_ring_that_fails_or_hangs_until_there_is_anoth
     }
 }
 
+/// Two lanes begin twenty saves each while an append to their ring hangs, and `then` happens. Returns
+/// how many saves were durable, and how many appends the ring has taken meanwhile.
+async fn save_from_two_lanes(then: impl AsyncFnOnce(&Lane)) -> (usize, usize) {
+    let mut outcome = (0, 0);
+    with_ring(async |lane| {
+        let other = Saves::new(lane.saves.appender.clone(), false);
+        let test = async {
+            lane.table.set(Some(Fault::HungSync));
+            lane.ring.set(Some(Fault::HungWrite));
+            for (group, saves) in (1..=40).zip([&lane.saves, &other].into_iter().cycle()) {
+                assert!(!saves.begin(&changes(&points([group], 1))));
+                yield_now().await;
+            }
+            assert!(lane.ended.borrow().is_empty());
+            then(lane).await;
+            until(|| lane.ended.borrow().len() == 40).await;
+            let durable = lane.ended.borrow().iter().filter(|it| it.is_durable).count();
+            let kept =
+                if durable > 0 { lane.after_a_loss_of_power() } else { lane.table.after_a_crash() };
+            assert_eq!(kept, points(0..=40, 1));
+            outcome = (durable, lock(&lane.ring.0.0).durable.len() / (ring::LEN / 8) - 1);
+        };
+        tokio::select! {
+            biased;
+            () = other.follow(|it| lane.ended.borrow_mut().push_back(it)) => {}
+            () = test => {}
+        }
+    })
+    .await;
+    outcome
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_saves_of_all_lanes_share_an_append_and_its_fate() {
+    let (durable, appends) = save_from_two_lanes(async |lane| lane.ring.set(None)).await;
+    assert!(durable == 40 && appends <= 2, "{durable} saves in {appends} appends");
+    let fail = async |lane: &Lane| {
+        lane.ring.set(Some(Fault::FailedWrite));
+        lane.table.set(None);
+    };
+    assert_eq!(save_from_two_lanes(fail).await, (40, 0));
+    let hang = async |lane: &Lane| {
+        advance(TOO_LONG).await;
+        until(|| lane.ended.borrow().len() >= 20).await;
+        advance(TOO_LONG / 8).await;
+    };
+    assert_eq!(save_from_two_lanes(hang).await, (0, 0));
+}
+
 #[tokio::test(start_paused = true)]
 async fn saves_in_the_background_wait_for_nothing_and_a_crash_forgets_only_the_last_pause() {
     let ((disk, file), _clock) = (FakeDisk::start(None), stop_clock());
-    let (saves, ended) = (Saves::new(file, true), RefCell::new(Vec::<bool>::new()));
+    let (saves, ended) = (Saves::new(Appender::new(file), true), RefCell::new(Vec::<bool>::new()));
     let save = |group| assert!(saves.begin(&changes(&points([group], 1))), "a write would wait");
     let test = async {
         save(0);
@@ -250,7 +292,7 @@ async fn real_rings_outlive_a_crash_and_go_once_the_table_has_their_points() {
 
 #[test]
 fn the_last_change_counts_unless_it_is_torn_and_an_old_lap_never_does() {
-    let (mut cursor, mut file, mut record) = (Cursor::new(512), Vec::new(), Vec::new());
+    let (mut cursor, mut file, mut record) = (Cursor::new(512), Vec::new(), ring::Bytes::new(0));
     let mut append = |cursor: &mut Cursor, file: &mut Vec<u8>, points: Acknowledged| {
         put(file, cursor.encode(&changes(&points), &mut record).unwrap(), &record);
     };
