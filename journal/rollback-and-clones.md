@@ -45,6 +45,24 @@ with no reports has vouched for counts as older than every rollback, as it does 
 
 Five of the six planted bugs fail within 13 seeds, and `ResyncMissesOrphan` within 105.
 
+## On real processes
+A development build, on a shared machine with a load of 20 to 40.
+- The command took 0.11 to 0.41 s for 1,000 empty volumes of 67 GiB in three runs, and 0.08 s for a clone. It was not measured with large volumes or under `peak`.
+- In 54 rollbacks of four volumes on two nodes a site, a node, a site, both sites, the link or the manager failed within 90 ms of the command. Each ended in all shards, with one kept snapshot that had the last writes.
+
+## An image from the split (L22)
+[That break](bugs/L22-crossed-group.md) remains: a promotion may join one shard as of a split with another as it is now. If each shard of a survivor took a snapshot as the other site left, the newer ones could be rolled back to it.
+
+**Space** is not what stands in the way. Such an image holds the blocks that had data and are then overwritten, which is at most what the other site needs for staging. On a full volume of 128 MiB, 32 MiB of
+4 KiB writes from fio made a snapshot hold 28.3 MiB if uniform, and 15.5 MiB with `zipf:0.9`. At those shares, three hours of 250,000 writes a second would hold 5 to 10 TB, which is about 1% of 12,000 volumes of 67 GiB.
+
+It was not built, because it needs all of these.
+- The promotion and the rollback must be one step, or hosts see the joined images in between. That is a change to the configuration and to the witness.
+- The shards take their images without a hold, so it must be shown that no tail of the old view has a write that followed one of the new.
+- Every volume gets a new layer and every shard a sync in the stampede, which was not measured.
+
+What works today is a scheduled snapshot and a rollback after the promotion, which `crossed.rs` tests. That goes back further than the split, and keeps the joined images as a snapshot.
+
 ## Weak spots
 - Requests fail for the two commits of a rollback, even if it then aborts. They could wait.
 - A rollback during a split is not counted among the writes at risk. The preview of a promotion names it.

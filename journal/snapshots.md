@@ -96,4 +96,4 @@ That bounds the hold, and says little about `peak`, or about reads whose index d
 ## Not built, and how it would fit
 - **Backup** copies one volume at a time.
 - **Rollback and clones** have [since been built](rollback-and-clones.md).
-- **L22.** A survivor could log a snapshot as it leaves the other site. Not tried.
+- **L22.** A survivor could log a snapshot as it leaves the other site. See [what that needs](rollback-and-clones.md#an-image-from-the-split-l22).

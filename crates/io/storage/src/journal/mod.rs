@@ -1,7 +1,7 @@
 //! The write-ahead journal, which makes many records durable with one write.
 //!
 //! Batches are written to a preallocated ring, so a sync changes no file metadata. A batch is
-//! written only after the previous one is durable. When the ring is half full the journal requests
+//! written only after the previous one is durable. When the ring is 40% full the journal requests
 //! a checkpoint, which frees the space of the records that it covers.
 //!
 //! The work of a checkpoint or a replay depends on the number of blocks touched, not on the bytes.
@@ -20,11 +20,11 @@ mod superblock;
 use std::collections::VecDeque;
 
 use aligned_vec::{AVec, ConstAlign};
-use postcard::ser_flavors::Flavor;
 use serde::Serialize;
 use twinsite_protocol::node::Record;
 use twinsite_protocol::types::extent::Piece;
 use twinsite_protocol::types::ids::Lsn;
+use twinsite_protocol::util::encode::encode;
 
 use self::end::End;
 pub(crate) use self::format::ReplayPoint;
@@ -39,6 +39,10 @@ use crate::geometry::Geometry;
 type Buffer = AVec<u8, ConstAlign<DIRECT_ALIGN>>;
 
 const SPARES_MAX: usize = 2;
+
+/// A checkpoint is due when the ring is this full. It is paced to take as much of the ring again, so under
+/// load each follows the last at once, and the disk's load is even.
+const CHECKPOINT_PERCENT: u64 = 40;
 
 /// The journal's state in memory.
 ///
@@ -250,7 +254,8 @@ impl Journal {
         let queued: u64 =
             self.queue.iter().map(|batch| batch.bytes.len() as u64 + batch.replay_cost).sum();
         let used = (self.head.ring - self.tail.ring) + (self.head.spill - self.tail.spill);
-        if used + self.replay_cost + queued >= self.incarnation.geometry.journal_bytes / 2 {
+        let ring = self.incarnation.geometry.journal_bytes;
+        if used + self.replay_cost + queued >= ring * CHECKPOINT_PERCENT / 100 {
             self.want_checkpoint();
         }
         let due = self.checkpoint == Progress::Wanted;
@@ -314,27 +319,10 @@ impl OpenBatch {
     fn push(&mut self, lsn: Lsn, record: &impl Serialize) {
         let start = self.bytes.len();
         self.bytes.extend_from_slice(&[0; LENGTH_LEN]);
-        postcard::serialize_with_flavor(record, &mut *self).expect("a record can be encoded");
+        encode(record, |part| self.bytes.extend_from_slice(part)).expect("a record can be encoded");
         let len = u32::try_from(self.bytes.len() - start - LENGTH_LEN).expect("records are short");
         self.bytes[start..start + LENGTH_LEN].copy_from_slice(&len.to_le_bytes());
         self.last = lsn;
-    }
-}
-
-impl Flavor for &mut OpenBatch {
-    type Output = ();
-
-    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-        self.try_extend(&[byte])
-    }
-
-    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        self.bytes.extend_from_slice(bytes);
-        Ok(())
-    }
-
-    fn finalize(self) -> postcard::Result<()> {
-        Ok(())
     }
 }
 

@@ -54,6 +54,7 @@ use crate::types::layout::VolumeSpec;
 use crate::types::position::{Index, Position, View};
 use crate::types::scrub::Rescrub;
 use crate::types::store::{Answer, Digests};
+use crate::util::prefetch::prefetch;
 use crate::wire::message::{FetchId, GroupMessage, Reached, Reply, Serial, ViewMessage};
 
 /// The tail is measured whenever it has grown by this many entries.
@@ -341,6 +342,9 @@ impl OpenView {
         let mut comparison = None;
         for (position, entry) in cx.durable.log.unapplied().take_while(|(at, _)| at.index <= limit)
         {
+            if let Entry::Write(write) = entry {
+                prefetch(&**write);
+            }
             self.repairer.exclude_written(entry);
             comparison = Some(match *entry {
                 _ if position.view != self.id => continue,
