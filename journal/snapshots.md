@@ -47,6 +47,9 @@ takes it for one that it shares. The planted bug `IdFromOrder` shows that.
 The manager deletes the oldest snapshot when a member has no room for staging, 2% of the disk before hosts get `ENOSPC`. A rule in the nodes would work without the manager, but would delete
 one shard's part of a snapshot, and would have to know about locks. What a snapshot holds is estimated from the leaves' ranges, since the exact figure needs the pages.
 
+At first one snapshot gave way every 10 s. On a disk of 256 MiB, with one snapshot a second and 5 MB/s of writes, 11 of the 15 writes after it filled got `ENOSPC`. Now the manager frees about 6% of such a disk at once,
+its pause ends when there is room, and a lane that has snapshots holds writes for up to 5 s. The same load then had no error and no write over 0.4 s, while 23 gave way (one run each; the three changes were not measured apart).
+
 A joiner first kept deleted snapshots until its admission. If they filled its disk, it never had room to be admitted, whatever the operator deleted. It now **releases** one that the layout
 deletes and the source lacks: the images go, and the mark stays. Removing the mark too would leave two promoted copies with different lists for ever. Unpinning in the store alone
 would let a promoted copy send zeros for the image.

@@ -48,3 +48,4 @@ Keeping the copy on the node with more free space left three nodes with 361, 148
 ## Importing an empty image
 `qemu-img convert -n` took 69 s for an empty TiB, against 5 s onto `qemu-nbd` (QEMU 7.2, a busy machine, one run), and under 0.1 s with `--target-is-zero`. QEMU zeroes 32 MiB at a time and waits for each, which is 49 s of round trips at 1.5 ms.
 Even a read needs that round trip to know that its site is current. Answering sooner would rest on clocks, so it stays, and the procedure has the flag.
+With `-W -m 16` the same copy took 6.0 s, and `nbdcopy` took 0.44 s (one run each, a busy machine). NBD's extended headers might let a newer QEMU zero more at once. They are not built, and 7.2 lacks them.

@@ -58,11 +58,11 @@ impl Store {
             }
             Change::DiscardStaged { .. } => (self.staged, self.set_aside) = Default::default(),
             Change::SetStagedAside { .. } => self.set_aside.append(&mut self.staged),
-            Change::Pin { .. }
-            | Change::Unpin { .. }
-            | Change::PinStaged { .. }
+            // No history reads a snapshot.
+            Change::Pin { .. } | Change::Unpin { .. } => {}
+            Change::PinStaged { .. }
             | Change::UnpinStaged { .. }
-            | Change::StageSnapshot { .. } => unreachable!("no history takes a snapshot"),
+            | Change::StageSnapshot { .. } => unreachable!("no history resyncs a snapshot"),
         }
     }
 
