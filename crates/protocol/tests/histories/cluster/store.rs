@@ -64,7 +64,9 @@ impl Store {
             | Change::UnpinStaged { .. }
             | Change::Restore { .. }
             | Change::Rebase { .. }
-            | Change::StageSnapshot { .. } => unreachable!("no history resyncs or restores a snapshot"),
+            | Change::StageSnapshot { .. } => {
+                unreachable!("no history resyncs or restores a snapshot")
+            }
         }
     }
 

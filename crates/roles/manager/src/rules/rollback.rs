@@ -47,7 +47,9 @@ pub(super) fn warnings(state: &State, group: &Group) -> impl Iterator<Item = Str
     });
     let given_up = group.kept_snapshots().filter(|it| it.is_given_up);
     let lost = given_up.flat_map(|it| group.clones_of(it.order)).filter(|clone| {
-        snapshots::serving(state, group).iter().all(|copy| copy.volumes.iter().all(|(id, _)| *id != clone.spec.id))
+        snapshots::serving(state, group)
+            .iter()
+            .all(|copy| copy.volumes.iter().all(|(id, _)| *id != clone.spec.id))
     });
     closed.into_iter().chain(lost.map(|clone| {
         format!("a promotion has given up clone {} with its snapshot; delete them both", clone.name)
