@@ -260,10 +260,11 @@ impl DirtyLog {
             |image| self.dirty.touches(image, block) || self.is_in_flight(image, block);
         // The joiner completes a block from the layers beneath, and would not follow a change to those.
         let may_change = |image| is_pending(image) || self.bad_sectors.was_sent(image, block);
+        // A new clone has nothing beneath it until the admission.
+        let may_be_new_clone = self.uncompared.is_some() && snapshots.clones().contains_key(&volume);
         uncompared.is_none_or(|from| block.blocks().end <= *from)
             && !self.levels.contains_key(&volume)
-            // A new clone has nothing beneath it until the admission.
-            && !(self.uncompared.is_some() && snapshots.clones().contains_key(&volume))
+            && !may_be_new_clone
             && !is_pending(volume)
             && !snapshots.images_of(volume).any(may_change)
     }
