@@ -261,7 +261,8 @@ impl DirtyLog {
         // The joiner completes a block from the layers beneath, and would not follow a change to those.
         let may_change = |image| is_pending(image) || self.bad_sectors.was_sent(image, block);
         // A new clone has nothing beneath it until the admission.
-        let may_be_new_clone = self.uncompared.is_some() && snapshots.clones().contains_key(&volume);
+        let may_be_new_clone =
+            self.uncompared.is_some() && snapshots.clones().contains_key(&volume);
         uncompared.is_none_or(|from| block.blocks().end <= *from)
             && !self.levels.contains_key(&volume)
             && !may_be_new_clone
