@@ -165,7 +165,7 @@ pub(crate) fn require_deletable(group: &Group, snapshot: &Snapshot) -> Result<()
         Err(Error::RollbackUnderWay(group.name.clone()))
     } else if !clones.is_empty() {
         let (group, snapshot) = (group.name.clone(), snapshot.name.clone());
-        Err(Error::SnapshotHasClones { group, snapshot, clones: some_of(clones.into_iter()) })
+        Err(Error::SnapshotHasClones { group, snapshot, clones: some_of(clones) })
     } else {
         Ok(())
     }
