@@ -379,6 +379,7 @@ impl Simulation {
             }
             Notice::Admitted(node, group) => {
                 referee.diverged.on_admitted(node, group);
+                referee.diverged.forgive_inherited(world, evidence, node, group);
                 p11_snapshots::on_copy(world, evidence, group, node)?;
                 referee.admissions.check(world, evidence, group, node)?
             }

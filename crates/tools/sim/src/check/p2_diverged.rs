@@ -154,6 +154,18 @@ impl DivergedData {
         }
     }
 
+    /// A clone that the promoted copies have made again has what it inherited, so the resync leaves that be.
+    pub(crate) fn forgive_inherited(&mut self, world: &mut World, evidence: &Evidence, node: NodeId, group: GroupId) {
+        let is_inherited = |it: &Held| {
+            (it.node, it.group) == (node, group) && evidence.history.request(it.write).address.volume != it.volume
+        };
+        if !evidence.is_deleted(group) && self.owed.iter().any(is_inherited) {
+            for held in writes_in(&evidence.image(world, group, node)).filter(is_inherited) {
+                self.owed.remove(&held);
+            }
+        }
+    }
+
     /// A disk that is harmed may lose what it had yet to save.
     pub(crate) fn after_fault(&mut self, evidence: &Evidence) {
         self.owed.retain(|held| is_sound(evidence, held.group, held.node));
