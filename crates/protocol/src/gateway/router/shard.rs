@@ -60,6 +60,11 @@ const SILENCE_TIMEOUT: Duration = REQUEST_LIFE;
 /// once. And a copy can be retired in favour of one that the gateway has yet to be told of.
 const CLOSED_GRACE: Duration = Duration::from_secs(2);
 
+/// At a change of view, the other site's routes close later and often open sooner. So for this long after
+/// a route has changed, bulk waits for a near copy that expects to serve. Its data would otherwise cross the
+/// link twice, beyond the nodes' windows.
+const DETOUR_AFTER: Duration = Duration::from_millis(250);
+
 /// A write whose host was seen at most this long before its first turn, before the end of an outage, or
 /// before another write was found to have overtaken it, needs no check.
 const UNCHECKED_WAIT_MAX: Duration = Duration::from_millis(100);
@@ -216,6 +221,7 @@ pub(super) struct Shard {
     held_since: Option<Instant>,
     /// The end of the [`CLOSED_GRACE`] period.
     grace_until: Instant,
+    route_changed_at: Instant,
     /// When a replica last left the placements.
     dropped_at: Option<Instant>,
     /// When a replica was last known to serve this gateway, or to be about to.
@@ -249,6 +255,7 @@ impl Shard {
             routed_until: now,
             held_since: None,
             grace_until: now,
+            route_changed_at: now,
             dropped_at: None,
             // A new connection is given as long as an open one takes to be found silent.
             reached_until: now + LEASE,
@@ -373,7 +380,9 @@ impl Shard {
             if takes_writes(route) && !takes_writes(*known) {
                 self.rerouted_at = now;
             }
-            *known = route;
+            if std::mem::replace(known, route) != route {
+                self.route_changed_at = now;
+            }
         }
         if let Some(Route::Open(preference)) = route {
             self.held_since =
@@ -502,6 +511,13 @@ impl Shard {
         Some(best.map_or(first, |(.., node)| node))
     }
 
+    fn is_hasty_detour(&self, now: Instant, target: NodeId) -> bool {
+        let near = &self.routes[..self.local_replicas];
+        now.since(self.route_changed_at) < DETOUR_AFTER
+            && near.iter().all(|(node, _)| *node != target)
+            && near.iter().any(|(_, route)| *route == Some(Route::Soon))
+    }
+
     /// Whether requests should fail instead of waiting for a route to open.
     fn is_unavailable(&self, now: Instant, connections: &Connections) -> bool {
         let closed = |route: &Option<Route>| *route == Some(Route::Closed);
@@ -545,6 +561,9 @@ impl Shard {
             }
             return SendOutcome::Done;
         };
+        if class == Class::Bulk && self.is_hasty_detour(now, target) {
+            return SendOutcome::Done;
+        }
         // Writes that are held wait here, where they keep no other group from the node. They fail at
         // once if that goes on, as do requests with no route.
         let is_held = self.routes.contains(&(target, Some(Route::Open(Preference::HoldsWrites))));

@@ -767,3 +767,17 @@ fn a_change_that_the_log_refuses_is_answered_at_once() {
     }
     assert!(matches!(fixture.answer, Some(Err(Failure::TooManySeats))));
 }
+
+#[test]
+fn bulk_waits_briefly_for_a_near_copy_that_is_changing_its_view() {
+    let (soon, open) = (Some(Route::Soon), Some(Route::Open(Preference::Leader)));
+    let mut fixture = Fixture::new(IN_SYNC);
+    fixture.run([open, open], 3000);
+    fixture.run([soon, open], 50);
+    fixture.replies = false;
+    fixture.write(1, 32 << 10);
+    fixture.run([soon, open], 150);
+    assert!(fixture.unanswered.is_none(), "it has crossed the link");
+    fixture.run([soon, open], 150);
+    assert!(fixture.unanswered.is_some() || fixture.host_checks > 0, "it still waits");
+}
