@@ -40,7 +40,7 @@ impl Connections {
     pub(super) fn handle_heartbeat(&mut self, now: Instant, peer: Peer, heartbeat: Heartbeat) {
         let Some(state) = self.peers.get_mut(&peer) else { return };
         let Some(connection) = &mut state.connection else { return };
-        connection.inbound_queue.note(now, heartbeat.clock);
+        connection.inbound_queue.note(now, heartbeat.clock, now);
         // A newer heartbeat has already arrived on the other channel.
         if connection.peer_clock.is_some_and(|(latest, _)| heartbeat.clock < latest) {
             return;

@@ -12,11 +12,11 @@
 mod backlog;
 mod dialling;
 mod heartbeats;
-mod inbound_queue;
 mod leases;
 mod local_reads;
 mod path_test;
 mod peer;
+pub(crate) mod queueing;
 #[cfg(test)]
 mod tests;
 

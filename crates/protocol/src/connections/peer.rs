@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::backlog::Backlog;
-use super::inbound_queue::InboundQueue;
 use super::local_reads::DatedChecks;
+use super::queueing::OneWayQueue;
 use crate::pace::PathPace;
 use crate::types::time::{Instant, LEASE};
 use crate::wire::heartbeat::{Heartbeat, LeaseCheck, PathVerdict};
@@ -55,7 +55,8 @@ pub(super) struct Connection {
     pub(super) delivered: u64,
     /// A time, and what `sent` was then.
     pub(super) sent_by: (Instant, u64),
-    pub(super) inbound_queue: InboundQueue,
+    pub(super) inbound_queue: OneWayQueue,
+    pub(super) outbound_queue: OneWayQueue,
     /// When a heartbeat was last sent only to date the messages after it.
     pub(super) last_dated: Instant,
     pub(super) owes_padding: bool,
@@ -101,6 +102,10 @@ impl Connection {
             self.backlog.note_announced(now, heartbeat.sent);
         }
         let Some(echo) = heartbeat.echo.filter(|echo| *echo <= now) else { return };
+        if echo > self.echoed {
+            let held = heartbeat.echo_held.as_micros() as u64;
+            self.outbound_queue.note(now, echo, Instant(heartbeat.clock.0.wrapping_sub(held)));
+        }
         self.echoed = self.echoed.max(echo);
         self.round_trip = Some(now.since(echo).saturating_sub(heartbeat.echo_held));
         if heartbeat.barrier <= self.received {

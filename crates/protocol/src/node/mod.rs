@@ -507,6 +507,7 @@ impl Machine for Node {
             let Some(group) = self.shared.touched.pop() else { break };
             self.advance(now, group);
         }
+        self.shared.writes.bulk.begin_turn();
         while let Some((group, class)) = self.shared.writes.next_turn(now) {
             self.with(now, group, |replica, cx| replica.admit_writes(cx, class));
         }
@@ -520,7 +521,7 @@ impl Machine for Node {
     }
 
     fn has_backlog(&self) -> bool {
-        !self.shared.touched.is_empty()
+        !self.shared.touched.is_empty() || self.shared.writes.bulk.has_used_its_turn()
     }
 
     fn take_rejections(&mut self) -> BTreeMap<Peer, Rejection> {

@@ -1,52 +1,71 @@
-//! A delay-based congestion window for a lane's bulk writes. See `journal/one-way-delay.md`.
+//! A delay-based congestion window for a lane's bulk writes. See `journal/two-queues.md`.
 //!
 //! The link and the disks are first-in, first-out, so a small write waits behind all the bulk that
 //! was sent before it. This window admits just enough bulk to keep them busy. The rest waits in the
 //! node, where small writes can overtake it.
 //!
-//! A write's **latency** is its time to become durable everywhere, less half the time for which its
-//! acknowledgement queued. So the direction with the longer queue is the one that backs off. Each write
-//! moves the limit so as to bring the latency to a target, which lies a little above the [`Base`].
+//! Bulk can queue in two places. Each completed write moves the limit by whichever is further above its target.
+//!
+//! - **The link** is everyone's, so its [`StandingQueue`] is always kept short. Heartbeats that travel with
+//!   the bulk measure it, in this direction alone.
+//! - **The shard's lanes and their journals** delay only their own writes. A write's **latency** is its time to
+//!   become durable everywhere, less its time in the link's queues. That is kept near the [`Base`] only while
+//!   the lane has small writes.
 
 mod base;
+mod standing_queue;
 #[cfg(test)]
 mod tests;
 
 use std::time::Duration;
 
-use self::base::{Base, NOISE_MAX};
+use self::base::Base;
+use self::standing_queue::StandingQueue;
+use crate::connections::queueing::Queueing;
 use crate::types::class::BULK_PART;
 use crate::types::time::Instant;
 
-/// The queueing delay to aim for. A quarter of the base is used if that is longer.
-const QUEUE: Duration = Duration::from_micros(700);
+/// The standing queue to aim for, and one that is too long to be noise.
+const LINK_QUEUE: Duration = Duration::from_micros(700);
+const LINK_QUEUE_LONG: Duration = Duration::from_millis(10);
+
+/// The latency to aim for beside small writes, above the base. A quarter of the base is used if that is longer.
+const LANE_QUEUE: Duration = Duration::from_micros(700);
+
+/// The same once the lane has logged no small write for [`SMALL_MEMORY`].
+const LANE_QUEUE_ALONE: Duration = Duration::from_millis(20);
+const SMALL_MEMORY: Duration = Duration::from_millis(200);
 
 const LIMIT_MIN: u64 = 2 * BULK_PART;
+const LIMIT_FIRST: u64 = 4 * BULK_PART;
 const LIMIT_MAX: u64 = 16 << 20;
 
-/// The least limit until a drain has measured the base. Before that, any latency up to [`NOISE_MAX`] may be noise.
-const LIMIT_FIRST: u64 = 16 * BULK_PART;
+/// About one batch of a journal. A disk that is [`LATE`] syncs no sooner with less, so only the link
+/// then takes the limit below this.
+const LIMIT_BATCH: u64 = 1 << 20;
+
+/// A turn of the lane admits about this many bytes at most. So it stays short, and the far lane works on one part
+/// of a window while this one works on the next.
+const TURN_BYTES: u64 = 4 * BULK_PART;
 
 /// A window's worth of writes changes the limit by this share of the latency's relative error.
 const GAIN: f64 = 0.25;
 
 /// No error counts as larger, so that a few late writes are not taken for a queue. The second
-/// bound is for a latency beyond [`NOISE_MAX`].
+/// bound is for a delay that cannot be noise.
 const ERROR_MAX: f64 = 0.4;
 const ERROR_MAX_LATE: f64 = 3.0;
 
 /// It also adds so many bytes, which makes the shares of competing lanes converge.
 const STEP: f64 = 6144.0;
 
-/// The limit, in bytes, once no bulk has crossed the link for [`LINK_MEMORY`].
-const LIMIT_LOCAL: u64 = 1 << 20;
+/// What has been learnt of the link is dropped once no bulk has crossed it for this long.
 const LINK_MEMORY: Duration = Duration::from_secs(3);
 
-/// A window that has admitted nothing for this long, although the link has delivered everything, admits
-/// [`EXTRA_BYTES`] beyond its limit. The bytes in flight may belong to a stalled shard, or wait for a slow disk
-/// whose syncs take no longer with more data.
+/// A window that has neither admitted nor completed anything for this long, although the link has delivered
+/// everything, admits its limit again, up to [`EXTRA_MAX`]. The bytes in flight may belong to a stalled shard.
 const EXTRA_AFTER: Duration = Duration::from_millis(50);
-const EXTRA_BYTES: u64 = 16 * BULK_PART;
+const EXTRA_MAX: u64 = 16 * BULK_PART;
 
 /// While bulk takes longer than this, it may have as many bytes in flight as small writes have. Those
 /// then cause the queue themselves, and backing off would starve bulk.
@@ -57,6 +76,11 @@ pub(in crate::node) struct BulkWindow {
     in_flight: u64,
     limit: u64,
     base: Base,
+    link_queue: StandingQueue,
+    /// Whether the last write was [`LATE`].
+    is_late: bool,
+    taken_in_turn: u64,
+    last_small: Instant,
     last_taken: Instant,
     /// When the bytes in flight last reached the limit.
     last_full: Instant,
@@ -71,6 +95,10 @@ impl BulkWindow {
             in_flight: 0,
             limit: LIMIT_FIRST,
             base: Base::new(),
+            link_queue: StandingQueue::default(),
+            is_late: false,
+            taken_in_turn: 0,
+            last_small: Instant(0),
             last_taken: Instant(0),
             last_full: Instant(0),
             last_mirrored: Instant(0),
@@ -80,14 +108,29 @@ impl BulkWindow {
 
     /// Whether another bulk write may be admitted. `small` is the bytes of small writes in flight.
     pub(in crate::node) fn has_room(&self, now: Instant, small: u64) -> bool {
-        self.in_flight < self.limit_at(now)
-            || self.base.latest > LATE && self.in_flight < small
-            || self.extra > 0
+        let has_room = self.in_flight < self.limit_at(now)
+            || self.is_late && self.in_flight < small
+            || self.extra > 0;
+        has_room && !self.has_used_its_turn()
+    }
+
+    pub(in crate::node) fn begin_turn(&mut self) {
+        self.taken_in_turn = 0;
+    }
+
+    pub(in crate::node) fn has_used_its_turn(&self) -> bool {
+        self.taken_in_turn >= TURN_BYTES
+    }
+
+    /// Notes that the lane has logged a small write, wherever that was admitted.
+    pub(in crate::node) fn note_small_write(&mut self, now: Instant) {
+        self.last_small = now;
     }
 
     pub(in crate::node) fn take(&mut self, now: Instant, bytes: u64) {
         self.extra = self.extra.saturating_sub(bytes);
         self.in_flight += bytes;
+        self.taken_in_turn += bytes;
         self.last_taken = now;
         self.base.note_sent(now);
         if self.in_flight >= self.limit {
@@ -111,8 +154,8 @@ impl BulkWindow {
         self.base.tick(now, next_drain);
         let is_held_up = (self.limit_at(now)..2 * LIMIT_MAX).contains(&self.in_flight)
             && is_delivered(self.last_taken)
-            && now.since(self.last_taken) >= EXTRA_AFTER;
-        self.extra = if is_held_up { EXTRA_BYTES } else { 0 };
+            && now.since(self.last_taken.max(self.last_mirrored)) >= EXTRA_AFTER;
+        self.extra = if is_held_up { self.limit.min(EXTRA_MAX) } else { 0 };
     }
 
     /// Notes a small write's latency, which shows the base before any bulk has been sent.
@@ -126,36 +169,48 @@ impl BulkWindow {
     pub(in crate::node) fn complete_local(&mut self, now: Instant, bytes: u64) {
         self.cancel(bytes);
         if now.since(self.last_mirrored) > LINK_MEMORY {
-            self.limit = LIMIT_LOCAL;
+            self.limit = LIMIT_BATCH;
         }
     }
 
-    /// Completes a write whose acknowledgement queued for `inbound_delay`.
     pub(in crate::node) fn complete(
         &mut self,
         now: Instant,
         bytes: u64,
         sent: Instant,
-        inbound_delay: Duration,
+        Queueing { outbound, inbound }: Queueing,
     ) {
         self.cancel(bytes);
         self.last_mirrored = now;
         let took = now.since(sent).max(Duration::from_micros(1));
         self.observe(took);
-        // The bound keeps the queue short even if a clock has jumped.
-        let latency = took - (inbound_delay / 2).min(took / 4);
-        self.base.note_completed(sent, latency);
+        self.is_late = took > LATE;
+        let latency = took.saturating_sub(outbound.saturating_add(inbound)).max(self.base.shortest);
+        self.base.note_completed(sent, took, latency);
+        let standing = self.link_queue.note(now, sent, outbound.min(took));
         if self.last_full >= sent && !self.base.was_draining(sent) {
-            let error = 1.0 - latency.div_duration_f64(self.base.get() + self.queue());
-            let worst = if latency > NOISE_MAX { -ERROR_MAX_LATE } else { -ERROR_MAX };
-            let rate = GAIN * error.clamp(worst, ERROR_MAX) + STEP / self.limit as f64;
+            let error = self.link_error(standing).min(self.lane_error(now, latency));
+            let rate = GAIN * error + STEP / self.limit as f64;
             let limit = self.limit.saturating_add_signed((bytes as f64 * rate) as i64);
-            let least = if self.base.is_measured() || latency > NOISE_MAX {
-                LIMIT_MIN
-            } else {
-                LIMIT_FIRST
-            };
-            self.limit = limit.clamp(least, LIMIT_MAX);
+            self.limit = limit.clamp(LIMIT_MIN, LIMIT_MAX);
+        }
+    }
+
+    fn link_error(&self, standing: Duration) -> f64 {
+        let base = self.base.get();
+        error(base + standing, base + LINK_QUEUE, standing > LINK_QUEUE_LONG)
+    }
+
+    fn lane_error(&self, now: Instant, latency: Duration) -> f64 {
+        let base = self.base.get();
+        let queue = match now.since(self.last_small) < SMALL_MEMORY {
+            true => LANE_QUEUE.max(base / 4),
+            false => LANE_QUEUE_ALONE,
+        };
+        // Until a drain has measured the base, any latency may be noise.
+        match (latency > LATE || !self.base.is_measured()) && self.limit < LIMIT_BATCH {
+            true => ERROR_MAX,
+            false => error(latency, base + queue, latency > base::NOISE_MAX),
         }
     }
 
@@ -167,8 +222,10 @@ impl BulkWindow {
             false => self.limit,
         }
     }
+}
 
-    fn queue(&self) -> Duration {
-        QUEUE.max(self.base.get() / 4)
-    }
+/// By what share a delay is below its target.
+fn error(delay: Duration, target: Duration, is_beyond_noise: bool) -> f64 {
+    let worst = if is_beyond_noise { ERROR_MAX_LATE } else { ERROR_MAX };
+    (1.0 - delay.div_duration_f64(target)).clamp(-worst, ERROR_MAX)
 }

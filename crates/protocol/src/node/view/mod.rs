@@ -189,6 +189,12 @@ impl OpenView {
         self.others.iter().for_each(|node| self.send(cx, *node, message.clone()));
     }
 
+    fn date_next_messages(&self, cx: &mut Cx) {
+        for node in &self.others {
+            cx.shared.connections.date_next_message(cx.now, Peer::Node(*node));
+        }
+    }
+
     /// Appends an entry that this member has not been forwarded, and no gateway has given it.
     fn append(&mut self, cx: &mut Cx, entry: Entry) -> Index {
         self.append_from(cx, entry, Entered::At(self.upstream), None)
@@ -208,9 +214,10 @@ impl OpenView {
             if !cx.durable.at_risk.is_exposed() {
                 cx.shared.resync.on_foreground_write(cx.now);
             }
-            if Class::of(write.piece.payload()) == Class::Bulk && matches!(entered, Entered::At(_))
-            {
-                self.last_foreign_bulk = index;
+            match (Class::of(write.piece.payload()), entered) {
+                (Class::Small, _) => cx.shared.writes.bulk.note_small_write(cx.now),
+                (Class::Bulk, Entered::At(_)) => self.last_foreign_bulk = index,
+                (Class::Bulk, Entered::Here(_)) => {}
             }
             self.order.note_logged(cx.now, index, write, entered);
             place = &write.place;
@@ -296,9 +303,7 @@ impl OpenView {
         if let Some(durable) = newly_durable {
             // The others' bulk windows need to know how long the acknowledgement queues.
             if self.durable.is_some_and(|before| before < self.last_foreign_bulk) {
-                for node in &self.others {
-                    cx.shared.connections.date_next_message(cx.now, Peer::Node(*node));
-                }
+                self.date_next_messages(cx);
             }
             self.service.note_synced(cx.now, self.durable.replace(durable), durable);
         }
@@ -308,7 +313,7 @@ impl OpenView {
         let everywhere = theirs().try_fold(ours, |least, it| Some(least.min(it?.durable)));
         let committed_elsewhere = theirs().flatten().map(|it| it.committed.min(ours)).max();
         self.established |= everywhere.is_some();
-        self.service.note_inbound_delay(cx, &self.others);
+        self.service.note_queueing(cx, &self.others);
         self.service.release(cx, everywhere.unwrap_or_default());
         let mut limit =
             everywhere.map(|it| it.min(recorded)).max(committed_elsewhere).unwrap_or_default();

@@ -12,6 +12,7 @@ use super::fair_queue::FairQueue;
 use super::order::{Arrival, Entered, Mark, has_expired};
 use super::reads::Wanted;
 use super::writes::Author;
+use crate::connections::queueing::Queueing;
 use crate::log::Entry;
 use crate::log::history::Verdict;
 use crate::mutants::{self, Mutant};
@@ -99,8 +100,8 @@ pub(super) struct Service {
     released: usize,
     /// The end of the tail that a survivor's view began with, and its bytes. They wait for a recorder too.
     inherited: Option<(Index, u64)>,
-    /// The longest that a member's latest acknowledgement of bulk has queued on its way here.
-    inbound_delay: Duration,
+    /// How long bulk has lately queued on its way to the members, and their acknowledgements on the way back.
+    queueing: Queueing,
 }
 
 impl Service {
@@ -172,11 +173,9 @@ impl Service {
         Some(next)
     }
 
-    pub(super) fn note_inbound_delay(&mut self, cx: &Cx, members: &[NodeId]) {
+    pub(super) fn note_queueing(&mut self, cx: &Cx, members: &[NodeId]) {
         if self.uncommitted[Class::Bulk] > 0 {
-            let delays =
-                members.iter().map(|it| cx.shared.connections.inbound_delay(Peer::Node(*it)));
-            self.inbound_delay = delays.max().unwrap_or_default();
+            self.queueing = cx.shared.connections.queueing(members.iter().copied().map(Peer::Node));
         }
     }
 
@@ -199,7 +198,7 @@ impl Service {
                 }
                 Class::Bulk if is_local => cx.shared.writes.bulk.complete_local(cx.now, done.cost),
                 Class::Bulk => {
-                    cx.shared.writes.bulk.complete(cx.now, done.cost, done.at, self.inbound_delay)
+                    cx.shared.writes.bulk.complete(cx.now, done.cost, done.at, self.queueing)
                 }
             }
         }
@@ -444,7 +443,10 @@ impl OpenView {
                 self.service.uncommitted[class] += cost;
                 match class {
                     Class::Small => cx.shared.writes.small.take(cost),
-                    Class::Bulk => cx.shared.writes.bulk.take(cx.now, cost),
+                    Class::Bulk => {
+                        cx.shared.writes.bulk.take(cx.now, cost);
+                        self.date_next_messages(cx);
+                    }
                 }
                 let mut admitted = Admitted {
                     caller,

@@ -41,8 +41,9 @@ impl Drain {
 }
 
 pub(super) struct Base {
-    shortest: Duration,
-    pub(super) latest: Duration,
+    pub(super) shortest: Duration,
+    /// The whole time that the last write took.
+    latest: Duration,
     /// The lower quartile of each of the last three drains, the newest first. The base is their median,
     /// or the newest if that is lower.
     drains: Option<[Duration; 3]>,
@@ -107,8 +108,8 @@ impl Base {
         self.shortest = self.shortest.min(took);
     }
 
-    pub(super) fn note_completed(&mut self, sent: Instant, latency: Duration) {
-        self.latest = latency;
+    pub(super) fn note_completed(&mut self, sent: Instant, took: Duration, latency: Duration) {
+        self.latest = took;
         if sent >= self.sampled.ends {
             self.conclude();
         } else if let Some(samples) = self.samples.as_mut().filter(|it| it.len() < SAMPLES_MAX)

@@ -17,7 +17,10 @@ struct Model {
     bytes_per_us: u64,
     /// The time that the far disk takes for a write that arrives now.
     disk: fn(u64) -> u64,
+    /// What the far lane can take.
+    lane_bytes_per_us: u64,
     has_common_clock: bool,
+    has_small_writes: bool,
 }
 
 /// The figures of the last ten seconds of twenty.
@@ -31,16 +34,25 @@ struct Outcome {
     queue: u64,
     /// The longest that either has been.
     longest: u64,
+    /// The most bytes that a lane has in flight at the end.
+    in_flight: u64,
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Stage {
-    Durable,
-    Acknowledged { queued: u64 },
+    Durable { outbound: u64 },
+    Acknowledged { queued: [u64; 2] },
 }
 
 fn link(lanes: [usize; 2], bytes_per_us: u64) -> Model {
-    Model { lanes, bytes_per_us, disk: |_| 500, has_common_clock: true }
+    Model {
+        lanes,
+        bytes_per_us,
+        disk: |_| 500,
+        lane_bytes_per_us: u64::MAX,
+        has_common_clock: true,
+        has_small_writes: true,
+    }
 }
 
 impl Model {
@@ -50,18 +62,23 @@ impl Model {
         let mut windows = Vec::from_iter(ways.iter().map(|_| BulkWindow::new()));
         let mut events = BinaryHeap::<Reverse<(u64, usize, u64, Stage)>>::new();
         let (mut busy_until, mut carried, mut queues) = ([0u64; 2], vec![0; ways.len()], vec![]);
+        let mut lane_busy_until = vec![0; ways.len()];
         for now in (0..20 * SECOND).step_by(20) {
             let queued = busy_until.map(|until| until.saturating_sub(now));
             queues.push(queued);
             while events.peek().is_some_and(|Reverse((due, ..))| *due <= now) {
                 let Reverse((_, lane, sent, stage)) = events.pop().unwrap();
-                if let Stage::Acknowledged { queued } = stage {
-                    let queued = Duration::from_micros(queued);
-                    windows[lane].complete(Instant(now), BULK_PART, Instant(sent), queued);
-                } else {
-                    let queued = queued[1 - ways[lane]];
-                    let stage = Stage::Acknowledged { queued };
-                    events.push(Reverse((now + queued + ONE_WAY, lane, sent, stage)));
+                match stage {
+                    Stage::Acknowledged { queued } => {
+                        let [outbound, inbound] = queued.map(Duration::from_micros);
+                        let queueing = Queueing { outbound, inbound };
+                        windows[lane].complete(Instant(now), BULK_PART, Instant(sent), queueing);
+                    }
+                    Stage::Durable { outbound } => {
+                        let inbound = queued[1 - ways[lane]];
+                        let stage = Stage::Acknowledged { queued: [outbound, inbound] };
+                        events.push(Reverse((now + inbound + ONE_WAY, lane, sent, stage)));
+                    }
                 }
             }
             let started = 1 + now as usize * ways.len() / (5 * SECOND as usize);
@@ -72,16 +89,23 @@ impl Model {
                         busy_until.iter().all(|until| until + 2 * ONE_WAY < now)
                     });
                 }
+                if self.has_small_writes {
+                    window.note_small_write(Instant(now));
+                }
+                window.begin_turn();
+                let outbound = busy_until[ways[lane]].saturating_sub(now);
                 while window.has_room(Instant(now), 0) {
                     window.take(Instant(now), BULK_PART);
                     let until = &mut busy_until[ways[lane]];
                     *until = now.max(*until) + BULK_PART / self.bytes_per_us;
-                    let arrives = *until + ONE_WAY;
+                    let arrives = (*until + ONE_WAY).max(lane_busy_until[lane])
+                        + BULK_PART / self.lane_bytes_per_us;
+                    lane_busy_until[lane] = arrives;
                     events.push(Reverse((
                         arrives + (self.disk)(arrives),
                         lane,
                         now,
-                        Stage::Durable,
+                        Stage::Durable { outbound },
                     )));
                     carried[lane] += if now > 10 * SECOND { BULK_PART } else { 0 };
                 }
@@ -102,6 +126,7 @@ impl Model {
             }),
             queue: queues[queues.len() * 99 / 100],
             longest,
+            in_flight: windows.iter().map(|it| it.in_flight).max().unwrap(),
         };
         println!("{:?} at {}: {outcome:.2?}", self.lanes, self.bytes_per_us);
         outcome
@@ -147,6 +172,36 @@ fn a_disk_that_syncs_in_batches_is_not_taken_for_a_queue() {
     assert!(Model { disk, ..link([1, 0], 1250) }.run().used > 0.9);
 }
 
+/// For a third of the time, as in a checkpoint, a sync takes 8 ms.
+#[test]
+fn bulk_that_is_alone_fills_the_link_although_its_disk_is_uneven() {
+    let disk = |now| if now / 20_000 % 3 == 0 { 8000 } else { 500 };
+    let model = Model { disk, has_small_writes: false, ..link([1, 0], 1250) };
+    assert!(model.run().used > 0.7);
+}
+
+#[test]
+fn a_full_lane_has_a_long_queue_only_if_it_has_no_small_writes() {
+    let model = Model { lane_bytes_per_us: 300, ..link([1, 0], 1250) };
+    let [beside, alone] =
+        [true, false].map(|has_small_writes| Model { has_small_writes, ..model }.run());
+    assert!(beside.used > 0.23 && beside.in_flight < 300 * 4000);
+    assert!((300 * 15_000..300 * 25_000).contains(&alone.in_flight));
+}
+
+#[test]
+fn a_lane_that_starts_on_a_narrow_link_sends_little_while_it_waits() {
+    let mut window = BulkWindow::new();
+    for now in (0..SECOND / 10).step_by(25_000).map(Instant) {
+        window.tick(now, None, |_| true);
+        while window.has_room(now, 0) {
+            window.take(now, BULK_PART);
+            window.begin_turn();
+        }
+    }
+    assert!(window.in_flight <= 256 << 10, "{}", window.in_flight);
+}
+
 #[test]
 fn the_queue_is_short_again_after_noise() {
     let disk = |now| if now < 6 * SECOND { noisy(now) } else { 500 };
@@ -180,11 +235,12 @@ fn carried_in(seconds: u64, small: u64, latency: impl Fn(u64) -> u64) -> u64 {
             small == 0 && now % HEARTBEAT == 0
         });
         while let Some((_, sent)) = in_flight.pop_front_if(|(due, _)| *due <= now) {
-            window.complete(Instant(now), BULK_PART, sent, Duration::ZERO);
+            window.complete(Instant(now), BULK_PART, sent, Queueing::default());
             carried += BULK_PART;
         }
         while window.has_room(Instant(now), small) {
             window.take(Instant(now), BULK_PART);
+            window.begin_turn();
             in_flight.push_back((now + latency(window.in_flight), Instant(now)));
         }
     }
@@ -212,7 +268,8 @@ fn a_stalled_shard_that_holds_the_window_does_not_stop_the_others() {
         window.tick(Instant(now), None, |_| now % HEARTBEAT == 0);
         while window.has_room(Instant(now), 0) {
             window.take(Instant(now), BULK_PART);
-            window.complete(Instant(now + 2000), BULK_PART, Instant(now), Duration::ZERO);
+            window.begin_turn();
+            window.complete(Instant(now + 2000), BULK_PART, Instant(now), Queueing::default());
             carried += BULK_PART;
         }
     }
@@ -223,7 +280,7 @@ fn a_stalled_shard_that_holds_the_window_does_not_stop_the_others() {
 fn a_survivor_is_not_held_to_the_limit_of_a_link_that_it_has_lost() {
     let mut window = BulkWindow { limit: LIMIT_MIN, ..BulkWindow::new() };
     let now = Instant(0) + 2 * LINK_MEMORY;
-    window.take(now, LIMIT_LOCAL / 2);
+    window.take(now, LIMIT_BATCH / 2);
     window.complete_local(now, BULK_PART);
     assert!(window.has_room(now, 0));
 }

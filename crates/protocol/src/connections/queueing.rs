@@ -1,7 +1,7 @@
-//! How long a peer's messages have queued on their way here.
+//! How long messages queue on their way to a peer, and on their way from it.
 //!
-//! A heartbeat's transit time is its arrival by our clock less its sending by the peer's. The clocks' offset
-//! cancels when two transit times are compared, so the excess over a recent minimum is queueing.
+//! A heartbeat's transit time is its arrival by one clock less its sending by the other. Its echo tells that to its
+//! sender too. The clocks' offset cancels when two transit times are compared, so the excess over a recent minimum is queueing.
 
 use std::time::Duration;
 
@@ -16,16 +16,16 @@ const PERIOD: Duration = Duration::from_millis(1500);
 
 /// Transit times, in microseconds.
 #[derive(Default)]
-pub(super) struct InboundQueue {
+pub(super) struct OneWayQueue {
     latest: i64,
     /// In this period, and in the one before.
     shortest: [i64; 2],
     period_began: Option<Instant>,
 }
 
-impl InboundQueue {
-    pub(super) fn note(&mut self, now: Instant, sent: Instant) {
-        self.latest = now.0.wrapping_sub(sent.0) as i64;
+impl OneWayQueue {
+    pub(super) fn note(&mut self, now: Instant, sent: Instant, arrived: Instant) {
+        self.latest = arrived.0.wrapping_sub(sent.0) as i64;
         match self.period_began {
             Some(began) if now.since(began) < PERIOD => {
                 return self.shortest[0] = self.shortest[0].min(self.latest);
@@ -41,10 +41,22 @@ impl InboundQueue {
     }
 }
 
+/// How long the latest heartbeat in each direction has queued.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Queueing {
+    pub(crate) outbound: Duration,
+    pub(crate) inbound: Duration,
+}
+
 impl Connections {
-    /// How long the peer's latest heartbeat queued.
-    pub(crate) fn inbound_delay(&self, peer: Peer) -> Duration {
-        self.connection(peer).map_or(Duration::ZERO, |it| it.inbound_queue.delay())
+    /// The longest among these peers.
+    pub(crate) fn queueing(&self, peers: impl Iterator<Item = Peer>) -> Queueing {
+        peers.filter_map(|peer| self.connection(peer)).fold(Queueing::default(), |most, it| {
+            Queueing {
+                outbound: most.outbound.max(it.outbound_queue.delay()),
+                inbound: most.inbound.max(it.inbound_queue.delay()),
+            }
+        })
     }
 
     /// Puts a heartbeat before the next message, so that the peer can tell how long that has queued.
@@ -61,10 +73,11 @@ impl Connections {
 #[test]
 fn a_queue_shows_whatever_the_clocks_offset_and_drift() {
     for (ours, theirs) in [(0, 1 << 40), (1 << 40, 0)] {
-        let mut queue = InboundQueue::default();
+        let mut queue = OneWayQueue::default();
         for beat in 0..10_000 {
             let (sent, queued) = (beat * 100_000, beat % 10 * 500);
-            queue.note(Instant(ours + sent + sent / 10_000 + queued), Instant(theirs + sent));
+            let arrived = Instant(ours + sent + sent / 10_000 + queued);
+            queue.note(arrived, Instant(theirs + sent), arrived);
             let error = queue.delay().abs_diff(Duration::from_micros(queued));
             assert!(error < Duration::from_micros(400), "{error:?}");
         }
