@@ -98,6 +98,13 @@ pub struct Write {
     pub place: Option<Box<Place>>,
 }
 
+impl Write {
+    /// Whether it can be the first or the last part of a write that its gateway has cut.
+    pub(crate) fn may_end_a_long_one(&self) -> bool {
+        !self.first || self.piece.extent().end().is_multiple_of(crate::types::class::BULK_PART)
+    }
+}
+
 /// The most writes that one can go beneath.
 pub(crate) const COVERS_MAX: usize = 8;
 

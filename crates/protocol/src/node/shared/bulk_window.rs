@@ -9,8 +9,8 @@
 //! - **The link** is everyone's, so its [`StandingQueue`] is always kept short. Heartbeats that travel with
 //!   the bulk measure it, in this direction alone.
 //! - **The shard's lanes and their journals** delay only their own writes. A write's **latency** is its time to
-//!   become durable everywhere, less its time in the link's queues. That is kept near the [`Base`] only while
-//!   the lane has small writes.
+//!   become durable everywhere, less half the time for which its acknowledgement queued. That is kept near
+//!   the [`Base`] only while the lane has small writes.
 
 mod base;
 mod standing_queue;
@@ -19,7 +19,7 @@ mod tests;
 
 use std::time::Duration;
 
-use self::base::Base;
+use self::base::{Base, NOISE_MAX};
 use self::standing_queue::StandingQueue;
 use crate::connections::queueing::Queueing;
 use crate::types::class::BULK_PART;
@@ -40,7 +40,7 @@ const LIMIT_MIN: u64 = 2 * BULK_PART;
 const LIMIT_FIRST: u64 = 4 * BULK_PART;
 const LIMIT_MAX: u64 = 16 << 20;
 
-/// About one batch of a journal. A disk that is [`LATE`] syncs no sooner with less, so only the link
+/// About one batch of a journal. A slow disk syncs no sooner with less, so only the link
 /// then takes the limit below this.
 const LIMIT_BATCH: u64 = 1 << 20;
 
@@ -77,8 +77,6 @@ pub(in crate::node) struct BulkWindow {
     limit: u64,
     base: Base,
     link_queue: StandingQueue,
-    /// Whether the last write was [`LATE`].
-    is_late: bool,
     taken_in_turn: u64,
     last_small: Instant,
     last_taken: Instant,
@@ -96,7 +94,6 @@ impl BulkWindow {
             limit: LIMIT_FIRST,
             base: Base::new(),
             link_queue: StandingQueue::default(),
-            is_late: false,
             taken_in_turn: 0,
             last_small: Instant(0),
             last_taken: Instant(0),
@@ -109,7 +106,7 @@ impl BulkWindow {
     /// Whether another bulk write may be admitted. `small` is the bytes of small writes in flight.
     pub(in crate::node) fn has_room(&self, now: Instant, small: u64) -> bool {
         let has_room = self.in_flight < self.limit_at(now)
-            || self.is_late && self.in_flight < small
+            || self.base.latest > LATE && self.in_flight < small
             || self.extra > 0;
         has_room && !self.has_used_its_turn()
     }
@@ -184,12 +181,16 @@ impl BulkWindow {
         self.last_mirrored = now;
         let took = now.since(sent).max(Duration::from_micros(1));
         self.observe(took);
-        self.is_late = took > LATE;
-        let latency = took.saturating_sub(outbound.saturating_add(inbound)).max(self.base.shortest);
-        self.base.note_completed(sent, took, latency);
+        // The bounds keep the queue short even if a clock has jumped.
+        let latency = took - (inbound / 2).min(took / 4);
+        self.base.note_completed(sent, latency);
         let standing = self.link_queue.note(now, sent, outbound.min(took));
         if self.last_full >= sent && !self.base.was_draining(sent) {
-            let error = self.link_error(standing).min(self.lane_error(now, latency));
+            let has_slow_disk = latency > NOISE_MAX && outbound < LINK_QUEUE_LONG;
+            let error = match has_slow_disk && self.limit < LIMIT_BATCH {
+                true => ERROR_MAX_LATE,
+                false => self.link_error(standing).min(self.lane_error(now, latency)),
+            };
             let rate = GAIN * error + STEP / self.limit as f64;
             let limit = self.limit.saturating_add_signed((bytes as f64 * rate) as i64);
             self.limit = limit.clamp(LIMIT_MIN, LIMIT_MAX);
@@ -198,19 +199,23 @@ impl BulkWindow {
 
     fn link_error(&self, standing: Duration) -> f64 {
         let base = self.base.get();
-        error(base + standing, base + LINK_QUEUE, standing > LINK_QUEUE_LONG)
+        match standing < LINK_QUEUE {
+            // An empty link must not slow the growth that makes up for late writes.
+            true => ERROR_MAX * (1.0 - standing.div_duration_f64(LINK_QUEUE)),
+            false => error(base + standing, base + LINK_QUEUE, standing > LINK_QUEUE_LONG),
+        }
     }
 
     fn lane_error(&self, now: Instant, latency: Duration) -> f64 {
         let base = self.base.get();
-        let queue = match now.since(self.last_small) < SMALL_MEMORY {
-            true => LANE_QUEUE.max(base / 4),
-            false => LANE_QUEUE_ALONE,
+        let target = match now.since(self.last_small) < SMALL_MEMORY {
+            true => base + LANE_QUEUE.max(base / 4),
+            false => self.base.shortest + LANE_QUEUE_ALONE,
         };
-        // Until a drain has measured the base, any latency may be noise.
-        match (latency > LATE || !self.base.is_measured()) && self.limit < LIMIT_BATCH {
-            true => ERROR_MAX,
-            false => error(latency, base + queue, latency > base::NOISE_MAX),
+        match latency > NOISE_MAX {
+            // Until a drain has measured the base, any such latency may be noise.
+            false if !self.base.is_measured() && self.limit < LIMIT_BATCH / 2 => ERROR_MAX,
+            is_beyond_noise => error(latency, target, is_beyond_noise),
         }
     }
 

@@ -215,6 +215,7 @@ impl OpenView {
                 cx.shared.resync.on_foreground_write(cx.now);
             }
             match (Class::of(write.piece.payload()), entered) {
+                (Class::Small, _) if write.may_end_a_long_one() => {}
                 (Class::Small, _) => cx.shared.writes.bulk.note_small_write(cx.now),
                 (Class::Bulk, Entered::At(_)) => self.last_foreign_bulk = index,
                 (Class::Bulk, Entered::Here(_)) => {}

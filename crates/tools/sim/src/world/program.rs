@@ -76,6 +76,9 @@ fn poll<M: Machine>(
 ) -> Vec<Effect<Output>> {
     let mut effects = Vec::new();
     machine.poll(now, &mut effects);
+    while machine.has_backlog() {
+        machine.poll(now, &mut effects);
+    }
     let rejections = machine.take_rejections();
     assert!(rejections.is_empty(), "an honest message is invalid: {rejections:?}");
     let widen = |effect| match effect {

@@ -42,8 +42,7 @@ impl Drain {
 
 pub(super) struct Base {
     pub(super) shortest: Duration,
-    /// The whole time that the last write took.
-    latest: Duration,
+    pub(super) latest: Duration,
     /// The lower quartile of each of the last three drains, the newest first. The base is their median,
     /// or the newest if that is lower.
     drains: Option<[Duration; 3]>,
@@ -108,8 +107,8 @@ impl Base {
         self.shortest = self.shortest.min(took);
     }
 
-    pub(super) fn note_completed(&mut self, sent: Instant, took: Duration, latency: Duration) {
-        self.latest = took;
+    pub(super) fn note_completed(&mut self, sent: Instant, latency: Duration) {
+        self.latest = latency;
         if sent >= self.sampled.ends {
             self.conclude();
         } else if let Some(samples) = self.samples.as_mut().filter(|it| it.len() < SAMPLES_MAX)

@@ -150,6 +150,17 @@ fn both_directions_are_filled_however_many_lanes_each_has() {
 }
 
 #[test]
+fn lanes_without_small_writes_keep_the_links_queue_short_too() {
+    for model in [link([1, 0], 1250), link([4, 0], 125), link([4, 4], 312), link([16, 2], 1250)] {
+        let Outcome { used, fairness, queue, .. } =
+            Model { has_small_writes: false, ..model }.run();
+        assert!(
+            used > 0.85 && fairness > 0.4 && queue < if model.lanes[1] > 0 { 6000 } else { 3000 }
+        );
+    }
+}
+
+#[test]
 fn it_needs_no_common_clock_on_one_node() {
     let Outcome { used, queue, .. } = Model { has_common_clock: false, ..link([4, 4], 312) }.run();
     assert!(used > 0.85 && queue < 5000);
@@ -262,8 +273,9 @@ fn a_disk_that_turns_slow_still_gets_megabytes_a_second() {
 
 #[test]
 fn a_stalled_shard_that_holds_the_window_does_not_stop_the_others() {
-    let (mut window, mut carried) = (BulkWindow::new(), 0);
+    let (mut window, mut carried) = (BulkWindow { limit: LIMIT_BATCH / 2, ..BulkWindow::new() }, 0);
     window.take(Instant(0), 6 << 20);
+    window.begin_turn();
     for now in (0..SECOND).step_by(2000) {
         window.tick(Instant(now), None, |_| now % HEARTBEAT == 0);
         while window.has_room(Instant(now), 0) {
@@ -282,5 +294,6 @@ fn a_survivor_is_not_held_to_the_limit_of_a_link_that_it_has_lost() {
     let now = Instant(0) + 2 * LINK_MEMORY;
     window.take(now, LIMIT_BATCH / 2);
     window.complete_local(now, BULK_PART);
+    window.begin_turn();
     assert!(window.has_room(now, 0));
 }
