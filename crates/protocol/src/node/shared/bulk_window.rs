@@ -184,7 +184,8 @@ impl BulkWindow {
         // The bounds keep the queue short even if a clock has jumped.
         let latency = took - (inbound / 2).min(took / 4);
         self.base.note_completed(sent, latency);
-        let standing = self.link_queue.note(now, sent, outbound.min(took));
+        let outbound = outbound.min(took);
+        let standing = self.link_queue.note(now, sent, outbound);
         if self.last_full >= sent && !self.base.was_draining(sent) {
             let has_slow_disk = latency > NOISE_MAX && outbound < LINK_QUEUE_LONG;
             let error = match has_slow_disk && self.limit < LIMIT_BATCH {
