@@ -392,6 +392,24 @@ pub(crate) enum Error {
         "group {group} already has a snapshot {snapshot}; choose another name, or delete that one"
     )]
     SnapshotExists { group: Name, snapshot: Name },
+    #[error("a promotion has given up snapshot {snapshot} of group {group}; choose another")]
+    SnapshotGivenUp { group: Name, snapshot: Name },
+    #[error("volume {volume} is newer than snapshot {snapshot}, which does not have it")]
+    NotInSnapshot { volume: Name, snapshot: Name },
+    #[error("clones depend on snapshot {snapshot} of group {group}: {clones}; delete those first")]
+    SnapshotHasClones { group: Name, snapshot: Name, clones: String },
+    #[error("a rollback of group {0} has yet to end; see `twinsite status`, and try again")]
+    RollbackUnderWay(Name),
+    #[error(
+        "group {group} was not rolled back, and nothing has changed, because its shards were not all ready at \
+         once ({reason}); see `twinsite doctor`, and try again"
+    )]
+    NotRolledBack { group: Name, reason: String },
+    #[error(
+        "it is not known yet whether group {group} has been rolled back ({reason}); once it serves, all its \
+         volumes have been or none, and `twinsite snapshot list` shows {kept_as} as ready only if they have"
+    )]
+    RollbackUndecided { group: Name, kept_as: Name, reason: String },
     #[error("group {0} has no volumes, so a snapshot would hold nothing")]
     NothingToSnapshot(Name),
     #[error("group {0} has {SNAPSHOTS_MAX} snapshots, which is the most; delete one first")]
@@ -403,6 +421,37 @@ pub(crate) enum Error {
          instant ({reason}); see `twinsite doctor`, and try again"
     )]
     SnapshotNotTaken { group: Name, reason: String },
+
+    #[error(
+        "nothing was changed: snapshot {snapshot} of group {group} is locked until {until}, and no \
+         command ends a lock sooner"
+    )]
+    SnapshotLocked { group: Name, snapshot: Name, until: String },
+    #[error(
+        "the lock is in the catalog, but not every shard of group {group} has committed it ({reason}), \
+         so it could be lost with the catalog; see `twinsite snapshot list`, and lock it again"
+    )]
+    LockUncommitted { group: Name, reason: String },
+    #[error(
+        "nothing was changed: group {group} has no schedule {schedule}; see `twinsite snapshot \
+         schedule list`"
+    )]
+    NoSuchSchedule { group: Name, schedule: Name },
+    #[error(
+        "no deleted volume is called {0}; `twinsite volume list --deleted` shows those that are kept"
+    )]
+    NoSuchDeletedVolume(Name),
+    #[error(
+        "{count} deleted volumes were called {name}; give the handle of one, from `twinsite volume \
+         list --deleted`"
+    )]
+    SeveralDeleted { name: Name, count: usize },
+    #[error("{0} is a deleted volume; `twinsite volume undelete {0}` brings it back")]
+    VolumeDeleted(Name),
+    #[error("another volume is called {0} now; give this one a new name, with --as")]
+    NameReused(Name),
+    #[error("nothing was changed: a client has volume {volume} open at {gateway}; stop it first")]
+    OpenAtRename { volume: Name, gateway: String },
 
     #[error("volume {volume} is in use: {how}; add --force to delete it all the same")]
     VolumeInUse { volume: Name, how: String },

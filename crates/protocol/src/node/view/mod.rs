@@ -21,6 +21,7 @@ mod fair_queue;
 mod order;
 mod reads;
 mod repair;
+mod rollback;
 mod service;
 mod snapshot;
 mod verify;
@@ -49,9 +50,11 @@ use crate::types::class::Class;
 use crate::types::extent::Content;
 use crate::types::extent_set::ExtentSet;
 use crate::types::ids::{Lsn, NodeId, Peer, VolumeId};
+use crate::types::layout::VolumeSpec;
 use crate::types::position::{Index, Position, View};
 use crate::types::scrub::Rescrub;
 use crate::types::store::{Answer, Digests};
+use crate::util::prefetch::prefetch;
 use crate::wire::message::{FetchId, GroupMessage, Reached, Reply, Serial, ViewMessage};
 
 /// The tail is measured whenever it has grown by this many entries.
@@ -104,6 +107,7 @@ pub(super) struct OpenView {
     unsent_digests: Option<(Index, Digests)>,
     verifier: Verifier,
     taking: Option<Box<Taking>>,
+    poll: Option<Box<rollback::Poll>>,
 }
 
 impl OpenView {
@@ -155,6 +159,7 @@ impl OpenView {
             unsent_digests: None,
             verifier: Verifier::resume(&cx.durable.log),
             taking: None,
+            poll: None,
         })
     }
 
@@ -343,6 +348,9 @@ impl OpenView {
         let mut comparison = None;
         for (position, entry) in cx.durable.log.unapplied().take_while(|(at, _)| at.index <= limit)
         {
+            if let Entry::Write(write) = entry {
+                prefetch(&**write);
+            }
             self.repairer.exclude_written(entry);
             comparison = Some(match *entry {
                 _ if position.view != self.id => continue,
@@ -424,7 +432,16 @@ impl OpenView {
             .filter(|spec| {
                 !log.is_deleted(spec.id) && log.volumes().get(&spec.id) < Some(&spec.size)
             })
-            .map(|spec| Entry::Resize { volume: spec.id, size: spec.size });
+            .filter_map(|&VolumeSpec { id: volume, size, .. }| {
+                match layout.snapshots.clones.get(&volume) {
+                    Some(&origin) if !log.volumes().contains_key(&volume) => Some(Entry::Clone {
+                        volume,
+                        origin,
+                        size: size.max(log.size_of_origin(origin)?),
+                    }),
+                    _ => Some(Entry::Resize { volume, size }),
+                }
+            });
         let to_delete = layout
             .deleted_volumes
             .iter()
@@ -432,9 +449,15 @@ impl OpenView {
             .filter(|volume| !log.is_deleted(**volume));
         let deletions = to_delete.map(|volume| Entry::Delete { volume: *volume });
         let snapshots = layout.snapshots.deleted.iter().filter(|order| log.has_snapshot(**order));
+        let known_locks = &layout.snapshots.locks;
+        let snapshots = snapshots.filter(|order| log.locks().get(order) <= known_locks.get(order));
         let deletions = deletions.chain(snapshots.copied().map(Entry::DeleteSnapshot));
+        let locks = known_locks.iter().filter(|(order, until)| {
+            log.has_snapshot(**order) && log.locks().get(order) < Some(until)
+        });
+        let locks = locks.map(|(order, until)| Entry::LockSnapshot(*order, *until));
         // Fences come first, so that a volume that is created exclusive is never shared.
-        for entry in fences.chain(resizes).chain(deletions).collect::<Vec<_>>() {
+        for entry in fences.chain(resizes).chain(deletions).chain(locks).collect::<Vec<_>>() {
             self.append(cx, entry);
         }
     }

@@ -18,13 +18,17 @@ pub const ADDITIONS: &[Addition] = &[
     (Version(18), "LogVersion", "Raised"),
     (Version(18), "ViewMessage", "Version"),
     (Version::SNAPSHOTS, "Entry", "Snapshot"),
+    (Version::SNAPSHOTS, "Entry", "LockSnapshot"),
     (Version::SNAPSHOTS, "Entry", "DeleteSnapshot"),
     (Version::SNAPSHOTS, "Entry", "CompareLayer"),
+    (Version::SNAPSHOTS, "Entry", "Rollback"),
+    (Version::SNAPSHOTS, "Entry", "Clone"),
     (Version::SNAPSHOTS, "DirtyLogStep", "CompareLevel"),
     (Version::SNAPSHOTS, "StagingStep", "Follow"),
     (Version::SNAPSHOTS, "GroupMessage", "Snapshot"),
     (Version::SNAPSHOTS, "Request", "MapWritten"),
     (Version::SNAPSHOTS, "GatewayOrder", "Snapshots"),
+    (Version::SNAPSHOTS, "GatewayOrder", "Revive"),
 ];
 
 pub type Addition = (Version, &'static str, &'static str);

@@ -96,10 +96,14 @@ fn status_of(error: &Error) -> StatusCode {
         NoSuchGroup(_)
         | NoSuchVolume(_)
         | NoSuchNode(_)
+        | NoSuchSchedule { .. }
+        | NoSuchDeletedVolume(_)
+        | VolumeDeleted(_)
         | NoSuchProcess(_)
         | NoSuchGateway(_)
         | NoSuchSeat { .. }
         | NoSuchSnapshot { .. }
+        | NotInSnapshot { .. }
         | NoSuchHostSet(_)
         | NotInHostSet { .. }
         | UnheardHost(_)
@@ -111,6 +115,10 @@ fn status_of(error: &Error) -> StatusCode {
         | FormerSurvivorServes { .. }
         | StillBeingCreated(_)
         | BeingDeleted(_)
+        | SeveralDeleted { .. }
+        | NameReused(_)
+        | OpenAtRename { .. }
+        | SnapshotLocked { .. }
         | GroupNotEmpty { .. }
         | GatewayInUse(_)
         | HostSetInUse(_)
@@ -134,6 +142,9 @@ fn status_of(error: &Error) -> StatusCode {
         | NowhereToGo { .. }
         | VolumeInUse { .. }
         | SnapshotExists { .. }
+        | SnapshotGivenUp { .. }
+        | SnapshotHasClones { .. }
+        | RollbackUnderWay(_)
         | NothingToSnapshot(_)
         | TooManySnapshots(_)
         | SnapshotUnderWay { .. }
@@ -164,6 +175,7 @@ fn status_of(error: &Error) -> StatusCode {
         CannotCreate { .. }
         | Unavailable { .. }
         | Uncommitted { .. }
+        | LockUncommitted { .. }
         | MembersUnheard(_)
         | DetachUncommitted { .. }
         | AttachmentWithheld { .. }
@@ -182,6 +194,8 @@ fn status_of(error: &Error) -> StatusCode {
         | ResumeUnheard(_)
         | PreferencePending { .. }
         | NotCompared { .. }
+        | NotRolledBack { .. }
+        | RollbackUndecided { .. }
         | SnapshotNotTaken { .. }
         | NotInSync { .. } => StatusCode::SERVICE_UNAVAILABLE,
         DivergedUnreadable { .. } | Catalog(_) => StatusCode::INTERNAL_SERVER_ERROR,
