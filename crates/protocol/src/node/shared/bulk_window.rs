@@ -190,7 +190,7 @@ impl BulkWindow {
             let has_slow_disk = latency > NOISE_MAX && outbound < LINK_QUEUE_LONG;
             let error = match has_slow_disk && self.limit < LIMIT_BATCH {
                 true => ERROR_MAX_LATE,
-                false => self.link_error(standing).min(self.lane_error(now, latency)),
+                false => self.error(now, standing, latency),
             };
             let rate = GAIN * error + STEP / self.limit as f64;
             let limit = self.limit.saturating_add_signed((bytes as f64 * rate) as i64);
@@ -198,26 +198,20 @@ impl BulkWindow {
         }
     }
 
-    fn link_error(&self, standing: Duration) -> f64 {
+    fn error(&self, now: Instant, standing: Duration, latency: Duration) -> f64 {
         let base = self.base.get();
-        match standing < LINK_QUEUE {
-            // An empty link must not slow the growth that makes up for late writes.
-            true => ERROR_MAX * (1.0 - standing.div_duration_f64(LINK_QUEUE)),
-            false => error(base + standing, base + LINK_QUEUE, standing > LINK_QUEUE_LONG),
-        }
-    }
-
-    fn lane_error(&self, now: Instant, latency: Duration) -> f64 {
-        let base = self.base.get();
-        let target = match now.since(self.last_small) < SMALL_MEMORY {
-            true => base + LANE_QUEUE.max(base / 4),
-            false => self.base.shortest + LANE_QUEUE_ALONE,
-        };
-        match latency > NOISE_MAX {
+        let link = error(base + standing, base + LINK_QUEUE, standing > LINK_QUEUE_LONG);
+        let lane = |target| match latency > NOISE_MAX {
             // Until a drain has measured the base, any such latency may be noise.
             false if !self.base.is_measured() && self.limit < LIMIT_BATCH / 2 => ERROR_MAX,
             is_beyond_noise => error(latency, target, is_beyond_noise),
+        };
+        if now.since(self.last_small) >= SMALL_MEMORY {
+            return link.min(lane(self.base.shortest + LANE_QUEUE_ALONE));
         }
+        // This target covers the link too, so a short queue there must not slow the recovery from late writes.
+        let lane = lane(base + LANE_QUEUE.max(base / 4));
+        if link < 0.0 { link.min(lane) } else { lane }
     }
 
     fn limit_at(&self, now: Instant) -> u64 {

@@ -5,10 +5,6 @@ use std::time::Duration;
 
 use crate::types::time::Instant;
 
-/// What a write waits beyond this counts too, up to as much again. With bulk both ways the directions can take
-/// turns, so that each queue is empty once in every round however long it grows.
-const BURST: Duration = Duration::from_millis(2);
-
 #[derive(Default)]
 pub(super) struct StandingQueue {
     round_began: Instant,
@@ -23,6 +19,6 @@ impl StandingQueue {
             (self.round_began, self.shortest) = (now, [queued, self.shortest[0]]);
         }
         self.shortest[0] = self.shortest[0].min(queued);
-        self.shortest[0].min(self.shortest[1]).max(queued.saturating_sub(BURST).min(BURST))
+        self.shortest[0].min(self.shortest[1])
     }
 }
