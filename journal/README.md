@@ -20,6 +20,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [small-writes-pass-bulk](small-writes-pass-bulk.md): keeping a journal's writes fast beside large ones.
 - [bulk-on-a-noisy-path](bulk-on-a-noisy-path.md): telling a hiccup from a queue.
 - [one-way-delay](one-way-delay.md): large writes that fill the link both ways, and a base that all lanes measure together.
+- [two-queues](two-queues.md): short turns for bulk, and the queue of the link apart from that of the lanes.
 - [four-tails](four-tails.md): why `database`, a survivor, the long cut and the stampede's test were slow.
 - [gateway-budget](gateway-budget.md): sharing a gateway's memory, so that one stalled group stops no other.
 - [overload-without-errors](overload-without-errors.md): three reasons why requests ran out of time in a queue.

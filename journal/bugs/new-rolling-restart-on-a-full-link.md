@@ -22,3 +22,5 @@ In one run each, the slowest read over three restarts 15 s apart fell from 5.5 t
 The cause was not found. A node that has just started allows 512 KiB before it has measured the link, which is 0.4 s of it for two copies.
 
 A data channel that stalls just as the members change is now noticed after 3 s, where it was 1.
+
+**Since then** [the cause of the rest has been found and fixed](../two-queues.md#restarts-on-a-full-link).

@@ -16,6 +16,8 @@ enum Shows {
     Always,
     /// The bug depends on a race or on the machine's speed, so the outcome is only printed.
     ByTiming,
+    /// The bug has been fixed, and the test fails if it shows.
+    Never,
 }
 
 fn expect_failure(name: &str, shows: Shows) {
@@ -40,6 +42,7 @@ fn expect_failure(name: &str, shows: Shows) {
     // The test harness would hide what `println!` prints for a test that passes.
     let line = format!("known issue {name} {verdict}: {}\n", said.lines().last().unwrap_or(""));
     std::io::Write::write_all(&mut std::io::stderr(), line.as_bytes()).unwrap();
+    assert!(output.status.success() || shows != Shows::Never, "{said}");
     assert!(
         !(output.status.success() && shows == Shows::Always),
         "the bug is gone: give it an ordinary test, and take it out of docs/known-issues.md"
@@ -76,7 +79,7 @@ expected_to_fail! {
     new_authority_and_lost_catalog_forget_a_removal: ByTiming,
     overload_gives_eio: ByTiming,
     rolling_restart_fails_a_long_write: ByTiming,
-    rolling_restart_on_a_full_link: ByTiming,
+    rolling_restart_on_a_full_link: Never,
     both_sites_dip_one_returns: Always,
     site_returns_while_witness_down: ByTiming,
     survivor_loses_witness_then_site_returns: Always,
