@@ -1,6 +1,6 @@
 //! Times a cut and its heal under many groups: `stampede GROUPS LANES`.
 //!
-//! One node a site and a witness run in one thread, and each group has a shard on every lane. Each
+//! One node a site and a witness with one lane run in one thread, and each group has a shard on every lane. Each
 //! machine's clock advances by the CPU time that it uses, encoding included, so the times are those of a
 //! deployment with a core for each. Sockets and TLS cost nothing here, and there are no gateways.
 

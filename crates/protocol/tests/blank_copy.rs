@@ -73,7 +73,7 @@ impl Pair {
                 Effect::Send(_, message) => {
                     announcements += usize::from(matches!(
                         message,
-                        Message::Group(_, GroupMessage::Announcement(_))
+                        Message::Group(_, GroupMessage::Announcement(..))
                     ));
                     self.node.handle(self.now, Event::Message(Peer::Witness(WITNESS), message));
                 }
@@ -96,7 +96,7 @@ fn a_blank_copy_is_told_the_announcement_even_if_it_has_promised() {
 
     let report = pair.last_report.take().unwrap();
     assert!(
-        matches!(&report, Message::Group(_, GroupMessage::Report(_, report)) if report.promised.is_some())
+        matches!(&report, Message::Group(_, GroupMessage::Report(_, report, _)) if report.promised.is_some())
     );
     pair.witness.handle(pair.now, Event::Message(Peer::Node(NODE), report));
     assert_eq!(pair.announcements_in_a_second(), 1);

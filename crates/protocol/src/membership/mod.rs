@@ -190,7 +190,25 @@ pub struct Announcement {
     pub tail_limit: Option<TailLimit>,
 }
 
+impl Announcement {
+    pub(crate) fn configs(&self) -> impl Iterator<Item = &Config> {
+        self.active_config.iter().chain(&self.proposal)
+    }
+
+    pub(crate) fn config_slots(&mut self) -> [&mut Option<Config>; 2] {
+        [&mut self.active_config, &mut self.proposal]
+    }
+}
+
 impl Report {
+    pub(crate) fn configs(&self) -> impl Iterator<Item = &Config> {
+        self.active_config.iter().chain(&self.accepted)
+    }
+
+    pub(crate) fn config_slots(&mut self) -> [&mut Option<Config>; 2] {
+        [&mut self.active_config, &mut self.accepted]
+    }
+
     fn count_disks<'a>(reports: impl Iterator<Item = &'a Report>) -> usize {
         count_disks(reports.map(|it| it.placement.node))
     }

@@ -18,6 +18,7 @@ use crate::types::status::Exposure;
 use crate::types::time::Instant;
 use crate::util::tables::{SmallMap, SmallVec};
 use crate::wire::message::{GroupMessage, Progress};
+use crate::wire::named::Named;
 
 /// How long our witness may be silent before we also turn to the others.
 const SILENCE: Duration = Duration::from_secs(1);
@@ -260,7 +261,10 @@ impl ProposerClient {
             let wanted = turning || [own, successor].contains(&Some(*witness));
             let addressed = wanted && cx.shared.connections.is_up(peer);
             if addressed && self.reported.get(*witness) != Some(report) {
-                let message = GroupMessage::Report(cx.durable.layout.key, Box::new(report.clone()));
+                let mut brief = Box::new(report.clone());
+                let named =
+                    Named::leave_out(brief.config_slots(), |it| self.has_exchanged(*witness, it));
+                let message = GroupMessage::Report(cx.durable.layout.key, brief, named);
                 cx.shared.connections.send(peer, cx.group, message);
                 self.reported.insert(*witness, report.clone());
             }
@@ -269,6 +273,39 @@ impl ProposerClient {
                 self.reported.remove(*witness);
                 cx.shared.connections.send(peer, cx.group, GroupMessage::Withdraw);
             }
+        }
+    }
+
+    /// Whether `witness` has a standing report of ours, and that or its announcement has `config`.
+    fn has_exchanged(&self, witness: WitnessId, config: &Config) -> bool {
+        let announced = self.announcement.iter().filter(|it| it.term.witness == witness);
+        self.reported.get(witness).is_some_and(|last| {
+            last.configs().chain(announced.flat_map(Announcement::configs)).any(|it| it == config)
+        })
+    }
+
+    /// Puts back the configurations that an announcement has only named, or else asks for it again.
+    pub(super) fn complete(
+        &mut self,
+        cx: &mut Cx,
+        announcement: &mut Announcement,
+        named: Named,
+    ) -> bool {
+        let witness = announcement.term.witness;
+        let last = self.announcement.as_ref().filter(|it| it.term.witness == witness);
+        let find = |id| last?.configs().find(|it| it.id == id);
+        let is_whole = named.put_back(announcement.config_slots(), find).is_some();
+        if !is_whole {
+            self.announcement.take_if(|it| it.term.witness == witness);
+            cx.shared.connections.send(Peer::Witness(witness), cx.group, GroupMessage::Repeat);
+        }
+        is_whole
+    }
+
+    pub(super) fn repeat_report(&self, cx: &mut Cx, witness: WitnessId) {
+        if let Some(last) = self.reported.get(witness).cloned().map(Box::new) {
+            let message = GroupMessage::Report(cx.durable.layout.key, last, Named::default());
+            cx.shared.connections.send(Peer::Witness(witness), cx.group, message);
         }
     }
 

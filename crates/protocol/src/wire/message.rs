@@ -35,6 +35,7 @@ use crate::types::validate::RECORD_LEN_MAX;
 use crate::types::version::Version;
 use crate::util::tables::SmallVec;
 use crate::wire::heartbeat::Heartbeat;
+use crate::wire::named::Named;
 
 /// The two ordered streams of a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,7 +96,7 @@ pub enum GroupMessage {
     Answer(Question, bool),
 
     // Between a node and a witness. The key proves that the node has been given a placement.
-    Report(GroupKey, Box<Report>),
+    Report(GroupKey, Box<Report>, Named),
     /// The copy's own witness decides, so this one should no longer try to take over.
     Withdraw,
     /// A member sends its active configuration to every witness, so that a standby is never far
@@ -109,7 +110,9 @@ pub enum GroupMessage {
     /// promotion. They precede any [`Raise`] of that view, and so are saved with it.
     TailLimits(ConfigId, Vec<TailLimit>),
     Progress(Progress),
-    Announcement(Box<Announcement>),
+    Announcement(Box<Announcement>, Named),
+    /// Asks for the last report or announcement again, in full.
+    Repeat,
 
     // Between a member and a witness or a stale copy. A request is answered once, unless a newer one replaces it.
     AskWatermark(GroupKey, Box<WatermarkRequest>),
@@ -141,7 +144,7 @@ impl GroupMessage {
     /// is taken only from peers that the receiver's configuration or layout names.
     pub fn group_key(&self) -> Option<GroupKey> {
         match self {
-            GroupMessage::Report(key, _)
+            GroupMessage::Report(key, ..)
             | GroupMessage::AskWatermark(key, _)
             | GroupMessage::Active { key, .. } => Some(*key),
             _ => None,

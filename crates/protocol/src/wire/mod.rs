@@ -2,4 +2,5 @@
 
 pub mod heartbeat;
 pub mod message;
+pub mod named;
 mod validate;

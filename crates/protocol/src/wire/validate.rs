@@ -75,13 +75,14 @@ impl GroupMessage {
                 }
                 Request::Change { update, .. } => is_of(update.origin.gateway),
             },
-            GroupMessage::Announcement(it) => sender == Peer::Witness(it.term.witness),
+            GroupMessage::Announcement(it, _) => sender == Peer::Witness(it.term.witness),
+            GroupMessage::Repeat => !matches!(sender, Peer::Gateway(_)),
             GroupMessage::Watermark(it) => {
                 let is_a_copys = it.newer.is_none() && it.recorders.is_empty();
                 matches!(sender, Peer::Witness(_))
                     || (matches!(sender, Peer::Node(_)) && is_a_copys)
             }
-            GroupMessage::Report(_, report) => is_node(report.placement.node),
+            GroupMessage::Report(_, report, _) => is_node(report.placement.node),
             GroupMessage::PeerStatus { peer_status, .. } => is_node(peer_status.placement.node),
             GroupMessage::Route(..)
             | GroupMessage::Reply(..)
@@ -112,6 +113,7 @@ impl Validate for GroupMessage {
             | GroupMessage::Answer(_, _)
             | GroupMessage::Snapshot(_, _, _)
             | GroupMessage::Withdraw
+            | GroupMessage::Repeat
             | GroupMessage::Receipt
             | GroupMessage::Probe => Ok(()),
             // A host may ask for a range that no volume has, so a node answers such a request with
@@ -127,13 +129,13 @@ impl Validate for GroupMessage {
                 | Request::Change { update: _, expires: _ } => Ok(()),
             },
             GroupMessage::Reply(_, reply, _) => reply.validate(),
-            GroupMessage::Report(_, report) => report.validate(),
+            GroupMessage::Report(_, report, _) => report.validate(),
             GroupMessage::Active { key: _, config, promised: _ } => config.validate(),
             GroupMessage::TailLimits(_, limits) => tail_limits(limits),
             GroupMessage::Progress(Progress { config: _, committed, at_risk }) => {
                 committed.validate().and(at_risk.validate())
             }
-            GroupMessage::Announcement(announcement) => announcement.validate(),
+            GroupMessage::Announcement(announcement, _) => announcement.validate(),
             GroupMessage::AskWatermark(_, request) => {
                 let WatermarkRequest { id: _, config: _, claim, raise } = &**request;
                 counters([claim.map_or(0, |it| it.number)])?;

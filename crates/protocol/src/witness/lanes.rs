@@ -215,7 +215,7 @@ impl Nodes {
         let peer = Peer::Node(node);
         match message {
             _ if self.connection(node) != Some(serial) => {}
-            GroupMessage::Announcement(_) => self.connections.revoke(peer, group, message),
+            GroupMessage::Announcement(..) => self.connections.revoke(peer, group, message),
             _ => self.connections.send(peer, group, message),
         }
     }

@@ -330,10 +330,15 @@ impl Witness {
         message: GroupMessage,
     ) {
         match message {
-            GroupMessage::Report(key, report) => {
+            GroupMessage::Report(key, mut report, named) => {
                 self.nodes.count_report(now, node);
                 let configs = report.active_config.iter().chain(&report.accepted);
                 let Some(state) = self.admit(node, group, key, configs) else { return };
+                if state.complete(&mut report, named).is_none() {
+                    state.proposer.lose(node);
+                    self.pending.push(group);
+                    return self.nodes.send(node, group, GroupMessage::Repeat);
+                }
                 // Send the announcement again. The node may not have known the group when it was
                 // last sent, or have dropped its copy since. A new copy can take its promise from a
                 // peer before it first reports.
@@ -343,8 +348,16 @@ impl Witness {
                 if report.promised.is_none() || report.fitness == Fitness::Blank || has_come_back {
                     state.to_repeat.insert(node, ());
                 }
-                state.proposer.hear(node, *report);
+                state.proposer.hear(node, report);
                 self.pending.push(group);
+            }
+            GroupMessage::Repeat => {
+                if let Some(state) =
+                    self.groups.get_mut(&group).filter(|it| it.proposer.concerns(node))
+                {
+                    state.to_repeat.insert(node, ());
+                    self.pending.push(group);
+                }
             }
             GroupMessage::Withdraw => {
                 if let Some(state) = self.groups.get_mut(&group) {

@@ -9,12 +9,13 @@ use super::questions::{Filing, Questions};
 use super::quota::Charges;
 use super::saves::Saves;
 use super::{GroupRecord, RecordChange, SaveId};
-use crate::membership::{Announcement, HealthCheck, Proposer, Timeout};
+use crate::membership::{Announcement, HealthCheck, Proposer, Report, Timeout};
 use crate::types::config::Term;
 use crate::types::ids::{GroupId, GroupKey, NodeId};
 use crate::types::time::Instant;
 use crate::util::tables::SmallMap;
 use crate::wire::message::{GroupMessage, Progress};
+use crate::wire::named::Named;
 
 /// How long the preferred site has to answer a health check once the other site suspects it.
 const HEAD_START: Duration = Duration::from_millis(700);
@@ -85,6 +86,15 @@ impl GroupState {
         group_record.note(node, progress)
     }
 
+    /// Puts back the configurations that a report has only named.
+    pub(super) fn complete(&self, report: &mut Report, named: Named) -> Option<()> {
+        let node = report.placement.node;
+        named.put_back(report.config_slots(), |id| {
+            let told = || self.told.get(node)?.configs().find(|it| it.id == id);
+            self.proposer.configs_for(node).find(|it| it.id == id).or_else(told)
+        })
+    }
+
     /// Forgets what was said on a connection that has closed.
     pub(super) fn lose(&mut self, node: NodeId) {
         self.proposer.lose(node);
@@ -150,7 +160,11 @@ impl GroupState {
         self.aside_since.get_or_insert(now);
         for (node, told) in self.told.iter_mut().filter(|(_, told)| told.decides) {
             told.decides = false;
-            nodes.send(node, group, GroupMessage::Announcement(Box::new(told.clone())));
+            nodes.send(
+                node,
+                group,
+                GroupMessage::Announcement(Box::new(told.clone()), Named::default()),
+            );
         }
     }
 
@@ -188,8 +202,15 @@ impl GroupState {
                 .group_record
                 .as_ref()
                 .and_then(|it| it.tail_limit_for(node, announcement.proposal.as_ref()));
-            let vouched = Announcement { watermark, tail_limit, ..announcement.clone() };
-            nodes.send(node, group, GroupMessage::Announcement(Box::new(vouched)));
+            let mut vouched = Announcement { watermark, tail_limit, ..announcement.clone() };
+            let kept = self.told.get(node).filter(|it| {
+                self.to_repeat.get(node).is_none()
+                    && self.proposer.promise_of(node) == Some(it.term)
+            });
+            let named = Named::leave_out(vouched.config_slots(), |config| {
+                kept.is_some_and(|kept| kept.configs().any(|it| it == config))
+            });
+            nodes.send(node, group, GroupMessage::Announcement(Box::new(vouched), named));
             self.told.insert(node, announcement.clone());
             self.to_repeat.remove(node);
         }

@@ -340,6 +340,12 @@ impl Proposer {
         nodes
     }
 
+    /// The configurations that the next report of `node` is likely to name.
+    pub(crate) fn configs_for(&self, node: NodeId) -> impl Iterator<Item = &Config> {
+        let reported = self.replicas.get(node).into_iter().flat_map(|it| it.report.configs());
+        reported.chain(&self.active_config)
+    }
+
     /// What the last report of `node` had promised, unless that report no longer stands.
     pub(crate) fn promise_of(&self, node: NodeId) -> Option<Term> {
         self.live(node)?.promised

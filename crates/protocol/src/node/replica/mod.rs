@@ -484,7 +484,13 @@ impl Replica {
                 self.acknowledged = self.acknowledged.max(Some(point));
                 self.needs_reconcile |= self.lacks_an_acknowledged_write(cx);
             }
-            (Peer::Witness(witness), GroupMessage::Announcement(announcement)) => {
+            (Peer::Witness(witness), GroupMessage::Repeat) => {
+                self.proposer_client.repeat_report(cx, witness);
+            }
+            (Peer::Witness(witness), GroupMessage::Announcement(mut announcement, named)) => {
+                if !self.proposer_client.complete(cx, &mut announcement, named) {
+                    return self.request_reconcile();
+                }
                 let (answered, limit) = (self.proposer_client.answered(), announcement.tail_limit);
                 let is_trusted = self.trust == Fitness::Trusted && cx.membership().is_some();
                 if let Some(active_config) =

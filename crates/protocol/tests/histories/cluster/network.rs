@@ -85,7 +85,7 @@ impl Cluster {
     /// Whether the answer is on its way to `witness`.
     pub(crate) fn has_answered_a_poll(&self, node: Peer, witness: Peer) -> bool {
         self.in_flight.get(&(node, witness)).into_iter().flatten().any(|message| {
-            matches!(message, Message::Group(_, GroupMessage::Report(_, report)) if report.answered.0 > 0)
+            matches!(message, Message::Group(_, GroupMessage::Report(_, report, _)) if report.answered.0 > 0)
         })
     }
 

@@ -349,7 +349,7 @@ impl World {
                 {
                     self.notices.push_back(Notice::Held(Route { from, to }));
                 }
-                if let Message::Group(group, GroupMessage::Announcement(announcement)) = &message
+                if let Message::Group(group, GroupMessage::Announcement(announcement, _)) = &message
                     && let Some(grant) = &announcement.proposal
                 {
                     self.notices.push_back(Notice::Granted(*group, grant.clone()));

@@ -134,7 +134,7 @@ fn make_contrary(message: &mut GroupMessage, rng: &mut StdRng) {
     match message {
         GroupMessage::Reply(_, reply, _) => *reply = Reply::Failed(*failures.choose(rng).unwrap()),
         GroupMessage::Route(route, ..) => *route = Route::Open(Preference::SlowToRead),
-        GroupMessage::Report(_, report) => match rng.random_range(0..3) {
+        GroupMessage::Report(_, report, _) => match rng.random_range(0..3) {
             0 => report.final_log_end = end,
             1 => report.offered_log_end = end,
             _ => report.unheard_witnesses.push(WitnessId(rng.random_range(0..2))),
@@ -186,10 +186,11 @@ fn make_rare(message: &mut GroupMessage, now: Instant, rng: &mut StdRng) {
         GroupMessage::InView(_, it @ ViewMessage::Reached(_)) => {
             *it = ViewMessage::Answer(ticket, rng.random())
         }
+        GroupMessage::Progress(it) if it.committed.is_none() => *message = GroupMessage::Repeat,
         GroupMessage::Progress(_) => *message = GroupMessage::Withdraw,
-        GroupMessage::Report(_, report) => report.cleared_by.push(WitnessId(rng.random())),
-        GroupMessage::Announcement(it) if rng.random() => it.is_abandoned = true,
-        GroupMessage::Announcement(it) => it.tail_limit = Some(limit),
+        GroupMessage::Report(_, report, _) => report.cleared_by.push(WitnessId(rng.random())),
+        GroupMessage::Announcement(it, _) if rng.random() => it.is_abandoned = true,
+        GroupMessage::Announcement(it, _) => it.tail_limit = Some(limit),
         GroupMessage::Watermark(answer) => answer.rival = Some(number),
         GroupMessage::AskWatermark(_, request) => {
             request.claim.iter_mut().for_each(|claim| claim.number = number);
