@@ -272,6 +272,11 @@ impl Node {
                 self.shared.resync.handle_receipt(now, node)
             }
             _ if !known => {}
+            // In a stampede, the replica would have left the CPU's caches by the next poll.
+            (_, message @ GroupMessage::Announcement(..)) => {
+                self.with(now, group, |replica, cx| replica.handle_message(cx, peer, message));
+                self.advance(now, group);
+            }
             (_, message) => {
                 self.touch(now, group, |replica, cx| replica.handle_message(cx, peer, message))
             }
