@@ -61,6 +61,15 @@ pub enum RecordChange {
     Remove,
     /// A member's new position and count, when the rest of the record is as it was last saved.
     Raise(NodeId, Position, Exposure),
+    Shard(Box<ShardRecord>),
+}
+
+/// All that a [`GroupRecord`] has about one shard.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShardRecord {
+    shard: ShardIndex,
+    progress: Option<ShardProgress>,
+    tail_limits: SmallVec<TailLimit>,
 }
 
 impl RecordChange {
@@ -68,10 +77,23 @@ impl RecordChange {
         RecordChange::Put(Box::new(record.clone()))
     }
 
+    pub(super) fn shard(record: &GroupRecord, shard: ShardIndex) -> RecordChange {
+        let limits = record.tail_limits.iter().filter(|it| record.shard_of(it.node) == Some(shard));
+        let (progress, tail_limits) =
+            (record.shards.get(shard).cloned(), limits.copied().collect());
+        RecordChange::Shard(Box::new(ShardRecord { shard, progress, tail_limits }))
+    }
+
     pub fn apply(self, group: GroupId, records: &mut BTreeMap<GroupId, GroupRecord>) {
         match self {
             RecordChange::Put(record) => _ = records.insert(group, *record),
             RecordChange::Remove => _ = records.remove(&group),
+            RecordChange::Shard(part) => {
+                let Some(record) = records.get_mut(&group) else { return };
+                let ShardRecord { shard, progress, tail_limits } = *part;
+                progress.into_iter().for_each(|it| record.shards.insert(shard, it));
+                tail_limits.into_iter().for_each(|it| record.note_tail_limit(it));
+            }
             RecordChange::Raise(node, position, at_risk) => {
                 if let Some(record) = records.get_mut(&group)
                     && let Some(shard) = record.shard_of(node)
@@ -167,18 +189,18 @@ impl GroupRecord {
         }
     }
 
-    /// Records a member's report of its shard's progress. Returns false, and ignores it, unless it
+    /// Records a member's report of its shard's progress, and returns the shard. It is ignored unless it
     /// is of the active configuration. A stale copy that is a recorder is believed about the count.
-    pub(super) fn note(&mut self, node: NodeId, progress: Progress) -> bool {
+    pub(super) fn note(&mut self, node: NodeId, progress: Progress) -> Option<ShardIndex> {
         let lists = |shard: &ShardProgress| shard.recorders.iter().any(|(copy, _)| *copy == node);
         let (shard, committed) = match self.active_config.has(node) {
             true => (self.shard_of(node), progress.committed),
             false => (self.shards.iter().find(|(_, it)| lists(it)).map(|(shard, _)| shard), None),
         };
         let current = progress.config == self.active_config.id;
-        let Some(shard) = shard.filter(|_| current) else { return false };
+        let shard = shard.filter(|_| current)?;
         self.shards.get_or_insert_with(shard, Default::default).raise(committed, progress.at_risk);
-        true
+        Some(shard)
     }
 
     /// Carries out a member's request in memory. Its answer may go out once this record is durable.
@@ -227,21 +249,21 @@ impl GroupRecord {
         })
     }
 
-    /// Records a member's limits for its shard. Returns false, and ignores them, unless they are of the
+    /// Records a member's limits for its shard, and returns the shard. They are ignored unless they are of the
     /// active configuration.
     pub(super) fn note_tail_limits(
         &mut self,
         node: NodeId,
         config: ConfigId,
         limits: &[TailLimit],
-    ) -> bool {
+    ) -> Option<ShardIndex> {
         let is_current = config == self.active_config.id && self.active_config.has(node);
         for limit in limits {
             if is_current && self.shard_of(limit.node) == self.shard_of(node) {
                 self.note_tail_limit(*limit);
             }
         }
-        is_current
+        self.shard_of(node).filter(|_| is_current)
     }
 
     pub(super) fn add_missing_tail_limits(&mut self, limits: &[TailLimit]) {
@@ -312,7 +334,7 @@ impl GroupRecord {
         })
     }
 
-    fn shard_of(&self, node: NodeId) -> Option<ShardIndex> {
+    pub(super) fn shard_of(&self, node: NodeId) -> Option<ShardIndex> {
         self.active_config
             .placements()
             .find(|placement| placement.node == node)

@@ -384,8 +384,10 @@ impl Witness {
             }
             GroupMessage::TailLimits(config, limits) => {
                 let record = self.groups.get_mut(&group).and_then(|it| it.group_record.as_mut());
-                if record.is_some_and(|it| it.note_tail_limits(node, config, &limits)) {
-                    self.save_soon(group);
+                if let Some(shard) =
+                    record.and_then(|it| it.note_tail_limits(node, config, &limits))
+                {
+                    self.save_soon(group, shard);
                     self.changed.insert(group);
                 }
             }
@@ -410,8 +412,8 @@ impl Witness {
                     state.proposer.note_voucher(node, Voucher::Running);
                     self.pending.push(group);
                 }
-                if state.note(node, progress) {
-                    self.save_soon(group);
+                if let Some(shard) = state.note(node, progress) {
+                    self.save_soon(group, shard);
                     self.changed.insert(group);
                 }
             }
@@ -419,10 +421,10 @@ impl Witness {
         }
     }
 
-    /// Has a change of the record saved with the next answer, or else with the next round of progress.
-    fn save_soon(&mut self, group: GroupId) {
+    /// Has a change of the record saved with its shard's next answer, or else with the next round of progress.
+    fn save_soon(&mut self, group: GroupId, shard: ShardIndex) {
         if let Some(state) = self.groups.get_mut(&group) {
-            state.is_unsaved = true;
+            state.unsaved.insert(shard, ());
             self.progressed.insert(group);
         }
     }
@@ -467,8 +469,12 @@ impl Witness {
             self.next_progress_save = now + SAVE_PERIOD;
             let wants_probe = is_in_doubt || now >= self.disk.finished() + PROBE_PERIOD;
             for group in std::mem::take(&mut self.progressed) {
-                if let Some(state) = self.groups.get_mut(&group).filter(|it| it.is_unsaved) {
-                    self.disk.save(now, group, state.whole_record());
+                if let Some(GroupState { group_record: Some(record), unsaved, .. }) =
+                    self.groups.get_mut(&group).map(Box::as_mut)
+                {
+                    for shard in std::mem::take(unsaved).keys() {
+                        self.disk.save(now, group, RecordChange::shard(record, shard));
+                    }
                 }
             }
             if wants_probe
@@ -567,7 +573,8 @@ impl Witness {
         if let Some(group_record) = group_record.filter(|_| has_any && !is_hidden) {
             group_record.recall(config.id.timeline, &watermarks);
             group_record.add_missing_tail_limits(&tail_limits);
-            self.save_soon(group);
+            let config = group_record.active_config().clone();
+            config.members.iter().for_each(|it| self.save_soon(group, it.shard));
         }
     }
 

@@ -6,7 +6,7 @@
 use super::lanes::Nodes;
 use super::saves::Saves;
 use super::{GroupRecord, RecordChange, SaveId};
-use crate::types::ids::{GroupId, NodeId};
+use crate::types::ids::{GroupId, NodeId, ShardIndex};
 use crate::types::time::Instant;
 use crate::util::tables::SmallMap;
 use crate::wire::message::{FurtherRaise, GroupMessage, Watermark, WatermarkRequest};
@@ -30,8 +30,8 @@ struct Asker {
 pub(super) struct Filing<'a> {
     pub(super) group: GroupId,
     pub(super) record: Option<&'a mut GroupRecord>,
-    /// Whether the record differs from what the saves so far will leave.
-    pub(super) is_unsaved: &'a mut bool,
+    /// The shards in which the record differs from what the saves so far will leave.
+    pub(super) unsaved: &'a mut SmallMap<ShardIndex, (), 8>,
     /// The last save of a configuration, which an answer may reveal.
     pub(super) config_save: SaveId,
 }
@@ -103,16 +103,19 @@ impl Filing<'_> {
         let before = record.terms_of(node);
         let answer = record.answer(node, request);
         let after = record.terms_of(node);
-        *self.is_unsaved |= before != after;
+        let Some(shard) = record.shard_of(node) else { return (answer, None) };
+        if before != after {
+            self.unsaved.insert(shard, ());
+        }
         let raise = request.raise.as_ref().filter(|_| answer.is_raised);
         let change = match raise {
-            Some(raise) if !*self.is_unsaved => {
+            Some(raise) if self.unsaved.get(shard).is_none() => {
                 Some(RecordChange::Raise(node, raise.position, raise.at_risk))
             }
             None if !after.supersedes(&before) => None,
             _ => {
-                *self.is_unsaved = false;
-                Some(RecordChange::put(record))
+                self.unsaved.remove(shard);
+                Some(RecordChange::shard(record, shard))
             }
         };
         (answer, change)

@@ -11,7 +11,7 @@ use super::saves::Saves;
 use super::{GroupRecord, RecordChange, SaveId};
 use crate::membership::{Announcement, HealthCheck, Proposer, Report, Timeout};
 use crate::types::config::Term;
-use crate::types::ids::{GroupId, GroupKey, NodeId};
+use crate::types::ids::{GroupId, GroupKey, NodeId, ShardIndex};
 use crate::types::time::Instant;
 use crate::util::tables::SmallMap;
 use crate::wire::message::{GroupMessage, Progress};
@@ -55,8 +55,8 @@ pub(super) struct GroupState {
     pub(super) questions: Questions,
     /// Whether nothing kept the witness from answering those when it last looked at the group.
     pub(super) is_answering: bool,
-    /// Whether the record differs from what the saves so far will leave.
-    pub(super) is_unsaved: bool,
+    /// The shards in which the record differs from what the saves so far will leave.
+    pub(super) unsaved: SmallMap<ShardIndex, (), 8>,
 }
 
 impl GroupState {
@@ -75,13 +75,13 @@ impl GroupState {
     }
 
     /// Counts progress under the configuration that status shows, or the one that is being saved.
-    pub(super) fn note(&mut self, node: NodeId, progress: Progress) -> bool {
-        let Some(group_record) = &mut self.group_record else { return false };
+    pub(super) fn note(&mut self, node: NodeId, progress: Progress) -> Option<ShardIndex> {
+        let group_record = self.group_record.as_mut()?;
         if let Some(Some(shown)) = &mut self.shown
-            && shown.note(node, progress)
+            && let Some(shard) = shown.note(node, progress)
         {
             group_record.inherit(shown);
-            return true;
+            return Some(shard);
         }
         group_record.note(node, progress)
     }
@@ -105,7 +105,7 @@ impl GroupState {
 
     /// The change that saves the whole record.
     pub(super) fn whole_record(&mut self) -> RecordChange {
-        self.is_unsaved = false;
+        self.unsaved = SmallMap::default();
         self.group_record.as_ref().map_or(RecordChange::Remove, RecordChange::put)
     }
 
@@ -116,8 +116,8 @@ impl GroupState {
         disk: &mut Saves,
         nodes: &mut Nodes,
     ) {
-        let (record, is_unsaved) = (self.group_record.as_mut(), &mut self.is_unsaved);
-        let filing = Filing { group, record, is_unsaved, config_save: self.save };
+        let (record, unsaved) = (self.group_record.as_mut(), &mut self.unsaved);
+        let filing = Filing { group, record, unsaved, config_save: self.save };
         self.questions.answer(now, filing, disk, nodes);
     }
 

@@ -57,7 +57,9 @@ impl World {
         group: GroupId,
     ) -> Option<&GroupRecord> {
         let mut unsaved = self.cabinets[usize::from(witness.0)].unsaved.iter();
-        match unsaved.rfind(|(_, of, it)| *of == group && !matches!(it, RecordChange::Raise(..))) {
+        match unsaved.rfind(|(_, of, it)| {
+            *of == group && !matches!(it, RecordChange::Raise(..) | RecordChange::Shard(_))
+        }) {
             Some((.., RecordChange::Put(group_record))) => Some(group_record),
             Some(_) => None,
             None => self.saved_group_record(witness, group),

@@ -44,7 +44,7 @@ impl Change for RecordChange {
     }
 
     fn is_whole(&self) -> bool {
-        !matches!(self, RecordChange::Raise(..))
+        matches!(self, RecordChange::Put(_) | RecordChange::Remove)
     }
 }
 
