@@ -8,6 +8,7 @@
 //! from the network, and before it passes on what it has read.
 
 use std::num::NonZeroU8;
+use std::time::Duration;
 
 use crate::connections::{Change, Connections};
 use crate::types::ids::{GroupId, Lane, NodeId, Peer};
@@ -16,8 +17,9 @@ use crate::util::rng::Rng;
 use crate::util::tables::Map;
 use crate::wire::message::GroupMessage;
 
-/// A node that sends one lane so many reports in a tick is working through a stampede.
-const BUSY_REPORTS: u32 = 4;
+/// A node that sends one lane so many reports within that span is working through a stampede.
+const BUSY_REPORTS: u32 = 16;
+const BUSY_SPAN: Duration = Duration::from_millis(200);
 
 /// How many lanes a witness has. No other process knows, and it may differ from run to run.
 #[derive(Clone, Copy, Debug)]
@@ -79,7 +81,8 @@ pub(super) enum News {
 struct Attendee {
     connection: Option<Serial>,
     has_slow_path: bool,
-    reports_in_tick: u32,
+    /// When the present span began, and its reports.
+    reports: (Instant, u32),
     busy_at: Instant,
 }
 
@@ -89,8 +92,6 @@ pub(super) struct Nodes {
     lane: Lane,
     lanes: WitnessLanes,
     attendees: Map<NodeId, Attendee>,
-    /// Those that have reported since the last tick.
-    reporting: Vec<NodeId>,
     last_serial: Serial,
     awake_since: Instant,
     outboxes: Vec<Vec<Letter>>,
@@ -103,7 +104,6 @@ impl Nodes {
             lane,
             lanes,
             attendees: Map::default(),
-            reporting: Vec::new(),
             last_serial: 0,
             awake_since: now,
             outboxes: lanes.all().map(|_| Vec::new()).collect(),
@@ -130,11 +130,12 @@ impl Nodes {
 
     pub(super) fn count_report(&mut self, now: Instant, node: NodeId) {
         let Some(attendee) = self.attendees.get_mut(&node) else { return };
-        attendee.reports_in_tick += 1;
-        match attendee.reports_in_tick {
-            1 => self.reporting.push(node),
-            BUSY_REPORTS.. => attendee.busy_at = now,
-            _ => {}
+        if now.since(attendee.reports.0) > BUSY_SPAN {
+            attendee.reports = (now, 0);
+        }
+        attendee.reports.1 += 1;
+        if attendee.reports.1 >= BUSY_REPORTS {
+            attendee.busy_at = now;
         }
     }
 
@@ -154,7 +155,6 @@ impl Nodes {
             }
         }
         if has_ticked {
-            self.reporting.drain(..).for_each(|node| self.attendees[&node].reports_in_tick = 0);
             for &peer in self.connections.new_verdicts() {
                 if let Peer::Node(node) = peer {
                     all.push(News::SlowPath(node, self.connections.verdict(peer).holds_out));
