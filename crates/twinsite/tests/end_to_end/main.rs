@@ -31,6 +31,7 @@ mod placement;
 mod promotion;
 mod resync;
 mod resync_bench;
+mod retention;
 mod rollbacks;
 mod rolling_restart;
 mod rolling_upgrade;

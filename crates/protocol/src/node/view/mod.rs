@@ -52,6 +52,7 @@ use crate::types::ids::{Lsn, NodeId, Peer, VolumeId};
 use crate::types::position::{Index, Position, View};
 use crate::types::scrub::Rescrub;
 use crate::types::store::{Answer, Digests};
+use crate::util::prefetch::prefetch;
 use crate::wire::message::{FetchId, GroupMessage, Reached, Reply, Serial, ViewMessage};
 
 /// The tail is measured whenever it has grown by this many entries.
@@ -337,6 +338,9 @@ impl OpenView {
         let mut comparison = None;
         for (position, entry) in cx.durable.log.unapplied().take_while(|(at, _)| at.index <= limit)
         {
+            if let Entry::Write(write) = entry {
+                prefetch(&**write);
+            }
             self.repairer.exclude_written(entry);
             comparison = Some(match *entry {
                 _ if position.view != self.id => continue,
@@ -426,9 +430,15 @@ impl OpenView {
             .filter(|volume| !log.is_deleted(**volume));
         let deletions = to_delete.map(|volume| Entry::Delete { volume: *volume });
         let snapshots = layout.snapshots.deleted.iter().filter(|order| log.has_snapshot(**order));
+        let known_locks = &layout.snapshots.locks;
+        let snapshots = snapshots.filter(|order| log.locks().get(order) <= known_locks.get(order));
         let deletions = deletions.chain(snapshots.copied().map(Entry::DeleteSnapshot));
+        let locks = known_locks.iter().filter(|(order, until)| {
+            log.has_snapshot(**order) && log.locks().get(order) < Some(until)
+        });
+        let locks = locks.map(|(order, until)| Entry::LockSnapshot(*order, *until));
         // Fences come first, so that a volume that is created exclusive is never shared.
-        for entry in fences.chain(resizes).chain(deletions).collect::<Vec<_>>() {
+        for entry in fences.chain(resizes).chain(deletions).chain(locks).collect::<Vec<_>>() {
             self.append(cx, entry);
         }
     }

@@ -71,6 +71,7 @@ impl Fixture {
                 scrub: None,
                 slowness: None,
                 within_reach: Vec::new(),
+                locks: Default::default(),
                 snapshots: Vec::new(),
                 unvouched: false,
                 repaired_bytes: 0,
