@@ -4,7 +4,7 @@
 //! The state that it is checked against is part of the shard's log and is changed only by log
 //! entries, so all members reach the same verdict, and neither a clock nor the manager is involved.
 //!
-//! - A detachment and a new era end a token altogether.
+//! - A detachment, a rollback and a new era end a token altogether.
 //! - `seats` says which grant may write.
 //! - `stamp` and `resends` guard the writers that no seat keeps apart.
 //! - `wanted` is what a copy has been told to put into its log.
@@ -143,6 +143,13 @@ impl Fences {
 
     /// The verdict on a read, and the first on every other request.
     pub(crate) fn check_access(&self, now: Now, token: FencingToken) -> Result<(), Failure> {
+        self.check_attachment(now, token)?;
+        let has_ended = token.authority.since() < self.ended;
+        if has_ended { Err(Fenced::Ended.into()) } else { Ok(()) }
+    }
+
+    /// The verdict on a read of a snapshot.
+    pub(super) fn check_attachment(&self, now: Now, token: FencingToken) -> Result<(), Failure> {
         let FencingToken { attachment, host, era, authority, stamp: _ } = token;
         // A log that has not reached a grant or its path has gone back, promoted or not.
         let is_ahead = matches!(authority, Authority::Granted { grant, path, .. }
@@ -152,8 +159,6 @@ impl Fences {
         }
         if self.policy.presence.is_deleted() {
             return Err(Failure::OutOfRange);
-        } else if authority.since() < self.ended {
-            return Err(Fenced::Ended.into());
         }
         let is_detached_since = |name: NameHash| {
             self.detached.get(&name).is_some_and(|at| *at > authority.since())

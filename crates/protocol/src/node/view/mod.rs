@@ -21,6 +21,7 @@ mod fair_queue;
 mod order;
 mod reads;
 mod repair;
+mod rollback;
 mod service;
 mod snapshot;
 mod verify;
@@ -49,6 +50,7 @@ use crate::types::class::Class;
 use crate::types::extent::Content;
 use crate::types::extent_set::ExtentSet;
 use crate::types::ids::{Lsn, NodeId, Peer, VolumeId};
+use crate::types::layout::VolumeSpec;
 use crate::types::position::{Index, Position, View};
 use crate::types::scrub::Rescrub;
 use crate::types::store::{Answer, Digests};
@@ -105,6 +107,7 @@ pub(super) struct OpenView {
     unsent_digests: Option<(Index, Digests)>,
     verifier: Verifier,
     taking: Option<Box<Taking>>,
+    poll: Option<Box<rollback::Poll>>,
 }
 
 impl OpenView {
@@ -156,6 +159,7 @@ impl OpenView {
             unsent_digests: None,
             verifier: Verifier::resume(&cx.durable.log),
             taking: None,
+            poll: None,
         })
     }
 
@@ -422,7 +426,16 @@ impl OpenView {
             .filter(|spec| {
                 !log.is_deleted(spec.id) && log.volumes().get(&spec.id) < Some(&spec.size)
             })
-            .map(|spec| Entry::Resize { volume: spec.id, size: spec.size });
+            .filter_map(|&VolumeSpec { id: volume, size, .. }| {
+                match layout.snapshots.clones.get(&volume) {
+                    Some(&origin) if !log.volumes().contains_key(&volume) => Some(Entry::Clone {
+                        volume,
+                        origin,
+                        size: size.max(log.size_of_origin(origin)?),
+                    }),
+                    _ => Some(Entry::Resize { volume, size }),
+                }
+            });
         let to_delete = layout
             .deleted_volumes
             .iter()
