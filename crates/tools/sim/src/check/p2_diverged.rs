@@ -155,9 +155,16 @@ impl DivergedData {
     }
 
     /// A clone that the promoted copies have made again has what it inherited, so the resync leaves that be.
-    pub(crate) fn forgive_inherited(&mut self, world: &mut World, evidence: &Evidence, node: NodeId, group: GroupId) {
+    pub(crate) fn forgive_inherited(
+        &mut self,
+        world: &mut World,
+        evidence: &Evidence,
+        node: NodeId,
+        group: GroupId,
+    ) {
         let is_inherited = |it: &Held| {
-            (it.node, it.group) == (node, group) && evidence.history.request(it.write).address.volume != it.volume
+            (it.node, it.group) == (node, group)
+                && evidence.history.request(it.write).address.volume != it.volume
         };
         if !evidence.is_deleted(group) && self.owed.iter().any(is_inherited) {
             for held in writes_in(&evidence.image(world, group, node)).filter(is_inherited) {
