@@ -19,6 +19,7 @@ use twinsite_protocol::types::store::{Change, ImageId};
 
 use super::allocator::Allocator;
 use super::bitmap::Bitmap;
+use super::block_writer::BlockWriter;
 use super::heap::HeapKind;
 use super::layer::Layer;
 use super::leaf::Leaf;
@@ -176,15 +177,21 @@ fn add_dirty_map(state: &mut DurableState, node: NodeId, group: GroupId, volumes
 #[ignore = "not a test: scripts/bench-large-store runs it on each lane of an empty node that is stopped"]
 fn make_up_a_lane() {
     let setting = |name| std::env::var(name).unwrap();
-    let [gigabytes, node, lane] =
-        ["STORE_GB", "STORE_NODE", "STORE_LANE"].map(|it| setting(it).parse::<u64>().unwrap());
+    let [gigabytes, gaps, node, lane] =
+        ["STORE_GB", "STORE_GAPS", "STORE_NODE", "STORE_LANE"].map(|it| setting(it).parse::<u64>().unwrap());
     let (group, lane) = (GroupId((1 + (node << 8) + lane).into()), Lane(lane as u8));
     let node = NodeId(node).with_lane(lane);
     let disk = &mut FileDisk::new(&lane_folder(setting("STORE_DIR").as_ref(), lane));
     let geometry = Geometry::PRODUCTION.with_journal_bytes(1 << 20);
     let Recovered { mut durable_state, mut journal, last, .. } =
         recover(disk, geometry, node, 0).unwrap();
-    let (root, space) = made_up(gigabytes * 1_000_000_000 / BLOCK / ENTRIES, group);
+    let (root, mut space) = made_up(gigabytes * 1_000_000_000 / BLOCK / ENTRIES, group);
+    // A real store's gaps have held data, so the file system need not allocate them when they are filled.
+    space.begin();
+    let mut writer = BlockWriter::new(&root.data, &mut space.data);
+    (0..gaps).for_each(|_| _ = writer.put(disk, &[1; BLOCK as usize]).unwrap());
+    writer.finish(disk).unwrap();
+    space.begin();
     for (file, last_block) in space.short_files(&root, disk).unwrap() {
         disk.write_at(file, last_block, &[0; BLOCK as usize]).unwrap();
         disk.sync(file).unwrap();
