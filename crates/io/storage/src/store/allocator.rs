@@ -214,12 +214,12 @@ impl Allocator {
         let roomy = (self.bitmap.shape.segment_blocks * 7).div_ceil(8);
         let needed = if self.changes.excess > 0 { 1 } else { roomy };
         let has_room = |it: &(usize, _)| u64::from(self.free_in(it.0).count()) >= needed;
-        let Some((emptiest, _)) = self.room.max().filter(has_room) else {
+        let Some((best, _)) = self.room.max().filter(has_room) else {
             self.bitmap.used.push(Mask::default());
             return self.bitmap.used.len() - 1;
         };
-        self.emptied.remove(&emptiest);
-        emptiest
+        self.emptied.remove(&best);
+        best
     }
 
     fn free_in(&self, segment: usize) -> Mask {
@@ -234,5 +234,36 @@ impl Allocator {
         let before = std::mem::replace(&mut self.bitmap.used[segment], blocks);
         self.live = self.live + u64::from(blocks.count()) - u64::from(before.count());
         self.room.set(segment, worth(self.free_in(segment)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Geometry, checksum};
+
+    #[test]
+    fn a_heap_that_is_rewritten_at_random_fills_its_longer_gaps() {
+        const LIVE: u64 = 4 * SPARE_BLOCKS;
+        const CHECKPOINT: u64 = LIVE / 128;
+        let mut heap = Allocator::new(Bitmap::new(HeapKind::Data, Geometry::PRODUCTION.store));
+        let mut places = Vec::from_iter((0..LIVE).map(|_| heap.allocate()));
+        let (mut requests, mut last) = (0, Address(0));
+        for write in 0..LIVE {
+            if write.is_multiple_of(CHECKPOINT) {
+                heap.commit();
+                heap.begin();
+                requests = 0;
+            }
+            let (block, new) =
+                (checksum::of_bytes(0, &write.to_le_bytes()) % LIVE, heap.allocate());
+            heap.free(std::mem::replace(&mut places[block as usize], new), Cause::Rewritten);
+            requests += u64::from(new.0 != std::mem::replace(&mut last, new).0 + 1);
+        }
+        heap.commit();
+        assert!(heap.live == LIVE && heap.bitmap.holds_once_each(places.into_iter()));
+        assert!(heap.bitmap.used.len() as u64 * 256 <= LIVE + SPARE_BLOCKS + 2 * CHECKPOINT);
+        // Filling every gap of a segment takes 62.
+        assert!(100 * requests / CHECKPOINT <= 56, "{}", 100 * requests / CHECKPOINT);
     }
 }

@@ -177,8 +177,8 @@ fn add_dirty_map(state: &mut DurableState, node: NodeId, group: GroupId, volumes
 #[ignore = "not a test: scripts/bench-large-store runs it on each lane of an empty node that is stopped"]
 fn make_up_a_lane() {
     let setting = |name| std::env::var(name).unwrap();
-    let [gigabytes, gaps, node, lane] =
-        ["STORE_GB", "STORE_GAPS", "STORE_NODE", "STORE_LANE"].map(|it| setting(it).parse::<u64>().unwrap());
+    let [gigabytes, gaps, node, lane] = ["STORE_GB", "STORE_GAPS", "STORE_NODE", "STORE_LANE"]
+        .map(|it| setting(it).parse::<u64>().unwrap());
     let (group, lane) = (GroupId((1 + (node << 8) + lane).into()), Lane(lane as u8));
     let node = NodeId(node).with_lane(lane);
     let disk = &mut FileDisk::new(&lane_folder(setting("STORE_DIR").as_ref(), lane));
