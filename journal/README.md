@@ -41,6 +41,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [gateway-lanes](gateway-lanes.md): a gateway's lanes own whole shards, and what a request costs there.
 - [the-gateways-turn](the-gateways-turn.md): what a write costs a gateway, and which lanes are the limit.
 - [the-gateways-ring](the-gateways-ring.md): the gateway's save as one direct append.
+- [one-append-for-all-lanes](one-append-for-all-lanes.md): the lanes share that append; the journal's flag; checkpoints without a break.
 - [using-all-cores](using-all-cores.md): **An attempt that did not ship.** Nodes and gateways on several threads.
 - [io-uring-or-epoll](io-uring-or-epoll.md): **An attempt that did not ship.** A gateway's sockets on io_uring.
 

@@ -1,5 +1,7 @@
 # The gateway's save as one direct append
 
+*On a disk, the lanes [now share one ring and a thread](one-append-for-all-lanes.md).*
+
 ## The problem
 A write waits until its gateway has saved its position ([L12](bugs/L12-gateway-forgets-its-last-second.md)). That took three hand-overs between threads, a page written for each shard, and a sync.
 One save ran at a time, so under load a commit also waited for the one before. All lanes would have queued for the same two threads.
