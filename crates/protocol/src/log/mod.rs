@@ -4,6 +4,7 @@
 pub mod fence;
 pub mod format_12;
 pub mod history;
+pub mod rollback;
 pub(crate) mod scrub_order;
 pub mod snapshots;
 mod version;
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::log::fence::{Fences, Now};
 use crate::log::history::{RequestHistories, Verdict};
+use crate::log::rollback::{RollbackStep, Rollbacks};
 use crate::log::snapshots::{Move, Snapshots};
 use crate::mutants::{self, Mutant};
 use crate::types::config::{TailLimit, Timeline};
@@ -24,8 +26,9 @@ use crate::types::ids::{NodeId, VolumeId};
 use crate::types::outcome::{Description, Failure};
 use crate::types::position::{Index, Origin, Position, View};
 use crate::types::scrub::ScrubState;
-use crate::types::snapshot::{SnapshotMark, SnapshotOrder};
+use crate::types::snapshot::{Locks, SnapshotMark, SnapshotOrder};
 use crate::types::summed::Summed;
+use crate::types::time::WallTime;
 use crate::types::validate::{self, RECORD_LEN_MAX, VOLUMES_MAX, Validate, Validity, at_most};
 use crate::types::version::Version;
 
@@ -69,12 +72,20 @@ pub enum Entry {
     Version(Version),
     /// Takes a snapshot of every volume, unless the log has one for the same order.
     Snapshot(SnapshotMark),
+    LockSnapshot(SnapshotOrder, WallTime),
     DeleteSnapshot(SnapshotOrder),
     /// Like [`Entry::Compare`], but each member fingerprints only what it has in the image's layer.
     CompareLayer {
         image: VolumeId,
         parent: VolumeId,
         from: u64,
+    },
+    Rollback(RollbackStep),
+    /// Like [`Entry::Resize`], but a new volume begins as a snapshot's image.
+    Clone {
+        volume: VolumeId,
+        origin: VolumeId,
+        size: u64,
     },
 }
 
@@ -96,6 +107,13 @@ pub struct Write {
     pub first: bool,
     /// Where it counts as made, unless that is at its own index.
     pub place: Option<Box<Place>>,
+}
+
+impl Write {
+    /// Whether it can be the first or the last part of a write that its gateway has cut.
+    pub(crate) fn may_end_a_long_one(&self) -> bool {
+        !self.first || self.piece.extent().end().is_multiple_of(crate::types::class::BULK_PART)
+    }
 }
 
 /// The most writes that one can go beneath.
@@ -138,8 +156,11 @@ impl Entry {
             Entry::Resize { volume, .. }
             | Entry::Delete { volume }
             | Entry::Fence { volume, .. }
+            | Entry::Clone { volume, .. }
             | Entry::Format12(volume, _) => *volume == target,
+            Entry::Rollback(_) => true,
             Entry::Snapshot(_)
+            | Entry::LockSnapshot(..)
             | Entry::DeleteSnapshot(_)
             | Entry::CompareLayer { .. }
             | Entry::Compare { .. }
@@ -171,6 +192,10 @@ pub(crate) enum Applied {
     Deleted(VolumeId, Vec<VolumeId>),
     /// A snapshot has been taken or deleted.
     Moved(Vec<Move>),
+    /// Each of these volumes has been given the contents of an image.
+    RolledBack(Vec<(VolumeId, VolumeId)>),
+    /// So has this new one.
+    Cloned(VolumeId, VolumeId),
     /// The gateway that sent it is to be given this error.
     Refused(Failure),
     /// Or this description, which names a new grant or path.
@@ -250,8 +275,10 @@ pub struct Log {
     /// The last entry that changed any fences, or was a whole write and yet changed nothing. No write
     /// goes beneath an entry up to there, which may not have taken effect, or be a former holder's.
     last_void: Index,
+    locks: Locks,
     version: LogVersion,
     snapshots: Snapshots,
+    rollbacks: Rollbacks,
 }
 
 impl Log {
@@ -357,6 +384,15 @@ impl Log {
         })
     }
 
+    pub(crate) fn has_data_that_can_give_way(&self) -> bool {
+        self.snapshots.marks().next().is_some()
+            || self.fences.values().any(|it| it.policy().presence.is_deleted())
+    }
+
+    pub(crate) fn locks(&self) -> &Locks {
+        &self.locks
+    }
+
     /// Whether a snapshot for `order` has been committed, or is in the tail.
     pub(crate) fn has_snapshot(&self, order: SnapshotOrder) -> bool {
         let takes = |entry: &Entry| matches!(entry, Entry::Snapshot(mark) if mark.order == order);
@@ -379,6 +415,9 @@ impl Log {
         let volume = if is_volume { volume } else { self.snapshots.volume_of(volume) };
         match self.fences.get(&volume) {
             _ if mutants::active(Mutant::ReadUnchecked) || self.is_deleted(volume) => Ok(()),
+            _ if is_volume && self.rollbacks.closes_volumes() => Err(Failure::Unavailable),
+            // A rollback changes no snapshot, so its readers go on.
+            Some(fences) if !is_volume => fences.check_attachment(now, token),
             Some(fences) => fences.check_access(now, token),
             None => Fences::default().check_access(now, token),
         }
@@ -543,7 +582,9 @@ impl Log {
             Entry::Change(update) => self
                 .apply_change(view, &update)
                 .map_or_else(refused, |it| it.map(Applied::Described)),
-            Entry::Resize { volume, .. } | Entry::Fence { volume, .. }
+            Entry::Resize { volume, .. }
+            | Entry::Clone { volume, .. }
+            | Entry::Fence { volume, .. }
                 if self.is_deleted(volume) =>
             {
                 None
@@ -552,7 +593,10 @@ impl Log {
                 self.fences.entry(volume).or_default().follow(self.tail.base.index, &policy);
                 None
             }
-            Entry::Resize { volume, size } => {
+            Entry::Clone { volume, origin, size } if !self.volumes.contains_key(&volume) => {
+                self.apply_clone(volume, origin, size)
+            }
+            Entry::Resize { volume, size } | Entry::Clone { volume, size, .. } => {
                 let before = self.volumes.get(&volume).copied();
                 self.volumes.insert(volume, size.max(before.unwrap_or(0)));
                 let Some(offset) = before else { return Some(Applied::Created(volume)) };
@@ -564,13 +608,23 @@ impl Log {
                 self.deleted.insert(volume);
                 self.fences.remove(&volume);
                 self.deleted_early.remove(&volume);
-                let images = self.snapshots.remove_volume(volume);
+                let images = self.snapshots.delete_volume(self.tail.base.index, volume);
                 self.volumes.remove(&volume).map(|_| Applied::Deleted(volume, images))
             }
             Entry::Snapshot(mark) => {
                 Some(Applied::Moved(self.snapshots.take(self.tail.base.index, mark, &self.volumes)))
             }
+            Entry::LockSnapshot(order, until) => {
+                if self.snapshots.has(order) && self.locks.get(&order) < Some(&until) {
+                    self.locks.insert(order, until);
+                }
+                None
+            }
+            Entry::Rollback(step) => self.apply_rollback(step),
+            // The sequencer logs it again after the rollback.
+            Entry::DeleteSnapshot(order) if self.rollbacks.need(order) => None,
             Entry::DeleteSnapshot(order) => {
+                self.locks.remove(&order);
                 Some(Applied::Moved(self.snapshots.delete(self.tail.base.index, order)))
             }
             Entry::Compare { .. } | Entry::CompareLayer { .. } => None,
@@ -608,6 +662,9 @@ impl Log {
         let (now, extent) =
             (Now { era: view.era, index: self.tail.base.index }, write.piece.extent());
         let Some(size) = self.volumes.get(&volume) else { return Ok(None) };
+        if self.rollbacks.closes_volumes() {
+            return Err(Failure::Unavailable);
+        }
         let fits = extent.fits(*size);
         let fences = self.fences.entry(volume).or_default();
         let is_seated = fences.check_writer(now, origin.gateway, token)?;
@@ -676,11 +733,14 @@ impl Validate for Log {
             tail_limits,
             reservations,
             last_void: _,
+            locks: _,
             snapshots,
             version: _,
+            rollbacks,
         } = self;
         self.version().validate()?;
         snapshots.validate()?;
+        rollbacks.prepared().map_or(Ok(()), Validate::validate)?;
         reservations.validate()?;
         validate::tail_limits(tail_limits)?;
         view.validate().and(tail.validate()).and(scrub.validate())?;

@@ -67,6 +67,9 @@ pub struct Node {
     last_tick: Instant,
 }
 
+/// How long writes wait for snapshots or deleted volumes to give way. It is well within a request's deadline.
+const ROOM_WAIT: std::time::Duration = std::time::Duration::from_secs(5);
+
 impl Node {
     /// Starts from a recovered durable state, all of which is durable, and the last record in it.
     pub fn new(options: NodeOptions, durable_state: DurableState, last: Lsn, now: Instant) -> Node {
@@ -272,6 +275,11 @@ impl Node {
                 self.shared.resync.handle_receipt(now, node)
             }
             _ if !known => {}
+            // In a stampede, the replica would have left the CPU's caches by the next poll.
+            (_, message @ GroupMessage::Announcement(..)) => {
+                self.with(now, group, |replica, cx| replica.handle_message(cx, peer, message));
+                self.advance(now, group);
+            }
             (_, message) => {
                 self.touch(now, group, |replica, cx| replica.handle_message(cx, peer, message))
             }
@@ -381,6 +389,12 @@ impl Node {
             NodeInput::FreeSpace(bytes) => self.shared.space.staging.free = bytes,
             NodeInput::NearlyFull(is) => {
                 if std::mem::replace(&mut self.shared.space.nearly_full, is) != is {
+                    let replicas = || {
+                        self.durable_state.groups().filter_map(|it| self.durable_state.replica(it))
+                    };
+                    if is && replicas().any(|it| it.log.has_data_that_can_give_way()) {
+                        self.shared.space.room_expected_by = now + ROOM_WAIT;
+                    }
                     self.wake_all(now);
                 }
             }
@@ -509,6 +523,7 @@ impl Machine for Node {
             let Some(group) = self.shared.touched.pop() else { break };
             self.advance(now, group);
         }
+        self.shared.writes.bulk.begin_turn();
         while let Some((group, class)) = self.shared.writes.next_turn(now) {
             self.with(now, group, |replica, cx| replica.admit_writes(cx, class));
         }
@@ -522,7 +537,7 @@ impl Machine for Node {
     }
 
     fn has_backlog(&self) -> bool {
-        !self.shared.touched.is_empty()
+        !self.shared.touched.is_empty() || self.shared.writes.bulk.has_used_its_turn()
     }
 
     fn take_rejections(&mut self) -> BTreeMap<Peer, Rejection> {

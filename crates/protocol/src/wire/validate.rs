@@ -12,6 +12,7 @@
 //! Every match and every pattern here names all variants and fields. Whoever adds one must decide
 //! what values it may have, and bind it to `_` only if every value is harmless.
 
+use crate::log::rollback::RollbackStep;
 use crate::log::{COVERS_MAX, Entry, FenceUpdate, Place, Tail, Write};
 use crate::membership::{Announcement, Omissions, Report};
 use crate::types::extent::{BLOCK, Content, Piece};
@@ -75,13 +76,14 @@ impl GroupMessage {
                 }
                 Request::Change { update, .. } => is_of(update.origin.gateway),
             },
-            GroupMessage::Announcement(it) => sender == Peer::Witness(it.term.witness),
+            GroupMessage::Announcement(it, _) => sender == Peer::Witness(it.term.witness),
+            GroupMessage::Repeat => !matches!(sender, Peer::Gateway(_)),
             GroupMessage::Watermark(it) => {
                 let is_a_copys = it.newer.is_none() && it.recorders.is_empty();
                 matches!(sender, Peer::Witness(_))
                     || (matches!(sender, Peer::Node(_)) && is_a_copys)
             }
-            GroupMessage::Report(_, report) => is_node(report.placement.node),
+            GroupMessage::Report(_, report, _) => is_node(report.placement.node),
             GroupMessage::PeerStatus { peer_status, .. } => is_node(peer_status.placement.node),
             GroupMessage::Route(..)
             | GroupMessage::Reply(..)
@@ -112,6 +114,7 @@ impl Validate for GroupMessage {
             | GroupMessage::Answer(_, _)
             | GroupMessage::Snapshot(_, _, _)
             | GroupMessage::Withdraw
+            | GroupMessage::Repeat
             | GroupMessage::Receipt
             | GroupMessage::Probe => Ok(()),
             // A host may ask for a range that no volume has, so a node answers such a request with
@@ -127,13 +130,13 @@ impl Validate for GroupMessage {
                 | Request::Change { update: _, expires: _ } => Ok(()),
             },
             GroupMessage::Reply(_, reply, _) => reply.validate(),
-            GroupMessage::Report(_, report) => report.validate(),
+            GroupMessage::Report(_, report, _) => report.validate(),
             GroupMessage::Active { key: _, config, promised: _ } => config.validate(),
             GroupMessage::TailLimits(_, limits) => tail_limits(limits),
             GroupMessage::Progress(Progress { config: _, committed, at_risk }) => {
                 committed.validate().and(at_risk.validate())
             }
-            GroupMessage::Announcement(announcement) => announcement.validate(),
+            GroupMessage::Announcement(announcement, _) => announcement.validate(),
             GroupMessage::AskWatermark(_, request) => {
                 let WatermarkRequest { id: _, config: _, claim, raise } = &**request;
                 counters([claim.map_or(0, |it| it.number)])?;
@@ -245,7 +248,14 @@ impl Validate for ResyncMessage {
             }
             ResyncMessage::Deleted(volumes) => at_most(volumes.len(), VOLUMES_MAX),
             ResyncMessage::Seal(_, state) => state.validate().and(encodable(&**state)),
-            ResyncMessage::Begun { reached: id, room: _, set_aside: _, gives_up: _, shared: _ }
+            ResyncMessage::Begun {
+                reached: id,
+                room: _,
+                set_aside: _,
+                gives_up: _,
+                shared: _,
+                new_clones: _,
+            }
             | ResyncMessage::Staged { id, room: _ } => id.validate(),
             ResyncMessage::Surveyed(digests) => digests.validate(),
             ResyncMessage::MapPart(part) => part.validate().and(encodable(part)),
@@ -283,8 +293,12 @@ impl Validate for Entry {
                 require(is_writable, "no host can write this")?;
                 extents([piece.extent()], SPAN_MAX)
             }
-            Entry::Resize { volume: _, size } => volume_size(*size),
-            Entry::Snapshot(_) | Entry::DeleteSnapshot(_) => Ok(()),
+            Entry::Resize { volume: _, size } | Entry::Clone { volume: _, origin: _, size } => {
+                volume_size(*size)
+            }
+            Entry::Rollback(RollbackStep::Prepare(rollback)) => rollback.validate(),
+            Entry::Rollback(RollbackStep::Commit(_) | RollbackStep::Abort(_)) => Ok(()),
+            Entry::Snapshot(_) | Entry::DeleteSnapshot(_) | Entry::LockSnapshot(..) => Ok(()),
             Entry::Compare { volume: _, from }
             | Entry::CompareLayer { image: _, parent: _, from } => block_or_end(*from),
             Entry::Scrubbed(state) => state.validate(),

@@ -135,12 +135,21 @@ pub struct ReleaseVolume {
     pub seat: Option<String>,
 }
 
+/// A request to give a volume another name. It ends the volume's grants.
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct RenameVolume {
+    pub name: Name,
+}
+
 /// The query string of a volume's deletion.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, JsonSchema)]
 pub struct DeleteVolume {
     /// Delete it even if it is attached, or a client is connected to it.
     #[serde(default)]
     pub force: bool,
+    /// Erase it at once, so that it cannot be undeleted.
+    #[serde(default)]
+    pub purge: bool,
 }
 
 /// The query string of an attachment.

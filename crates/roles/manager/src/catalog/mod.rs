@@ -2,6 +2,7 @@
 
 mod bundles;
 mod check;
+mod deleted;
 mod embedded;
 mod etcd;
 mod group;
@@ -10,7 +11,9 @@ mod last_known;
 mod maintenance;
 mod node;
 mod records;
+mod restores;
 mod roster;
+mod schedule;
 mod snapshot;
 #[cfg(test)]
 mod tests;
@@ -20,6 +23,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub(crate) use bundles::Bundles;
+pub(crate) use deleted::Deleted;
 pub(crate) use embedded::Embedded;
 pub(crate) use etcd::{Etcd, HeadTracker, LEADER_KEY};
 pub(crate) use group::{Group, SCRUB_SECONDS, Tombstone, Volume};
@@ -27,9 +31,11 @@ pub(crate) use host_set::HostSet;
 pub(crate) use last_known::{Finding, Fork, LastKnown};
 pub(crate) use maintenance::{Maintenance, Window};
 pub(crate) use node::Node;
+pub(crate) use restores::{Origin, Rollback};
 pub(crate) use roster::Roster;
+pub(crate) use schedule::{Schedule, check_rule};
 use serde::{Deserialize, Serialize};
-pub(crate) use snapshot::{Phase, Snapshot};
+pub(crate) use snapshot::{LOCK_MAX, Phase, Snapshot};
 use twinsite_api::Name;
 use twinsite_api::admin::{Event, LoadBalancing, ResyncControl};
 use twinsite_protocol::types::ids::{GroupId, NodeId, Site};
@@ -104,6 +110,7 @@ pub(crate) enum Key {
 
 /// One change to the catalog.
 #[derive(Clone, Debug)]
+#[expect(clippy::large_enum_variant, reason = "nearly every edit is the large one")]
 pub(crate) enum Edit {
     Put(Record),
     Remove(Key),

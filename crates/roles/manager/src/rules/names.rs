@@ -140,17 +140,19 @@ pub(crate) fn nameless(state: &State) -> Vec<&Volume> {
     state.wanted.groups().flat_map(|group| &group.volumes).filter(is_nameless).collect()
 }
 
-/// A gateway keeps the name of a volume whose deletion it has missed. Such a volume is known to be
+/// A gateway keeps the name of a volume whose deletion or renaming it has missed. Such a volume is known to be
 /// gone if the catalog records that, or if every node has reported and none has revealed it.
 fn may_exist(state: &State, listing: &Listing) -> bool {
     let (group, id) = (state.wanted.get(listing.address.group), listing.address.volume);
     let is_kept = |group: &Group| {
-        group.ignored.contains(&id) || group.volumes.iter().any(|volume| volume.spec.id == id)
+        group.ignored.contains(&id)
+            || group.live_volumes().any(|it| it.spec.id == id && !it.has_logged_name())
     };
     if group.is_some_and(is_kept) {
         return true;
     }
     let is_deleted = state.is_deleted(listing.address.group)
+        || group.is_some_and(|group| group.volumes.iter().any(|it| it.spec.id == id))
         || group.is_some_and(|group| group.deleted_volumes.iter().any(|it| it.0 == id));
     // The catalog may have forgotten the volume's nodes too.
     let all_have_reported = state.has_heard_all_nodes()

@@ -7,7 +7,7 @@
 use std::collections::{BTreeSet, HashMap};
 
 use twinsite_api::Name;
-use twinsite_api::sync::wire::{GatewayOrder, NodeOrder, WitnessOrder};
+use twinsite_api::sync::wire::{GatewayOrder, NodeOrder, OtherNames, WitnessOrder};
 use twinsite_api::sync::{ExportChunk, Listing, OrderId, SnapshotNames, Upload};
 use twinsite_protocol::gateway::VolumeAddress;
 use twinsite_protocol::types::config::ConfigId;
@@ -104,6 +104,17 @@ impl Orders {
                 limits: VolumeLimits { own: volume.limit, group: group.limit },
             };
             let order = match self.is_listed(group.id, shard) {
+                _ if volume.fence.presence.is_deleted() => {
+                    GatewayOrder::Withdraw(volume.name.clone(), group.id, id)
+                }
+                true if volume.fence.presence.named.is_some() => {
+                    let others = if volume.has_logged_name() {
+                        OtherNames::Dropped
+                    } else {
+                        OtherNames::Kept
+                    };
+                    GatewayOrder::Revive(volume.name.clone(), listing, others)
+                }
                 true => GatewayOrder::Publish(volume.name.clone(), listing),
                 false => GatewayOrder::Refresh(volume.name.clone(), listing),
             };
@@ -133,7 +144,7 @@ impl Orders {
         self.deleted.insert(group, volumes);
         self.withdraw(group, &tombstone.deleted_volumes);
         if self.gateways.get(&(group, None)).is_some() {
-            let none = SnapshotNames { revision: u64::MAX, names: Vec::new() };
+            let none = SnapshotNames { revision: u64::MAX, ..SnapshotNames::default() };
             self.gateways.set((group, None), GatewayOrder::Snapshots(group, none));
         }
         self.seen_serving.remove(&group);
