@@ -2,7 +2,7 @@
 //!
 //! A wake-up adds about 60 µs to a write, and costs the waker too. Polling avoids that but occupies a
 //! core. A thread therefore polls only just after work or just before a reply is due, and only
-//! while no other thread wants the core.
+//! while the machine has cores to spare.
 
 mod replies;
 mod scheduling;
@@ -12,21 +12,30 @@ use std::time::{Duration, Instant};
 use self::replies::Replies;
 pub use self::scheduling::{wake_patiently, wake_promptly};
 
-/// How long a thread polls after its last work. Under load, that covers the gap until the next.
+/// The polling that each piece of work earns. Under load, that covers the gap until the next.
 const POLL_FOR: Duration = Duration::from_micros(200);
+
+/// What is not used is saved up to this, so that one thread's stall does not send all others to sleep.
+const POLL_FOR_MAX: Duration = Duration::from_millis(5);
 
 /// A thread stops polling after so many polls in a row have found no work. It starts again when work
 /// comes so soon that a poll would have found it.
 const MISSES_MAX: u32 = 3;
 
-/// A yield that takes this long means that another thread ran on the core. Polling then adds
-/// latency, because the scheduler runs a thread that wakes up sooner than one that has yielded.
+/// A yield that takes this long means that the thread lost its core. A yield that takes longer than the
+/// second counts as no more, since the whole machine may have stood still.
 const PREEMPTED_AFTER: Duration = Duration::from_micros(500);
+const LOSS_MAX: Duration = Duration::from_millis(5);
 
-/// After it was preempted, a thread stops polling for this many times the time that it lost, up to
-/// [`BACKOFF_MAX`].
-const BACKOFF_FACTOR: u32 = 200;
-const BACKOFF_MAX: Duration = Duration::from_secs(2);
+/// The machine is crowded once a thread has lost more than one part in this many of its time for a
+/// while. A few losses must not end the polling: threads that sleep are woken on each other's cores,
+/// and lose more. See `journal/polling-through-stalls.md`.
+const LOSS_SHARE: u32 = 4;
+const LOSS_SPAN: Duration = Duration::from_millis(200);
+
+/// A thread then stops polling for so long, because the scheduler runs a thread that wakes up sooner
+/// than one that has yielded.
+const BACKOFF: Duration = Duration::from_secs(2);
 
 /// What has passed through a thread in one piece of work.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -44,7 +53,11 @@ pub struct BusyPoll {
     allowed: bool,
     /// When the thread was first idle after its last work.
     idle_since: Option<Instant>,
+    /// How long it may poll from then on.
+    credit: Duration,
     misses: u32,
+    /// When the time that it has lost will be within its share.
+    in_debt_until: Instant,
     /// The earliest time at which polling may start.
     not_before: Instant,
     replies: Replies,
@@ -53,7 +66,7 @@ pub struct BusyPoll {
 impl BusyPoll {
     pub fn new(allowed: bool) -> BusyPoll {
         let (not_before, replies) = (Instant::now(), Replies::default());
-        BusyPoll { allowed, idle_since: None, misses: MISSES_MAX, not_before, replies }
+        BusyPoll { allowed, idle_since: None, credit: POLL_FOR, misses: MISSES_MAX, in_debt_until: not_before, not_before, replies }
     }
 
     /// Counts as work. A thread that calls it must set the [`alarm`](BusyPoll::alarm) before it sleeps.
@@ -93,8 +106,9 @@ impl BusyPoll {
     }
 
     fn worked_at(&mut self, now: Instant) {
-        let is_soon = self.idle_since.take().is_none_or(|since| now - since < POLL_FOR);
-        self.misses = if is_soon { 0 } else { MISSES_MAX.min(self.misses + 1) };
+        let gap = self.idle_since.take().map_or(Duration::ZERO, |since| now - since);
+        self.misses = if gap < self.credit { 0 } else { MISSES_MAX.min(self.misses + 1) };
+        self.credit = (self.credit.saturating_sub(gap) + POLL_FOR).min(POLL_FOR_MAX);
     }
 
     fn should_poll_at(&mut self, now: Instant) -> bool {
@@ -102,13 +116,17 @@ impl BusyPoll {
         self.not_before <= now
             && match self.replies.foresee().filter(|due| now < due.end) {
                 Some(due) => due.start <= now,
-                None => self.misses < MISSES_MAX && now - since < POLL_FOR,
+                None => self.misses < MISSES_MAX && now - since < self.credit,
             }
     }
 
     fn resumed(&mut self, left: Instant, now: Instant) {
         if now - left > PREEMPTED_AFTER {
-            self.not_before = now + ((now - left) * BACKOFF_FACTOR).min(BACKOFF_MAX);
+            self.in_debt_until = self.in_debt_until.max(now) + (now - left).min(LOSS_MAX) * LOSS_SHARE;
+            if self.in_debt_until > now + LOSS_SPAN {
+                // The debt stands meanwhile, so a machine that is still crowded soon shows it.
+                (self.not_before, self.in_debt_until) = (now + BACKOFF, now + BACKOFF + LOSS_SPAN);
+            }
         }
     }
 }
@@ -135,7 +153,7 @@ mod tests {
         let (mut busy_poll, mut now) = (BusyPoll::new(true), Instant::now());
         assert_eq!(polls(&mut busy_poll, &mut now, POLL_FOR / 2), 9);
         assert!(busy_poll.should_poll_at(now));
-        assert!(!busy_poll.should_poll_at(now + POLL_FOR));
+        assert!(!busy_poll.should_poll_at(now + POLL_FOR_MAX));
     }
 
     #[test]
@@ -143,7 +161,7 @@ mod tests {
         let (mut busy_poll, mut now) = (BusyPoll::new(true), Instant::now());
         assert_eq!(polls(&mut busy_poll, &mut now, MS), 0);
         polls(&mut busy_poll, &mut now, POLL_FOR / 2);
-        assert_eq!(polls(&mut busy_poll, &mut now, MS), MISSES_MAX);
+        assert_eq!(polls(&mut busy_poll, &mut now, MS), 1 + MISSES_MAX);
     }
 
     /// Waits for a reply for each of these µs, ten times over. Returns for the last time how often it
@@ -178,14 +196,25 @@ mod tests {
     }
 
     #[test]
-    fn polling_backs_off_after_preemption_and_then_resumes() {
+    fn a_thread_with_steady_work_polls_through_a_stall_of_its_sender() {
         let (mut busy_poll, mut now) = (BusyPoll::new(true), Instant::now());
-        busy_poll.resumed(now, now + PREEMPTED_AFTER);
-        assert_eq!(polls(&mut busy_poll, &mut now, POLL_FOR / 2), 9);
-        busy_poll.resumed(now, now + MS);
-        now += BACKOFF_FACTOR * MS / 2;
-        assert_eq!(polls(&mut busy_poll, &mut now, POLL_FOR / 2), 0);
-        now += BACKOFF_FACTOR * MS;
-        assert_eq!(polls(&mut busy_poll, &mut now, POLL_FOR / 2), 10);
+        polls(&mut busy_poll, &mut now, POLL_FOR / 10);
+        polls(&mut busy_poll, &mut now, POLL_FOR / 10);
+        assert!(busy_poll.should_poll_at(now) && busy_poll.should_poll_at(now + 3 * MS));
+    }
+
+    #[test]
+    fn polling_backs_off_only_while_much_time_is_lost() {
+        let (mut busy_poll, mut now) = (BusyPoll::new(true), Instant::now());
+        let mut lose = |lost, every| {
+            for _ in 0..100 {
+                now += every;
+                busy_poll.resumed(now - lost, now);
+            }
+            polls(&mut busy_poll, &mut now, POLL_FOR / 2) > 0
+        };
+        assert!(lose(3 * MS, 20 * MS) && lose(500 * MS, 1000 * MS));
+        assert!(!lose(3 * MS, 6 * MS));
+        assert!(lose(PREEMPTED_AFTER, BACKOFF / 100));
     }
 }
