@@ -67,6 +67,9 @@ pub struct Node {
     last_tick: Instant,
 }
 
+/// How long writes wait for snapshots or deleted volumes to give way. It is well within a request's deadline.
+const ROOM_WAIT: std::time::Duration = std::time::Duration::from_secs(5);
+
 impl Node {
     /// Starts from a recovered durable state, all of which is durable, and the last record in it.
     pub fn new(options: NodeOptions, durable_state: DurableState, last: Lsn, now: Instant) -> Node {
@@ -280,6 +283,7 @@ impl Node {
 
     /// Times the disk, and wakes the replicas that a new verdict on it or on a path concerns.
     fn mind_pace(&mut self, now: Instant) {
+        let has_new_hold = self.shared.pauses.tick(now, now.since(self.last_tick));
         let Shared { connections, journal, disk, queries, .. } = &mut self.shared;
         // Time for which this process was paused is not the disk's.
         let since = std::mem::replace(&mut self.last_tick, now).max(connections.awake_since());
@@ -293,6 +297,7 @@ impl Node {
         let has_new_read_pace = queries.tick(now, now.since(since));
         if std::mem::replace(disk, verdict) != verdict
             || has_new_pass
+            || has_new_hold
             || has_new_read_pace
             || connections.new_verdicts().iter().any(is_node)
         {
@@ -379,6 +384,12 @@ impl Node {
             NodeInput::FreeSpace(bytes) => self.shared.space.staging.free = bytes,
             NodeInput::NearlyFull(is) => {
                 if std::mem::replace(&mut self.shared.space.nearly_full, is) != is {
+                    let replicas = || {
+                        self.durable_state.groups().filter_map(|it| self.durable_state.replica(it))
+                    };
+                    if is && replicas().any(|it| it.log.has_data_that_can_give_way()) {
+                        self.shared.space.room_expected_by = now + ROOM_WAIT;
+                    }
                     self.wake_all(now);
                 }
             }

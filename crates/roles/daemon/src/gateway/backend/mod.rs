@@ -16,6 +16,7 @@ use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::task::Context;
 use std::time::Duration;
 
@@ -39,8 +40,9 @@ use self::listings::KnownPlacements;
 use self::machine::SharedMachine;
 use self::requests::Hosts;
 use super::directory::Volumes;
+use super::latencies::Answers;
 use super::listen::ExportAcl;
-use super::points::{Ended, PointsFile, Saves, create_ring};
+use super::points::{Appender, Ended, Saves, create_ring};
 use crate::monitor::Monitor;
 
 /// Busy polling stops at this many running requests, because queueing then dominates their latency.
@@ -75,6 +77,7 @@ pub(super) struct NbdBackend {
     /// The last id of a connection or tag of a request. No two lanes have the same.
     last_number: Cell<u64>,
     monitor: RefCell<Monitor>,
+    answers: Answers,
     busy_poll: RefCell<BusyPoll>,
     lane: Lane,
     cuts: watch::Sender<Vec<Cuts>>,
@@ -87,7 +90,7 @@ pub(super) struct Services {
     pub(super) volumes: Volumes,
     pub(super) acl: ExportAcl,
     pub(super) budgets: Budgets,
-    pub(super) points: PointsFile,
+    pub(super) points: Arc<Appender>,
     pub(super) saves_in_background: bool,
     /// Each lane's cuts.
     pub(super) cuts: watch::Sender<Vec<Cuts>>,
@@ -101,8 +104,10 @@ impl NbdBackend {
         monitor: Monitor,
         busy_poll: BusyPoll,
     ) -> NbdBackend {
+        let answers = volumes.latencies().add_lane();
         NbdBackend {
             machine: Rc::new(SharedMachine::new(gateway, Saves::new(points, saves_in_background))),
+            answers,
             volumes,
             acl,
             connections: Connections::default(),
@@ -143,7 +148,7 @@ impl NbdBackend {
             record(ended);
             self.machine.tell(GatewayInput::PointsSaved);
         };
-        tokio::join!(saves.follow(report), saves.keep_ring(move || create_ring(&dir)));
+        tokio::join!(saves.follow(report), saves.appender.keep_ring(move || create_ring(&dir)));
     }
 
     /// Submits no more requests, and returns when the writes under way have been answered. A host
