@@ -8,8 +8,8 @@
 use std::collections::VecDeque;
 
 use bytes::{Buf, BufMut, BytesMut};
-use postcard::ser_flavors::Flavor;
 use twinsite_protocol::util::budget::{self, MESSAGE_MEMORY_MAX, UNMETERED_LEN_MAX};
+use twinsite_protocol::util::encode::encode;
 use twinsite_protocol::wire::message::{Channel, Message};
 use twox_hash::XxHash3_64;
 
@@ -72,7 +72,7 @@ impl Outbox {
         if self.open == 0 {
             self.bytes.put_bytes(0, HEADER_LEN);
         }
-        postcard::serialize_with_flavor(message, Appender(&mut self.bytes))
+        encode(message, |part| self.bytes.extend_from_slice(part))
             .expect("every message can be encoded");
         self.open = self.bytes.len() - start;
         if self.open >= FRAME_FULL || message.is_timed() {
@@ -129,33 +129,6 @@ impl Outbox {
         header.put_u32_le(!len);
         header.put_u32_le(checksum(body));
         self.closed.push_back(self.bytes.len() - start);
-    }
-}
-
-/// Serializes into a buffer. Most fields take one byte, for which an `io::Write` would make several
-/// calls.
-struct Appender<'a>(&'a mut BytesMut);
-
-impl Flavor for Appender<'_> {
-    type Output = ();
-
-    #[inline]
-    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-        self.0.extend_from_slice(&[byte]);
-        Ok(())
-    }
-
-    #[inline]
-    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        match bytes {
-            [byte] => self.0.extend_from_slice(&[*byte]),
-            bytes => self.0.extend_from_slice(bytes),
-        }
-        Ok(())
-    }
-
-    fn finalize(self) -> postcard::Result<()> {
-        Ok(())
     }
 }
 
