@@ -8,11 +8,11 @@ use twinsite_protocol::types::time::Instant;
 
 /// The least time between two rounds of a busy lane's sockets that bring requests. It grows with the
 /// requests that are running, so a node that falls behind gets fewer and larger batches.
-const PERIOD_MIN: Duration = Duration::from_micros(100);
+const PERIOD_MIN: Duration = Duration::from_micros(50);
 const PERIOD_MAX: Duration = Duration::from_micros(250);
-const PERIOD_FOR_EACH: Duration = Duration::from_nanos(2500);
+const PERIOD_FOR_EACH: Duration = Duration::from_nanos(500);
 
-/// A lane with so many requests running gets about two in each period.
+/// A lane with so many requests running gets about one in each period.
 const BUSY_DEPTH: usize = 32;
 
 #[derive(Default)]
@@ -45,13 +45,13 @@ fn only_a_busy_lane_puts_a_round_off_and_only_once() {
     rounds.end(Instant(0), 1);
     assert!(rounds.begin(Instant(1)));
     rounds.end(Instant(1), BUSY_DEPTH);
-    assert!(!rounds.begin(Instant(100)) && rounds.due() == Some(Instant(101)));
-    assert!(rounds.begin(Instant(101)) && rounds.due().is_none());
+    assert!(!rounds.begin(Instant(50)) && rounds.due() == Some(Instant(51)));
+    assert!(rounds.begin(Instant(51)) && rounds.due().is_none());
 }
 
 #[test]
 fn the_period_grows_with_the_backlog_up_to_a_limit() {
-    for (running, period) in [(40, 100), (80, 200), (100_000, 250)] {
+    for (running, period) in [(80, 50), (400, 200), (100_000, 250)] {
         let mut rounds = Rounds::default();
         rounds.end(Instant(0), running);
         assert_eq!(rounds.due(), Some(Instant(period)));
