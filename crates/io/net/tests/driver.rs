@@ -1,11 +1,11 @@
-//! Two toy machines, each on a thread of its own, that play ping-pong.
+//! Toy machines, each on a thread of its own, that play ping-pong.
 
 mod common;
 
 use std::task::Context;
 
 use twinsite_net::{Compression, Environment, Network, Options, clock, drive};
-use twinsite_protocol::types::ids::{NodeId, Peer};
+use twinsite_protocol::types::ids::{GatewayId, NodeId, Peer};
 use twinsite_protocol::types::time::Instant;
 use twinsite_protocol::wire::message::Message;
 use twinsite_protocol::{Effect, Event, Machine};
@@ -89,8 +89,8 @@ fn play(me: Peer, listener: Option<std::net::TcpListener>, address: &str) -> Vec
         in_force: Default::default(),
     })
     .unwrap();
-    let player = Player { serves: me == SERVER, effects: Vec::new() };
-    let rounds = if me == SERVER { ROUNDS } else { usize::MAX };
+    let player = Player { serves: me != RETURNER, effects: Vec::new() };
+    let rounds = if me != RETURNER { ROUNDS } else { usize::MAX };
     let umpire = Umpire { rounds, hits: Vec::new() };
     let Err(hits) = runtime.block_on(runtime.spawn(drive(player, network, umpire))).unwrap();
     hits
@@ -102,8 +102,12 @@ fn machines_dial_tick_and_talk() {
     listener.set_nonblocking(true).unwrap();
     let address = listener.local_addr().unwrap().to_string();
     std::thread::spawn(|| play(RETURNER, Some(listener), ""));
+    // The returner reads this one's messages later in its turns.
+    let same_address = address.clone();
+    let gateway =
+        std::thread::spawn(move || play(Peer::Gateway(GatewayId(1)), None, &same_address));
     let hits = play(SERVER, None, &address);
-    assert!(hits.is_sorted());
+    assert!(hits.is_sorted() && gateway.join().unwrap().is_sorted());
     let mut trips: Vec<_> = hits.windows(2).map(|pair| pair[1].since(pair[0])).collect();
     trips.sort();
     println!("round trip: p50 {:?}, p99 {:?}", trips[ROUNDS / 2], trips[ROUNDS * 99 / 100]);

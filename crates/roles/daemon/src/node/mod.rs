@@ -229,7 +229,7 @@ impl Environment<Node> for NodeEnvironment {
         }
     }
 
-    fn before_sending(&mut self) {
+    fn start_work(&mut self) {
         if self.version.awaits_mark() {
             return;
         }

@@ -207,7 +207,7 @@ impl Environment<Witness> for WitnessEnvironment {
         }
     }
 
-    fn before_sending(&mut self) {
+    fn start_work(&mut self) {
         self.saver.commit();
     }
 }
