@@ -535,6 +535,9 @@ pub enum SnapshotMessage {
     Hold(Duration),
     Held,
     Take,
+    /// I have prepared the rollback that keeps this snapshot. Have you? See `node/view/rollback.rs`.
+    Poll,
+    Vote(bool),
 }
 
 /// A gateway's entry on its way to the sequencer.
@@ -617,6 +620,8 @@ pub enum ResyncMessage {
         gives_up: bool,
         /// The snapshots' images that it has already.
         shared: BTreeSet<VolumeId>,
+        /// The clones that it lacks, and will put on top of their origins.
+        new_clones: BTreeSet<VolumeId>,
     },
     Room(u64),
     /// The dirty map says nothing about my image.

@@ -29,6 +29,7 @@ mod operators;
 mod overload;
 mod placement;
 mod promotion;
+mod restores;
 mod resync;
 mod resync_bench;
 mod retention;

@@ -96,7 +96,8 @@ impl NewRoot {
         for (volume, stack) in stacks.images() {
             context.begin_volume(stack, &layers);
             for depth in 1..=stack.len() {
-                let written = context.flush(frozen, &stack[..depth], &mut layers)?;
+                let read = stacks.beneath_last_of(volume.group, &stack[..depth]);
+                let written = context.flush(frozen, &read, &mut layers)?;
                 fold_budget += if depth > 1 { written } else { 0 };
             }
             losses.extend(context.take_loss(volume));
@@ -109,8 +110,7 @@ impl NewRoot {
         }
 
         let (mut stacks, mut folded_away) = (stacks.clone(), Vec::new());
-        for Folding { volume, stack: whole, layers: stack } in frozen.stacks.folding() {
-            let is_lowest = stack[0] == whole[0];
+        for Folding { volume, stack: whole, layers: stack, is_lowest } in frozen.stacks.folding() {
             if !is_lowest && stack.len() == 1 {
                 continue;
             }
@@ -352,7 +352,7 @@ impl<D: Disk> CheckpointContext<'_, D> {
             stacks.images().flat_map(|(volume, all)| all.iter().map(move |id| (volume, *id)));
         for (volume, id) in images.chain(stacks.all_staged()) {
             let Some(zones) = due.remove(&id) else { continue };
-            let image = stacks.image(volume).iter().filter(|other| **other != id);
+            let image = stacks.stack(volume).iter().filter(|other| **other != id);
             self.begin_volume(&Vec::from_iter(image.copied().chain([id])), layers);
             layer_mut(layers, id).write_out(self, &zones)?;
             losses.extend(self.take_loss(volume));

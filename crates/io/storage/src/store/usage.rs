@@ -7,7 +7,7 @@ use twinsite_protocol::types::extent::BLOCK;
 use twinsite_protocol::types::store::ImageId;
 
 use super::layer::Layer;
-use super::stacks::LayerId;
+use super::stacks::{Difference, LayerId};
 use super::zone::{Tier, Zone};
 use super::{Root, Store};
 
@@ -30,9 +30,9 @@ impl Store {
 
 impl Usage {
     /// An estimate of the volume's bytes of data, without the writes since the last checkpoint. It
-    /// includes overwritten blocks that have not been freed yet.
+    /// includes overwritten blocks that have not been freed yet, but not those that a clone shares with its origin.
     pub fn estimate_bytes(&self, volume: ImageId) -> u64 {
-        self.0.stacks.image(volume).iter().map(|layer| self.blocks_in(*layer) * BLOCK).sum()
+        self.0.stacks.stack(volume).iter().map(|layer| self.blocks_in(*layer) * BLOCK).sum()
     }
 
     /// The volumes that have been written, in order.
@@ -41,17 +41,27 @@ impl Usage {
     }
 
     /// Each snapshot with its volume, and an estimate of the bytes that it is the last to have. The
-    /// volume's [`estimate_bytes`](Usage::estimate_bytes) includes those.
+    /// volume's [`estimate_bytes`](Usage::estimate_bytes) includes those. One that a rollback or a clone
+    /// has put to use again counts as holding nothing.
     pub fn snapshots(&self) -> impl Iterator<Item = (ImageId, ImageId, u64)> {
         let Root { stacks, layers, .. } = &*self.0;
         let saved =
             move |ids: &[LayerId]| Vec::from_iter(ids.iter().filter_map(|id| layers.get(id)));
         stacks.snapshots().map(move |(snapshot, volume)| {
-            let own = stacks.image(snapshot);
-            let above = stacks.image(volume).get(own.len()..).unwrap_or_default();
-            let (own, next) =
-                (saved(own), saved(stacks.between_pins(above).next().unwrap_or_default()));
-            (snapshot, volume, next.iter().map(|layer| self.hidden_by(layer, &own) * BLOCK).sum())
+            if stacks.has_branch_on(snapshot) {
+                return (snapshot, volume, 0);
+            }
+            let next = stacks.image_after(snapshot, volume);
+            let Difference { shared, undone } = stacks.difference(&next, snapshot);
+            let (mut beneath, above) = (saved(&next[..shared]), saved(&next[shared..]));
+            let mut blocks: u64 = above.iter().map(|layer| self.hidden_by(layer, &beneath)).sum();
+            beneath.clear();
+            for layer in saved(&undone) {
+                blocks +=
+                    estimate_entries(&layer.zones).saturating_sub(self.hidden_by(layer, &beneath));
+                beneath.push(layer);
+            }
+            (snapshot, volume, blocks * BLOCK)
         })
     }
 
