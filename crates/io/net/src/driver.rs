@@ -35,7 +35,7 @@ pub trait Environment<M: Machine> {
     type Error;
 
     /// Appends a bounded batch of inputs. If there are none, `cx` is woken when there may be.
-    /// `machine` has taken all earlier inputs.
+    /// `machine` has taken all earlier inputs, and all the turn's messages but gateways' have been read.
     fn poll_inputs(
         &mut self,
         machine: &mut M,
@@ -198,6 +198,12 @@ impl<M: Machine, H: Environment<M>> Driver<M, H> {
             self.machine.handle(now, event);
         }
         self.machine.poll(now, &mut self.effects);
+        // A witness's leases rely on the outputs being given before any message is sent.
+        for effect in self.effects.extract_if(.., |effect| matches!(effect, Effect::Local(_))) {
+            if let Effect::Local(output) = effect {
+                self.environment.output(output);
+            }
+        }
         for effect in self.effects.drain(..) {
             match effect {
                 Effect::Dial(peer) => self.network.dial(peer),
@@ -207,7 +213,7 @@ impl<M: Machine, H: Environment<M>> Driver<M, H> {
                     note_relayed(&mut self.relayed, &message);
                     self.network.send(peer, &message);
                 }
-                Effect::Local(output) => self.environment.output(output),
+                Effect::Local(_) => unreachable!("the outputs have been given"),
             }
         }
         if self.relayed != Relayed::default() {
