@@ -66,7 +66,15 @@ pub struct BusyPoll {
 impl BusyPoll {
     pub fn new(allowed: bool) -> BusyPoll {
         let (not_before, replies) = (Instant::now(), Replies::default());
-        BusyPoll { allowed, idle_since: None, credit: POLL_FOR, misses: MISSES_MAX, in_debt_until: not_before, not_before, replies }
+        BusyPoll {
+            allowed,
+            idle_since: None,
+            credit: POLL_FOR,
+            misses: MISSES_MAX,
+            in_debt_until: not_before,
+            not_before,
+            replies,
+        }
     }
 
     /// Counts as work. A thread that calls it must set the [`alarm`](BusyPoll::alarm) before it sleeps.
@@ -122,7 +130,8 @@ impl BusyPoll {
 
     fn resumed(&mut self, left: Instant, now: Instant) {
         if now - left > PREEMPTED_AFTER {
-            self.in_debt_until = self.in_debt_until.max(now) + (now - left).min(LOSS_MAX) * LOSS_SHARE;
+            self.in_debt_until =
+                self.in_debt_until.max(now) + (now - left).min(LOSS_MAX) * LOSS_SHARE;
             if self.in_debt_until > now + LOSS_SPAN {
                 // The debt stands meanwhile, so a machine that is still crowded soon shows it.
                 (self.not_before, self.in_debt_until) = (now + BACKOFF, now + BACKOFF + LOSS_SPAN);
