@@ -41,7 +41,7 @@ impl Drain {
 }
 
 pub(super) struct Base {
-    shortest: Duration,
+    pub(super) shortest: Duration,
     pub(super) latest: Duration,
     /// The lower quartile of each of the last three drains, the newest first. The base is their median,
     /// or the newest if that is lower.
