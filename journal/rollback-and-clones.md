@@ -39,10 +39,11 @@ A withdrawn order never deletes the kept snapshot, since the rollback may have h
 `--snapshots --restores` counts a rollback or a clone as a write of every sector, so all other checkers go on judging. Values are then no longer unique, which weakens them, and so it is a campaign of its own.
 - A checkpoint completed a partly written block from the layers before it in the stack, which a rollback had undone. 165 of 300 seeds failed, and so did the store's model.
 - A promoted copy logged a clone of an image that it had released, and got a volume of lost sectors: 1 of 1,000 seeds.
+- A volume that is created between a snapshot's order and its instant is in the snapshot, so a rollback emptied it while the command called it unchanged. That was first taken for a mistake in the check. The order now names the volumes to spare.
 
-Three failures were mistakes in the checks, and only their author has judged the corrections. A volume that is created between a snapshot's order and its instant is in the snapshot. And a process that a manager
+Two failures were mistakes in the checks, and only their author has judged the corrections. A process that a manager
 with no reports has vouched for counts as older than every rollback, as it does for detachments.
-P2 also demanded that a former survivor save what a clone had inherited, although the promoted site had made the same clone again. That is now forgiven if the admitted image still has it.
+P2 also demanded that a former survivor save what a clone or a rollback had restored, although the promoted site had made the same one. That is now forgiven if the admitted image still has it.
 
 Five of the six planted bugs fail within 13 seeds, and `ResyncMissesOrphan` within 105.
 

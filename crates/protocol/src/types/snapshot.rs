@@ -99,6 +99,8 @@ pub struct RollbackOrder {
     pub shards: BTreeSet<ShardIndex>,
     /// Those that had volumes when `to` was taken.
     pub holders: BTreeSet<ShardIndex>,
+    /// The volumes that were created after `to` was ordered. They keep their contents, even if it has them.
+    pub spared: BTreeSet<VolumeId>,
     /// The revision of the layout that ordered it. A log carries out no order as old as its last, and
     /// begins none under another `config`. So a copy with an old layout repeats nothing when it takes over.
     pub revision: u64,

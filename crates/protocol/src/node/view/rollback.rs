@@ -38,7 +38,8 @@ pub(super) fn may_prepare(cx: &Cx, order: &RollbackOrder) -> bool {
 
 pub(super) fn preparation(cx: &Cx, order: &RollbackOrder, keeps: SnapshotMark) -> Entry {
     let contents = cx.durable.log.snapshots().contents();
-    let volumes = contents.filter(|(mark, ..)| *mark == order.to).map(|it| it.1).collect();
+    let volumes = contents.filter(|(mark, ..)| *mark == order.to).map(|it| it.1);
+    let volumes = volumes.filter(|volume| !order.spared.contains(volume)).collect();
     let RollbackOrder { to, revision, shards, .. } = order.clone();
     Entry::Rollback(RollbackStep::Prepare(Box::new(Rollback {
         keeps,

@@ -109,6 +109,7 @@ fn order(state: &State, name: &Name, request: &RollBack) -> Result<(Group, Rolle
         to,
         shards,
         holders: target.shards.clone(),
+        spared: group.volumes.iter().filter(|it| !target.has(it)).map(|it| it.spec.id).collect(),
         revision: group.revision,
         config,
     };

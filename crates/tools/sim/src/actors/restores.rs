@@ -44,10 +44,8 @@ pub(super) fn chore(world: &mut World, evidence: &mut Evidence, group: GroupId) 
 /// Those of the snapshot's volumes that are left, if every sector of them is known.
 fn contents(evidence: &Evidence, mark: SnapshotMark) -> Option<Vec<(VolumeId, Vec<Value>)>> {
     let ordered = &evidence.snapshots.ordered[&mark.order];
-    // A volume may have been created between the order and the instant.
-    let volumes = evidence.layout(ordered.group).volumes.iter().map(|it| it.id).filter(|it| {
-        ordered.volumes.contains(it) || evidence.snapshots.seen.contains_key(&mark.id.image_of(*it))
-    });
+    let volumes =
+        ordered.volumes.iter().copied().filter(|it| !evidence.history.volume(*it).deleted);
     let read = |volume| {
         let seen = evidence.snapshots.seen.get(&mark.id.image_of(volume))?;
         (!seen.contains(&Value::Lost)).then(|| (volume, seen.clone()))
@@ -73,6 +71,7 @@ fn roll_back(
         to,
         shards: layout.volumes.iter().map(|volume| volume.shard).collect(),
         holders: held.iter().map(|it| evidence.history.volume(*it).address.shard).collect(),
+        spared: layout.volumes.iter().map(|it| it.id).filter(|it| !held.contains(it)).collect(),
         revision: layout.revision + 1,
         config: evidence.membership(group).newest().id,
     };

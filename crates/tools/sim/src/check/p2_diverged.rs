@@ -154,7 +154,7 @@ impl DivergedData {
         }
     }
 
-    /// A clone that the promoted copies have made again has what it inherited, so the resync leaves that be.
+    /// If the promoted copies have made the same clone or rollback, the resync leaves what that has restored.
     pub(crate) fn forgive_inherited(
         &mut self,
         world: &mut World,
@@ -164,7 +164,12 @@ impl DivergedData {
     ) {
         let is_inherited = |it: &Held| {
             (it.node, it.group) == (node, group)
-                && evidence.history.request(it.write).address.volume != it.volume
+                && evidence.snapshots.origins.iter().any(|(volume, mark, of)| {
+                    let seen = evidence.snapshots.seen.get(&mark.id.image_of(*of));
+                    *volume == it.volume
+                        && seen.and_then(|all| all.get(it.sector))
+                            == Some(&Value::Written(it.write))
+                })
         };
         if !evidence.is_deleted(group) && self.owed.iter().any(is_inherited) {
             for held in writes_in(&evidence.image(world, group, node)).filter(is_inherited) {
