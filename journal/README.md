@@ -32,7 +32,9 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [the-nodes-turn](the-nodes-turn.md): no hand-overs in memory, and no long step on a node's thread.
 - [who-goes-first](who-goes-first.md): with lanes, the tail was threads waiting for a core.
 - [cuts-in-a-lane](cuts-in-a-lane.md): small savings in a node's lane, whose time goes to the kernel and to misses of the cache.
-- [a-lone-write](a-lone-write.md): waking just before a reply is due.
+- [a-lone-write](a-lone-write.md): waking just before a reply is due, and gathering quiet lanes on one core.
+- [the-order-of-a-turn](the-order-of-a-turn.md): where a write's time goes under load, and answering before reading.
+- [polling-through-stalls](polling-through-stalls.md): why one lost time slice no longer ends the polling.
 - [records-in-place](records-in-place.md): TLS without its own buffers, and where a lane's time goes.
 - [how-many-lanes](how-many-lanes.md): four lanes in memory, and two on a shared disk.
 - [fresh-memory](fresh-memory.md): the tail was page faults, not the disk.

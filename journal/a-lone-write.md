@@ -17,3 +17,16 @@
 
 **The target is still missed.** The gain is 60 µs, where 150 were expected. Of the 0.44 ms that remain, 0.15 are between the gateway and its node, 0.17 are at the other site and the link's ends,
 and most of the rest is between the host and the gateway. Each holds one wake-up that cannot be foreseen.
+
+## Cold cores
+Timing each turn showed that the wake-ups are the smaller part. A lone write's turn takes 70 to 90 µs on a busy machine, where a small turn under load takes 30, since each lane's core has done other things for 8 ms.
+
+| Option | Median, ms, without and with | |
+|---|---|---|
+| Sending an entry before the journal is written | 2.33, 2.32; 2.01, 2.01 | Kept where it [costs no call](the-order-of-a-turn.md). |
+| Pinning each process's lanes to one core | 2.39, 2.20; 2.10, 1.97 | A pinned lane cannot escape a thread of higher priority, and a burst would find all lanes on one core. |
+| **Moving them to one core while the process is quiet, and leaving the kernel free to part them** | 2.26, 2.23; 2.28, 2.21 | |
+| The same, on the idle machine | 1.88, 1.87; 1.93, 1.90 | On 0.4 to 0.5 cores. |
+
+The first three rows are pairs of labs side by side on a busy machine. The floor's median on the idle one is 1.53 ms, so **the target is still missed,** at 1.23 times.
+The kernel probably undoes many of the moves, since it likes to wake a thread on its waker's core.
