@@ -88,6 +88,11 @@ impl Connections {
         let (clock, arrived) = self.connection(peer)?.peer_clock?;
         Some(clock + now.since(arrived))
     }
+
+    /// The same for the connected peer with the lowest id.
+    pub(crate) fn estimate_first_clock(&self, now: Instant) -> Option<Instant> {
+        self.peers.keys().find_map(|peer| self.estimate_peer_clock(now, *peer))
+    }
 }
 
 impl PeerState {

@@ -33,7 +33,7 @@ use crate::types::layout::Placement;
 use crate::types::limit::VolumeLimits;
 use crate::types::stages::WriteTimes;
 use crate::types::store::ImageId;
-use crate::types::time::{Instant, WallTime};
+use crate::types::time::Instant;
 use crate::util::rng::Rng;
 use crate::{Effect, Event, Machine};
 
@@ -91,8 +91,6 @@ pub enum GatewayInput {
     Placements(GroupId, Vec<Placement>),
     /// All the volumes that have a limit, or whose group has. Every lane is told. It replaces the previous list.
     Limits(Vec<(VolumeAddress, VolumeLimits)>),
-    /// Comes every few seconds. It only keeps the flow control of all gateways in step.
-    WallTime(WallTime),
     /// See [`RouterInput::KeepConnected`].
     KeepConnected(BTreeSet<NodeId>),
     /// See [`RouterInput::Removed`].
@@ -225,9 +223,6 @@ impl Machine for Gateway {
             Event::Local(GatewayInput::Limits(it)) => {
                 return self.hosts.admission().set_limits(now, it);
             }
-            Event::Local(GatewayInput::WallTime(it)) => {
-                return self.hosts.admission().set_wall_time(now, it);
-            }
             Event::Local(GatewayInput::Stop) => return self.hosts.stop(),
             Event::Local(GatewayInput::Placements(group, it)) => RouterInput::Placements(group, it),
             Event::Local(GatewayInput::KeepConnected(nodes)) => RouterInput::KeepConnected(nodes),
@@ -238,6 +233,7 @@ impl Machine for Gateway {
             Event::Receiving(peer, bytes) => return self.route(now, Event::Receiving(peer, bytes)),
             Event::Message(peer, message) => return self.route(now, Event::Message(peer, message)),
             Event::Tick => {
+                self.hosts.admission().set_common_time(now, self.router.common_time(now));
                 self.hosts.tick(now);
                 return self.route(now, Event::Tick);
             }

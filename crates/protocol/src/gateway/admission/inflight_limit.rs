@@ -3,12 +3,12 @@
 //! A request must be answered within ten seconds, so a longer queue inside the gateway would only
 //! produce errors. Requests beyond the limit stay in their sockets, which slows their hosts down.
 //!
-//! A flow must meet a [`FloodLimit`] too, unless it is of bulk writes. Those queue at the leader, where
+//! A flow must meet a [`QueueLimit`] too, unless it is of bulk writes. Those queue at the leader, where
 //! they are overtaken.
 
 use std::time::Duration;
 
-use super::flood::{FloodLimit, HEAVY, Sample, WallOffset};
+use super::queue_limit::{QueueLimit, Sample, Surroundings};
 use crate::types::time::Instant;
 
 /// The queueing delay to aim for. A flow can suddenly become 25 times slower before a request times
@@ -28,9 +28,7 @@ pub(super) struct InflightLimit {
     completed: u64,
     limit: u64,
     target_delay: Duration,
-    is_overtaken: bool,
-    /// Only a heavy flow has one.
-    flood_limit: Option<Box<FloodLimit>>,
+    queue_limit: Option<QueueLimit>,
 }
 
 /// When a request was admitted, and how many bytes its flow had completed by then.
@@ -52,13 +50,17 @@ impl InflightLimit {
             completed: 0,
             limit,
             target_delay,
-            is_overtaken,
-            flood_limit: None,
+            queue_limit: (!is_overtaken).then(QueueLimit::new),
         }
     }
 
     pub(super) fn has_room(&self) -> bool {
-        self.held < self.limit && self.flood_limit.as_ref().is_none_or(|it| self.held < it.limit())
+        self.held < self.limit && self.queue_limit.as_ref().is_none_or(|it| it.has_room(self.held))
+    }
+
+    /// Whether the flow has no backlog, and would wait behind another's queue.
+    pub(super) fn keeps_up(&self) -> bool {
+        self.queue_limit.as_ref().is_some_and(QueueLimit::keeps_up)
     }
 
     pub(super) fn is_filled_by(&self, bytes: u64) -> bool {
@@ -66,11 +68,8 @@ impl InflightLimit {
     }
 
     pub(super) fn take(&mut self, now: Instant, bytes: u64) -> AdmissionStamp {
+        self.queue_limit.iter_mut().for_each(|it| it.take(self.held, bytes));
         self.held += bytes;
-        if self.held >= HEAVY && !self.is_overtaken {
-            self.flood_limit.get_or_insert_with(|| FloodLimit::new(now).into());
-        }
-        self.flood_limit.iter_mut().for_each(|it| it.note_in_flight(self.held));
         AdmissionStamp {
             at: now,
             completed: self.completed,
@@ -90,11 +89,11 @@ impl InflightLimit {
 
     /// Completes a request and recomputes the limit. Throughput is measured over all the bytes that
     /// the flow completed while this request was in flight, so a request that overtook others does
-    /// not inflate it.
+    /// not inflate it. There are `surroundings` only if the request was served.
     pub(super) fn release(
         &mut self,
         now: Instant,
-        wall: WallOffset,
+        surroundings: Option<Surroundings>,
         bytes: u64,
         admitted: AdmissionStamp,
     ) {
@@ -104,10 +103,12 @@ impl InflightLimit {
         } else if admitted.at_min_limit {
             self.target_delay = SLOW_TARGET_DELAY;
         }
+        if let Some((limit, surroundings)) = self.queue_limit.as_mut().zip(surroundings) {
+            let sample = Sample { bytes, admitted: admitted.at, peer_wait: admitted.peer_wait };
+            limit.learn(now, sample, self.held, surroundings);
+        }
         self.held -= bytes;
         self.completed += bytes;
-        let sample = Sample { bytes, took, peer_wait: admitted.peer_wait };
-        self.flood_limit.take_if(|it| !it.learn(now, wall, sample));
         let target = self.target_delay + admitted.peer_wait;
         let within_target =
             (self.completed - admitted.completed) as f64 * target.div_duration_f64(took);
@@ -139,7 +140,7 @@ mod tests {
             }
             now = now + gap(now.since(start));
             if let Some((flow, stamp)) = queue.pop_front_if(|(_, stamp)| stamp.at + trip <= now) {
-                limits[flow].release(now, WallOffset::default(), REQUEST, stamp);
+                limits[flow].release(now, Some(Surroundings { common_time: now, others: 0 }), REQUEST, stamp);
                 answered += u64::from(now.since(start).as_secs() >= 15);
                 longest = longest.max(now.since(stamp.at));
             }
@@ -173,7 +174,7 @@ mod tests {
             for stamp in stamps {
                 inflight_limit.release(
                     now,
-                    WallOffset::default(),
+                    Some(Surroundings { common_time: now, others: 0 }),
                     MIB,
                     AdmissionStamp { peer_wait, ..stamp },
                 );

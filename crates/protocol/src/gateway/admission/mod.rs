@@ -20,9 +20,9 @@
 //! A request that waits for longer than its flow's [`QueueTimeout`] fails.
 
 mod aging;
-mod flood;
 mod inflight_limit;
 mod memory_budget;
+mod queue_limit;
 mod queue_timeout;
 mod rate_limits;
 #[cfg(test)]
@@ -33,10 +33,10 @@ use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use self::aging::Aging;
-use self::flood::WallOffset;
 use self::inflight_limit::{AdmissionStamp, InflightLimit};
 use self::memory_budget::MemoryBudget;
 pub(super) use self::memory_budget::Pool;
+use self::queue_limit::Surroundings;
 use self::queue_timeout::QueueTimeout;
 pub(super) use self::rate_limits::GroupBuckets;
 use self::rate_limits::RateLimits;
@@ -46,7 +46,7 @@ use crate::types::class::Class;
 use crate::types::extent::BLOCK;
 use crate::types::ids::{GroupId, Lane, ShardIndex, VolumeId};
 use crate::types::limit::VolumeLimits;
-use crate::types::time::{Instant, WallTime};
+use crate::types::time::Instant;
 use crate::util::tables::Map;
 
 /// The requests that wait for a permit, and the resources that admitted requests hold.
@@ -56,7 +56,11 @@ pub(super) struct Admission {
     memory_budget: MemoryBudget,
     flows: Map<FlowKey, FlowState>,
     resuming: bool,
-    wall: WallOffset,
+    /// How far the clock that all gateways can read is ahead of this one's, in microseconds. It wraps.
+    common_offset: u64,
+    /// The bytes that have been served in flows that kept up, in all and for each group.
+    kept_up: u64,
+    kept_up_by: Map<GroupId, u64>,
     /// Those of the volumes that have any.
     abandoned_writes: Map<VolumeId, AbandonedWrites>,
     /// Each is ordered by when its requests reached the heads of their connections. A connection has at
@@ -82,15 +86,18 @@ struct Waiter {
 
 /// The admission state of one flow.
 struct FlowState {
+    /// Its group's place in [`Admission::kept_up_by`].
+    group: usize,
     inflight_limit: InflightLimit,
     queue_timeout: QueueTimeout,
     aging: Aging,
 }
 
 impl FlowState {
-    fn new(key: &FlowKey) -> FlowState {
+    fn new(key: &FlowKey, group: usize) -> FlowState {
         let (queue_timeout, aging) = Default::default();
         FlowState {
+            group,
             inflight_limit: InflightLimit::new(key.writes && key.class == Class::Bulk),
             queue_timeout,
             aging,
@@ -171,8 +178,8 @@ impl Admission {
         }
     }
 
-    pub(super) fn set_wall_time(&mut self, now: Instant, wall: WallTime) {
-        self.wall = WallOffset::between(now, wall);
+    pub(super) fn set_common_time(&mut self, now: Instant, common: Instant) {
+        self.common_offset = common.0.wrapping_sub(now.0);
     }
 
     pub(super) fn set_limits(&mut self, now: Instant, limited: Vec<(VolumeAddress, VolumeLimits)>) {
@@ -191,7 +198,12 @@ impl Admission {
     ) -> Option<Permit> {
         let entry = self.flows.entry(FlowKey::of(address, demand));
         let (flow, Demand { writes, since, .. }) = (entry.index(), demand);
-        entry.or_insert_with_key(FlowState::new);
+        entry.or_insert_with_key(|key| {
+            let group = self.kept_up_by.entry(key.group);
+            let flow = FlowState::new(key, group.index());
+            group.or_default();
+            flow
+        });
         let since = self.rate_limits.excuse(now, address.volume, since);
         let request = Request { address, bytes: charge(demand), writes, since, flow };
         let at_head = last_admitted.max(request.since);
@@ -355,16 +367,24 @@ impl Admission {
         }
     }
 
-    /// `peer_wait` is the part of the request's time that was not spent in any queue.
-    pub(super) fn release(&mut self, now: Instant, permit: Permit, peer_wait: Duration) {
+    /// A request that was served has a `peer_wait`: the part of its time that was not spent in any queue.
+    pub(super) fn release(&mut self, now: Instant, permit: Permit, peer_wait: Option<Duration>) {
         let Permit { request, mut admitted, abandoned, is_set_aside } = permit;
-        admitted.peer_wait = peer_wait;
+        admitted.peer_wait = peer_wait.unwrap_or_default();
         if is_set_aside {
             self.memory_budget.drop_set_aside(request.bytes);
         } else {
             self.memory_budget.release(request.address.group, request.bytes);
-            let FlowState { inflight_limit, queue_timeout, .. } = &mut self.flows[request.flow];
-            inflight_limit.release(now, self.wall, request.bytes, admitted);
+            let FlowState { group, inflight_limit, queue_timeout, .. } = &mut self.flows[request.flow];
+            let own = &mut self.kept_up_by[*group];
+            let surroundings = peer_wait.map(|_| Surroundings {
+                common_time: Instant(now.0.wrapping_add(self.common_offset)),
+                others: self.kept_up - *own,
+            });
+            inflight_limit.release(now, surroundings, request.bytes, admitted);
+            if peer_wait.is_some() && inflight_limit.keeps_up() {
+                (self.kept_up, *own) = (self.kept_up + request.bytes, *own + request.bytes);
+            }
             queue_timeout.learn(now, request.since, admitted.at);
         }
         if abandoned {

@@ -58,7 +58,7 @@ impl Admission {
     }
 
     fn finish(&mut self, permit: Permit) {
-        self.release(NOW, permit, Duration::ZERO);
+        self.release(NOW, permit, Some(Duration::ZERO));
     }
 }
 
@@ -151,9 +151,9 @@ fn stall_a_group(large: Kind) {
     let mut admission = Admission::default();
     // The in-flight limit then does not apply.
     let huge = admission.try_now(10, (1 << 40, large.1)).unwrap();
-    let without_flood_limit = &mut admission.flow_of(huge.request).inflight_limit;
-    *without_flood_limit = InflightLimit::new(true);
-    without_flood_limit.take(NOW, huge.bytes());
+    let without_queue_limit = &mut admission.flow_of(huge.request).inflight_limit;
+    *without_queue_limit = InflightLimit::new(true);
+    without_queue_limit.take(NOW, huge.bytes());
     admission.finish(huge);
     let [mut running, _second] = [10, 10].map(|volume| admission.try_now(volume, large).unwrap());
     for (connection, volume) in [(0, 10), (1, 10), (2, 11)] {

@@ -203,7 +203,7 @@ impl Connection {
             Stage::Preparing => return,
             Stage::Queued => shared.admission.leave(self.link.id, self.link.address, demand),
             Stage::Renewing(permit) | Stage::Admitted(permit) => {
-                shared.admission.release(now, permit, Duration::ZERO);
+                shared.admission.release(now, permit, None);
             }
         }
         shared.admission.refund(self.link.address, demand);
@@ -233,7 +233,7 @@ impl Connection {
             return;
         }
         if let Some(failure) = self.barred.or(failure) {
-            shared.admission.release(now, permit, Duration::ZERO);
+            shared.admission.release(now, permit, None);
             self.checks.note_reply(tag);
             let (result, is_unserved) = (Err(failure), failure == Failure::Unavailable);
             let done = HostEffect::Done { tag, result, is_unserved };

@@ -213,6 +213,7 @@ impl Hosts {
             }
             return;
         }
+        let peer_wait = result.is_ok().then_some(peer_wait);
         let finished = self.shared.running.finish(now, &mut self.shared.admission, tag, peer_wait);
         let result = result.map_err(|failure| finished.refusal.unwrap_or(failure));
         let is_unserved = matches!(result, Err(Failure::Unavailable)) && finished.was_awaited;

@@ -67,7 +67,7 @@ impl Running {
         now: Instant,
         admission: &mut Admission,
         tag: Tag,
-        peer_wait: Duration,
+        peer_wait: Option<Duration>,
     ) -> Finished {
         let request = self.requests.remove(&tag).expect("a request is answered once");
         let writes = request.permit.writes();

@@ -238,6 +238,11 @@ impl Router {
         self.was_paused(now) || now < self.resuming_until
     }
 
+    /// The time by the clock of the first node that is connected, which other gateways read too.
+    pub(super) fn common_time(&self, now: Instant) -> Instant {
+        self.context.connections.estimate_first_clock(now).unwrap_or(now)
+    }
+
     fn was_paused(&self, now: Instant) -> bool {
         now.since(self.last_event) > LEASE
     }

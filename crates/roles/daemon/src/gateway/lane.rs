@@ -70,7 +70,6 @@ pub(super) async fn run(
     backend.follow_groups_of(&points);
     spawn_local(backend.clone().follow_directory());
     spawn_local(backend.clone().follow_limits());
-    spawn_local(backend.clone().follow_wall_clock());
     spawn_local(backend.clone().follow_removals(revoked));
     spawn_local(backend.clone().follow_saves(settings.dir));
     spawn_local(backend.clone().follow_orders(orders));

@@ -1,15 +1,11 @@
 //! Tells the state machine what its flow control needs from outside.
 
 use std::rc::Rc;
-use std::time::Duration;
 
 use twinsite_api::sync::Listing;
-use twinsite_net::clock;
 use twinsite_protocol::gateway::GatewayInput;
 
 use super::NbdBackend;
-
-const WALL_CLOCK_INTERVAL: Duration = Duration::from_secs(10);
 
 impl NbdBackend {
     /// Passes on the operator's limits, now and whenever they change.
@@ -26,13 +22,6 @@ impl NbdBackend {
             if !volumes.changed().await {
                 return;
             }
-        }
-    }
-
-    pub(in crate::gateway) async fn follow_wall_clock(self: Rc<NbdBackend>) {
-        loop {
-            self.machine.tell(GatewayInput::WallTime(clock::wall_time()));
-            tokio::time::sleep(WALL_CLOCK_INTERVAL).await;
         }
     }
 }
