@@ -89,9 +89,13 @@ impl Connections {
         Some(clock + now.since(arrived))
     }
 
-    /// The same for the connected peer with the lowest id.
+    /// The same for the connected node with the lowest number.
     pub(crate) fn estimate_first_clock(&self, now: Instant) -> Option<Instant> {
-        self.peers.keys().find_map(|peer| self.estimate_peer_clock(now, *peer))
+        let clocks = self.peers.keys().filter_map(|peer| match peer {
+            Peer::Node(node) => Some((node.number(), self.estimate_peer_clock(now, *peer)?)),
+            _ => None,
+        });
+        clocks.min_by_key(|(number, _)| *number).map(|(_, clock)| clock)
     }
 }
 

@@ -7,10 +7,13 @@
 //! former is its rate times its **base**, which is its shortest recent latency. The rule is the same for
 //! every flow at all times. Those with a backlog all queue their allowance, so they get equal rates.
 //!
-//! - A disk or a disturbed machine has a mean latency far above the base, and that looks like a queue. So
-//!   the allowance is at its least only for a flow that dwarfs the other groups that keep up.
-//! - A flow that stays within its limit earns **credit**, which it spends on exceeding it. So its bursts
-//!   pass, and a flood earns none.
+//! Delay that a flow has not caused must not starve it:
+//!
+//! - A queue of its own changes little from one round trip to the next. The more the latency does change,
+//!   the more of it counts as **noise**, and not as a queue.
+//! - It may always go on at twice its **usual rate**, which is what it carries while it is within its limit.
+//!   So bursts and the backlog of a stall pass, and a flood gains nothing.
+//! - Its allowance is at the least only while it dwarfs the lane's other groups.
 //! - Flows with a backlog **drain** together once a second, so that none takes another's queue for its base.
 
 #[cfg(test)]
@@ -22,7 +25,7 @@ use crate::types::extent::BLOCK;
 use crate::types::time::Instant;
 
 static KNOBS: std::sync::LazyLock<Vec<f64>> = std::sync::LazyLock::new(|| { // KNOB
-    let text = std::fs::read_to_string("/tmp/flow-knobs").unwrap_or("96 512 1.1 1.5".into()); // KNOB
+    let text = std::fs::read_to_string("/tmp/flow-knobs").unwrap_or("96 512 1.1 1.5 0.12".into()); // KNOB
     text.split_whitespace().map(|it| it.parse().unwrap()).collect() // KNOB
 }); // KNOB
 
@@ -34,12 +37,19 @@ const LIMIT_MIN: u64 = 32 << 10;
 /// many flows on a slow path.
 const QUEUE_MAX: Duration = Duration::from_millis(50);
 
-/// A flow earns one byte of credit for so many that it carries within its limit.
-const BYTES_PER_CREDIT: u64 = 2;
-const CREDIT_MAX: u64 = 4 << 20;
+/// The time over which rates are averaged.
+const RATE_MEMORY: Duration = Duration::from_millis(200);
 
-/// The time over which the other groups' rate is averaged.
-const OTHERS_MEMORY: Duration = Duration::from_millis(200);
+/// The time in which a flow that is at its limit forgets its usual rate.
+const USUAL_MEMORY: Duration = Duration::from_secs(10);
+
+/// Credit is for admissions beyond the limit. It comes at so many times the usual rate, and keeps for so
+/// long or for a round.
+const CREDIT_IN_USUALS: f64 = 2.0;
+const CREDIT_KEEPS: Duration = Duration::from_millis(100);
+
+/// Unsteadiness is the difference of two rounds' latencies over their sum, averaged over so many rounds.
+const UNSTEADY_ROUNDS: u8 = 32;
 
 /// A drain divides the limit by this. It lasts for two latencies, and for as long as two gateways' readings
 /// of a node's clock may differ.
@@ -72,7 +82,13 @@ pub(super) struct Sample {
 /// A limit on a flow's bytes in flight. Its times are in microseconds.
 pub(super) struct QueueLimit {
     limit: u64,
+    usual_rate: f64,
     credit: u64,
+    unsteadiness: f64,
+    /// How many rounds that is an average of.
+    rounds: u8,
+    /// The last round's mean.
+    latency: f64,
     /// Whether the flow reached its limit in the last round.
     was_full: bool,
     drains_until: Instant,
@@ -98,11 +114,19 @@ struct Round {
     peer_wait: u64,
 }
 
+fn micros(time: Duration) -> f64 {
+    time.as_micros() as f64
+}
+
 impl QueueLimit {
     pub(super) fn new() -> QueueLimit {
         QueueLimit {
             limit: LIMIT_AT_REST,
+            usual_rate: 0.0,
             credit: 0,
+            unsteadiness: 0.0,
+            rounds: UNSTEADY_ROUNDS / 8,
+            latency: 0.0,
             was_full: false,
             drains_until: Instant(0),
             is_draining: false,
@@ -119,7 +143,7 @@ impl QueueLimit {
     }
 
     pub(super) fn keeps_up(&self) -> bool {
-        !self.was_full || self.credit > 0
+        !self.was_full
     }
 
     fn limit_now(&self) -> u64 {
@@ -149,8 +173,9 @@ impl QueueLimit {
         (round.count, round.bytes) = (round.count + 1, round.bytes + sample.bytes);
         (round.latency, round.peer_wait) = (round.latency + latency, round.peer_wait + peer_wait);
         if sample.admitted >= round.began {
-            self.note_others(now, surroundings.others);
+            self.note_rates(now, surroundings.others);
             if !self.is_draining {
+                self.note_latency();
                 self.adjust();
             }
             self.follow_period(now, surroundings.common_time);
@@ -158,24 +183,39 @@ impl QueueLimit {
         }
     }
 
-    fn note_others(&mut self, now: Instant, others: u64) {
+    fn note_rates(&mut self, now: Instant, others: u64) {
         let span = now.0.saturating_sub(self.round.began.0).max(1) as f64;
-        let rate = (others - std::mem::replace(&mut self.others, others)) as f64 / span;
-        let weight = (span / OTHERS_MEMORY.as_micros() as f64).min(1.0);
-        self.others_rate += weight * (rate - self.others_rate);
+        let follow = |average: &mut f64, bytes: u64, memory: Duration| {
+            *average += (span / micros(memory)).min(1.0) * (bytes as f64 / span - *average);
+        };
+        follow(&mut self.others_rate, others - self.others, RATE_MEMORY);
+        (self.others, self.was_full) = (others, self.round.most_in_flight >= self.limit_now());
+        match self.was_full {
+            true => follow(&mut self.usual_rate, 0, USUAL_MEMORY),
+            false => follow(&mut self.usual_rate, self.round.bytes, RATE_MEMORY),
+        }
+        let credit_for = |time: f64| (CREDIT_IN_USUALS * self.usual_rate * time).ceil() as u64;
+        self.credit = credit_for(span.max(micros(CREDIT_KEEPS))).min(self.credit + credit_for(span));
+    }
+
+    fn note_latency(&mut self) {
+        let latency = self.round.latency as f64 / self.round.count as f64;
+        let before = std::mem::replace(&mut self.latency, latency);
+        if before > 0.0 {
+            self.rounds = UNSTEADY_ROUNDS.min(self.rounds + 1);
+            let change = (latency - before).abs() / (latency + before);
+            self.unsteadiness += (change - self.unsteadiness) / f64::from(self.rounds);
+        }
     }
 
     /// Moves the limit half of the way to where it would leave just the allowance queued.
     fn adjust(&mut self) {
-        let Round { most_in_flight, count, bytes, latency, peer_wait, .. } = self.round;
-        self.was_full = most_in_flight >= self.limit;
-        if !self.was_full {
-            self.credit = CREDIT_MAX.min(self.credit + bytes / BYTES_PER_CREDIT);
-        }
-        let latency = (latency / count) as f64;
+        let (Round { most_in_flight, count, peer_wait, .. }, latency) = (&self.round, self.latency);
+        let most_in_flight = *most_in_flight;
         let base = (self.shortest[0].min(self.shortest[1]) + peer_wait / count) as f64;
+        let noise = (latency - base) * (self.unsteadiness / KNOBS[4] - 1.0).clamp(0.0, 1.5);
         let rate = self.limit as f64 / latency;
-        let unqueued = rate * base * KNOBS[2];
+        let unqueued = rate * (base * KNOBS[2] + noise);
         let is_alone = self.others_rate < BLOCK as f64 / SECOND as f64;
         let allowance = match is_alone {
             true => KNOBS[1] * 1024.0,
@@ -183,11 +223,11 @@ impl QueueLimit {
         };
         let allowance = allowance
             .clamp(KNOBS[0] * 1024.0, KNOBS[1] * 1024.0)
-            .min(rate * (QUEUE_MAX.as_micros() as f64 + 2.0 * base));
+            .min(rate * (micros(QUEUE_MAX) + 2.0 * base));
         let limit = self.limit.midpoint((unqueued + allowance) as u64);
         self.limit = limit.clamp(LIMIT_MIN, LIMIT_AT_REST.max(2 * most_in_flight).max(self.limit - self.limit / 16));
-        if KNOBS.len() > 4 && most_in_flight > 128 << 10 { use std::io::Write; // KNOB
-        let l = format!("{} {:p} t={} limit={} most={} base={base} mean={latency} credit={} others={:.0}\n", std::process::id(), self, self.round.began.0/1000, self.limit>>12, most_in_flight>>12, self.credit>>12, self.others_rate*1e6/4096.0); // KNOB
+        if KNOBS.len() > 5 && most_in_flight > 128 << 10 { use std::io::Write; // KNOB
+        let l = format!("{} {:p} t={} limit={} most={} base={base} mean={latency} r={:.2} credit={} others={:.0}\n", std::process::id(), self, self.round.began.0/1000, self.limit>>12, most_in_flight>>12, self.unsteadiness, self.credit>>12, self.others_rate*1e6/4096.0); // KNOB
         std::fs::OpenOptions::new().append(true).create(true).open("/mnt/labs/flow/trace").unwrap().write_all(l.as_bytes()).unwrap(); } // KNOB
     }
 
