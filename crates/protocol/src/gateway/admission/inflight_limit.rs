@@ -54,13 +54,8 @@ impl InflightLimit {
         }
     }
 
-    pub(super) fn has_room(&self) -> bool {
-        self.held < self.limit && self.queue_limit.as_ref().is_none_or(|it| it.has_room(self.held))
-    }
-
-    /// Whether the flow has no backlog, and would wait behind another's queue.
-    pub(super) fn keeps_up(&self) -> bool {
-        self.queue_limit.as_ref().is_some_and(QueueLimit::keeps_up)
+    pub(super) fn has_room(&self, now: Instant) -> bool {
+        self.held < self.limit && self.queue_limit.as_ref().is_none_or(|it| it.has_room(now, self.held))
     }
 
     pub(super) fn is_filled_by(&self, bytes: u64) -> bool {
@@ -68,7 +63,7 @@ impl InflightLimit {
     }
 
     pub(super) fn take(&mut self, now: Instant, bytes: u64) -> AdmissionStamp {
-        self.queue_limit.iter_mut().for_each(|it| it.take(self.held, bytes));
+        self.queue_limit.iter_mut().for_each(|it| it.take(now, self.held, bytes));
         self.held += bytes;
         AdmissionStamp {
             at: now,
@@ -134,13 +129,13 @@ mod tests {
         while now.since(start) < Duration::from_secs(30) {
             // A socket gives up a few at a time.
             for (flow, inflight_limit) in limits.iter_mut().enumerate() {
-                if inflight_limit.has_room() {
+                if inflight_limit.has_room(now) {
                     queue.push_back((flow, inflight_limit.take(now, REQUEST)));
                 }
             }
             now = now + gap(now.since(start));
             if let Some((flow, stamp)) = queue.pop_front_if(|(_, stamp)| stamp.at + trip <= now) {
-                limits[flow].release(now, Some(Surroundings { common_time: now, others: 0 }), REQUEST, stamp);
+                limits[flow].release(now, Some(Surroundings { common_time: now, is_alone: false }), REQUEST, stamp);
                 answered += u64::from(now.since(start).as_secs() >= 15);
                 longest = longest.max(now.since(stamp.at));
             }
@@ -167,14 +162,14 @@ mod tests {
         let (mut inflight_limit, mut now) = (InflightLimit::new(true), Instant(0));
         for _ in 0..8 {
             let mut stamps = Vec::new();
-            while inflight_limit.has_room() {
+            while inflight_limit.has_room(now) {
                 stamps.push(inflight_limit.take(now, MIB));
             }
             now = now + peer_wait + Duration::from_millis(5);
             for stamp in stamps {
                 inflight_limit.release(
                     now,
-                    Some(Surroundings { common_time: now, others: 0 }),
+                    Some(Surroundings { common_time: now, is_alone: false }),
                     MIB,
                     AdmissionStamp { peer_wait, ..stamp },
                 );

@@ -58,9 +58,7 @@ pub(super) struct Admission {
     resuming: bool,
     /// How far the clock that all gateways can read is ahead of this one's, in microseconds. It wraps.
     common_offset: u64,
-    /// The bytes that have been served in flows that kept up, in all and for each group.
-    kept_up: u64,
-    kept_up_by: Map<GroupId, u64>,
+    recent_groups: RecentGroups,
     /// Those of the volumes that have any.
     abandoned_writes: Map<VolumeId, AbandonedWrites>,
     /// Each is ordered by when its requests reached the heads of their connections. A connection has at
@@ -68,6 +66,25 @@ pub(super) struct Admission {
     queues: Map<usize, VecDeque<Waiter>>,
     /// It is empty between turns, and is kept for its capacity.
     due: BinaryHeap<Reverse<(Instant, usize)>>,
+}
+
+/// The group that was last served, and until when the one before it counts as active.
+#[derive(Default)]
+struct RecentGroups {
+    last: Option<(GroupId, Instant)>,
+    shared_until: Instant,
+}
+
+impl RecentGroups {
+    const ACTIVE_FOR: Duration = Duration::from_secs(2);
+
+    /// Notes that the group has been served, and returns whether no other is active.
+    fn is_alone(&mut self, now: Instant, group: GroupId) -> bool {
+        if let Some((_, at)) = self.last.replace((group, now)).filter(|it| it.0 != group) {
+            self.shared_until = at + Self::ACTIVE_FOR;
+        }
+        now >= self.shared_until
+    }
 }
 
 #[derive(Default)]
@@ -86,18 +103,15 @@ struct Waiter {
 
 /// The admission state of one flow.
 struct FlowState {
-    /// Its group's place in [`Admission::kept_up_by`].
-    group: usize,
     inflight_limit: InflightLimit,
     queue_timeout: QueueTimeout,
     aging: Aging,
 }
 
 impl FlowState {
-    fn new(key: &FlowKey, group: usize) -> FlowState {
+    fn new(key: &FlowKey) -> FlowState {
         let (queue_timeout, aging) = Default::default();
         FlowState {
-            group,
             inflight_limit: InflightLimit::new(key.writes && key.class == Class::Bulk),
             queue_timeout,
             aging,
@@ -106,7 +120,7 @@ impl FlowState {
 
     fn has_room(&self, now: Instant, request: Request) -> bool {
         let overtakes = || self.aging.has_much_older(now, request.since);
-        self.inflight_limit.has_room()
+        self.inflight_limit.has_room(now)
             && !(self.inflight_limit.is_filled_by(request.bytes) && overtakes())
     }
 }
@@ -198,12 +212,7 @@ impl Admission {
     ) -> Option<Permit> {
         let entry = self.flows.entry(FlowKey::of(address, demand));
         let (flow, Demand { writes, since, .. }) = (entry.index(), demand);
-        entry.or_insert_with_key(|key| {
-            let group = self.kept_up_by.entry(key.group);
-            let flow = FlowState::new(key, group.index());
-            group.or_default();
-            flow
-        });
+        entry.or_insert_with_key(FlowState::new);
         let since = self.rate_limits.excuse(now, address.volume, since);
         let request = Request { address, bytes: charge(demand), writes, since, flow };
         let at_head = last_admitted.max(request.since);
@@ -311,7 +320,7 @@ impl Admission {
     fn next_in(&self, now: Instant, queue: usize) -> Option<usize> {
         let (flow, queue) = self.queues.get_index(queue)?;
         let flow =
-            Some(&self.flows[*flow]).filter(|it| self.resuming || it.inflight_limit.has_room())?;
+            Some(&self.flows[*flow]).filter(|it| self.resuming || it.inflight_limit.has_room(now))?;
         queue.iter().position(|it| self.resuming || flow.has_room(now, it.request))
     }
 
@@ -375,16 +384,12 @@ impl Admission {
             self.memory_budget.drop_set_aside(request.bytes);
         } else {
             self.memory_budget.release(request.address.group, request.bytes);
-            let FlowState { group, inflight_limit, queue_timeout, .. } = &mut self.flows[request.flow];
-            let own = &mut self.kept_up_by[*group];
+            let FlowState { inflight_limit, queue_timeout, .. } = &mut self.flows[request.flow];
             let surroundings = peer_wait.map(|_| Surroundings {
                 common_time: Instant(now.0.wrapping_add(self.common_offset)),
-                others: self.kept_up - *own,
+                is_alone: self.recent_groups.is_alone(now, request.address.group),
             });
             inflight_limit.release(now, surroundings, request.bytes, admitted);
-            if peer_wait.is_some() && inflight_limit.keeps_up() {
-                (self.kept_up, *own) = (self.kept_up + request.bytes, *own + request.bytes);
-            }
             queue_timeout.learn(now, request.since, admitted.at);
         }
         if abandoned {

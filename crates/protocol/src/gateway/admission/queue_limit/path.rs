@@ -1,0 +1,133 @@
+//! Measures what a flow's path takes when the flow itself queues nothing there.
+//!
+//! The **base** is the shortest latency. A disk or a disturbed machine usually takes far longer, and to send
+//! less would not help. So the **usual** latency counts too: the mean of the requests that met no queue of
+//! the flow's own.
+//!
+//! A flow with a standing queue has no such requests, so it **drains** once in each period: it lets nearly
+//! all that it has in flight be answered. Periods begin at the whole seconds of a clock that all gateways
+//! read. So flows drain together, and none takes another's queue for the path.
+
+use std::time::Duration;
+
+use super::micros;
+use super::KNOBS; // KNOB
+use crate::types::time::Instant;
+
+/// A drain goes on for this long after its first admission. Two readings of the common clock differ by less.
+const DRAIN_MARGIN: Duration = Duration::from_millis(4);
+
+/// A slow flow leaves out some seconds, so that its period is at least so many bases.
+const PERIOD_IN_BASES: u64 = 32;
+
+/// A flow with a longer base never drains. Its deadlines already keep its queue to a few bases.
+const DRAINED_BASE_MAX: Duration = Duration::from_millis(500);
+
+const SECOND: u64 = 1_000_000;
+const NEVER: Instant = Instant(u64::MAX);
+
+/// Its latencies are in microseconds, and leave out the peer wait.
+#[derive(Default)]
+pub(super) struct Path {
+    /// The present one comes first.
+    periods: [Period; 3],
+    period_began: Instant,
+    /// When the last drain had emptied the queue.
+    drained_at: Instant,
+    drain_ends: Instant,
+    /// Whether the flow reached its limit in the last round.
+    is_full: bool,
+    /// The means of the last two rounds, with the peer wait.
+    latencies: [u64; 2],
+    /// The average of the rounds' sudden falls, and how many rounds it is of.
+    fall: f64,
+    rounds: u8,
+}
+
+#[derive(Clone, Copy)]
+struct Period {
+    shortest: u64,
+    /// The sum and the number of the usual latencies.
+    total: u64,
+    count: u64,
+    has_standing_queue: bool,
+}
+
+impl Default for Period {
+    fn default() -> Period {
+        Period { shortest: u64::MAX, total: 0, count: 0, has_standing_queue: true }
+    }
+}
+
+impl Path {
+    pub(super) fn is_draining(&self, now: Instant) -> bool {
+        now < self.drain_ends
+    }
+
+    pub(super) fn note_admitted(&mut self, now: Instant, is_full: bool) {
+        self.is_full |= is_full;
+        if now >= self.drained_at {
+            self.drain_ends = self.drain_ends.min(now + DRAIN_MARGIN);
+        }
+    }
+
+    pub(super) fn note_served(&mut self, admitted: Instant, latency: u64) {
+        let is_usual = !self.has_queue() || (self.drained_at..self.drain_ends).contains(&admitted);
+        let period = &mut self.periods[0];
+        period.shortest = period.shortest.min(latency);
+        if is_usual {
+            (period.total, period.count) = (period.total + latency, period.count + 1);
+        }
+    }
+
+    pub(super) fn note_round(&mut self, latency: u64, is_full: bool, has_queue: bool) {
+        let fall = self.latencies[0].saturating_sub(latency * 3 / 2) as f64;
+        self.rounds = 128.min(self.rounds + 1).max(16);
+        self.fall += (fall - self.fall) / f64::from(self.rounds);
+        (self.is_full, self.latencies) = (is_full, [latency, self.latencies[0]]);
+        self.periods[0].has_standing_queue &= is_full || has_queue;
+    }
+
+    fn has_queue(&self) -> bool {
+        self.is_full || self.periods[..2].iter().all(|it| it.has_standing_queue)
+    }
+
+    pub(super) fn follow_periods(&mut self, now: Instant, common_time: Instant) {
+        // The readings of the common clock jitter.
+        if now.0.saturating_sub(common_time.0 % SECOND) < self.period_began.0 + SECOND / 2 {
+            return;
+        }
+        let seconds = (self.shortest() * PERIOD_IN_BASES / SECOND + 1).next_power_of_two();
+        let began = Instant(now.0.saturating_sub(common_time.0 % (seconds * SECOND)));
+        if began.0 >= self.period_began.0 + SECOND / 2 {
+            self.periods.rotate_right(1);
+            self.periods[0] = Period::default();
+            self.period_began = began;
+            if self.has_queue() && self.shortest() < micros(DRAINED_BASE_MAX) {
+                let latency = Duration::from_micros(self.latencies[0].min(self.latencies[1]));
+                self.drained_at = began + latency * 5 / 4;
+                self.drain_ends = self.drained_at + latency + DRAIN_MARGIN;
+            }
+        }
+    }
+
+    fn shortest(&self) -> u64 {
+        self.periods[0].shortest.min(self.periods[1].shortest)
+    }
+
+    /// The base with a margin, for a request with this peer wait. A request must have been served.
+    pub(super) fn base(&self, peer_wait: u64) -> f64 {
+        (self.shortest() + peer_wait) as f64 * KNOBS[2]
+    }
+
+    /// The longest latency of such a request that is no sign of a queue. It is the periods' median, so that
+    /// a stall in one drain lets no flood loose.
+    pub(super) fn unqueued_latency(&self, peer_wait: u64) -> f64 {
+        let mut means = self.periods.map(|it| it.total.checked_div(it.count));
+        means.sort_unstable();
+        let usual = means[1].or(means[2]).unwrap_or(0);
+        let noise = (usual.saturating_sub(self.shortest()) as f64).max(KNOBS[5] * self.fall);
+        let base = self.base(peer_wait);
+        base + KNOBS[3] * (noise - KNOBS[4] * base).max(0.0)
+    }
+}
