@@ -24,7 +24,6 @@ use crate::topology::Topology;
 use crate::trace::Trace;
 use crate::world::{Input, Medium, Notice, World};
 
-const TOPOLOGY: Topology = Topology { nodes: 2, lanes: 1, gateways: 1, witnesses: 1 };
 const GATEWAY: Peer = Peer::Gateway(GatewayId(0));
 const GROUPS: u64 = 48;
 const VOLUME_SIZE: u64 = 8 << 20;
@@ -45,6 +44,7 @@ enum Pace {
 
 /// It writes one volume from end to end, over and over. Its index is its connection's id.
 struct Host {
+    gateway: Peer,
     next: Piece,
     pace: Pace,
     next_at: Time,
@@ -69,10 +69,21 @@ struct Overload {
 impl Overload {
     /// Returns once the groups serve. The link carries `link` bytes a second.
     fn new(seed: u64, link: u64) -> Overload {
-        let world =
-            World::new(TOPOLOGY, Medium::Narrow(link), true, Rng::new(seed), Trace::new(false));
+        Overload::with(seed, Medium::Narrow(link), 1)
+    }
+
+    /// The same with a gateway at each site, and with the nodes' threads as the only limit.
+    fn calm(seed: u64) -> Overload {
+        let mut run = Overload::with(seed, Medium::Values, 2);
+        run.world.turns = Some(Default::default());
+        run
+    }
+
+    fn with(seed: u64, medium: Medium, gateways: u32) -> Overload {
+        let topology = Topology { nodes: 2, lanes: 1, gateways, witnesses: 1 };
+        let world = World::new(topology, medium, true, Rng::new(seed), Trace::new(false));
         let mut run = Overload { world, hosts: Vec::new(), writes: Vec::new() };
-        TOPOLOGY.peers().for_each(|peer| run.world.start(peer));
+        topology.peers().for_each(|peer| run.world.start(peer));
         for founded in [false, true] {
             (0..GROUPS).for_each(|group| run.publish(group, founded));
             run.run_for(ms(1500));
@@ -94,7 +105,10 @@ impl Overload {
             let input = Input::Node(NodeInput::Layout(layout.clone()));
             self.world.tell(Peer::Node(placement.node), input);
         }
-        self.tell(GatewayInput::Placements(layout.group, layout.placements));
+        for gateway in self.world.topology.peers().filter(|it| matches!(it, Peer::Gateway(_))) {
+            let placements = GatewayInput::Placements(layout.group, layout.placements.clone());
+            self.world.tell(gateway, Input::Gateway(placements));
+        }
     }
 
     fn tell(&mut self, input: GatewayInput) {
@@ -103,13 +117,22 @@ impl Overload {
 
     /// Starts a host, and returns its index.
     fn start(&mut self, volume: u64, size: u64, pace: Pace) -> usize {
+        self.start_at(GATEWAY, volume, size, pace)
+    }
+
+    fn start_at(&mut self, gateway: Peer, volume: u64, size: u64, pace: Pace) -> usize {
         let (address, identity, index) = (address(volume), Identity::Anonymous, self.hosts.len());
         let (host, is_certified, attachment) = Default::default();
         let handshake = Box::new(Handshake { address, host, is_certified, attachment, identity });
-        self.tell(GatewayInput::Host(ConnectionId(index as u64), HostEvent::Connected(handshake)));
         let next = Piece { offset: 0, content: Content::Data(vec![7; size as usize].into()) };
-        self.hosts.push(Host { next, pace, next_at: self.world.now, open: 0, checks: 0 });
+        self.hosts.push(Host { gateway, next, pace, next_at: self.world.now, open: 0, checks: 0 });
+        self.tell_of(ConnectionId(index as u64), HostEvent::Connected(handshake));
         index
+    }
+
+    fn tell_of(&mut self, id: ConnectionId, event: HostEvent) {
+        let gateway = self.hosts[id.0 as usize].gateway;
+        self.world.tell(gateway, Input::Gateway(GatewayInput::Host(id, event)));
     }
 
     /// Stops these hosts, and runs until they have all their answers.
@@ -156,7 +179,7 @@ impl Overload {
             let (id, tag) = (ConnectionId(index as u64), Tag(self.writes.len() as u64));
             self.writes.push(Write { host: index, issued: now, answer: None });
             self.world
-                .tell(GATEWAY, Input::Request(id, tag, HostRequest::Write(host.next.clone())));
+                .tell(host.gateway, Input::Request(id, tag, HostRequest::Write(host.next.clone())));
         }
     }
 
@@ -165,7 +188,7 @@ impl Overload {
             Notice::Host { connection, effect: HostEffect::Check(check, _), .. } => {
                 self.hosts[connection.0 as usize].checks += 1;
                 let seen = HostEvent::Seen { check, is_there: true, checks: 0 };
-                self.tell(GatewayInput::Host(connection, seen));
+                self.tell_of(connection, seen);
             }
             Notice::Host { effect: HostEffect::Done { tag, result, .. }, .. } => {
                 let write = &mut self.writes[tag.0 as usize];

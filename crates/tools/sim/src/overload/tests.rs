@@ -1,6 +1,7 @@
 use twinsite_protocol::types::limit::{IoLimit, VolumeLimits};
 
 use super::*;
+use crate::world::{Obstacle, Route};
 
 const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
@@ -28,6 +29,42 @@ fn a_flood_leaves_other_groups_their_latency_and_gets_most_of_the_link() {
         let (used, p99) = (carried / LINK as f64, run.p99(&journals, &during));
         println!("seed {seed}: {used:.2} of the link, and a p99 of {p99:.0?} for {usual:.0?}");
         assert!(used > 0.7 && p99 < 2 * usual && run.errors(&flood) == 0);
+    }
+}
+
+#[test]
+fn a_flood_that_fills_the_nodes_threads_from_both_sites_at_most_doubles_the_others_p99() {
+    let mut run = Overload::calm(0);
+    let at = |n: u64| Peer::Gateway(GatewayId(n % 2));
+    let others = [4, 5, 6, 7].map(|n| run.start_at(at(n / 2), 10 * n, 4 * KIB, Pace::Rate(4 * MIB)));
+    run.run_for(ms(200));
+    let quiet = run.run_for(ms(500));
+    let flood = [0, 1].map(|n| run.start_at(at(n), n, 4 * KIB, Pace::Depth(512)));
+    let during = run.run_for(ms(1500));
+    let [usual, p99] = [&quiet, &during].map(|it| run.p99(&others, it));
+    let carried = run.carried(&flood, &during) / (4 * KIB) as f64;
+    println!("beside {carried:.0} writes a second, a p99 of {p99:.1?} for {usual:.1?}");
+    assert!(p99 < 2 * usual && carried > 50_000.0 && run.errors(&flood) == 0);
+}
+
+/// The machines are idle, but others take their cores. That delays all requests alike.
+#[test]
+fn a_busy_group_on_a_disturbed_path_waits_little_longer_than_a_light_one() {
+    for seed in 0..3 {
+        let (mut run, mut rng) = (Overload::calm(seed), Rng::new(seed));
+        let [busy, light] =
+            [(0, 16 * MIB), (10, MIB)].map(|(it, rate)| [run.start(it, 4 * KIB, Pace::Rate(rate))]);
+        let link = Route { from: Peer::Node(NodeId(0)), to: Peer::Node(NodeId(1)) };
+        let during = run.world.now + ms(1000)..run.world.now + ms(6000);
+        while run.world.now < during.end + ms(500) {
+            let lag = Obstacle::Lag(rng.spread(ms(2)..=ms(100)));
+            run.world.obstruct(link, lag);
+            run.run_for(rng.spread(ms(10)..=ms(300)));
+            run.world.clear(link, lag);
+        }
+        let [busy, light] = [busy, light].map(|it| run.p99(&it, &during));
+        println!("seed {seed}: the busy group's p99 is {busy:.0?}, and the light one's {light:.0?}");
+        assert!(busy < light * 2);
     }
 }
 

@@ -120,6 +120,7 @@ impl World {
     ) {
         self.run_of(lane).saves.entry(lane.lane()).or_default().push_back((changes, cause));
         let (delay, run) = (self.rng.spread(us(50)..=ms(2)), self.process(Peer::Gateway(lane)).run);
+        let delay = if self.turns.is_some() { super::turns::SYNC } else { delay };
         self.after(delay, Happening::SavePoints(lane, run));
     }
 

@@ -13,6 +13,7 @@ mod process;
 mod program;
 mod salvage;
 mod server;
+mod turns;
 mod upgrade;
 mod wire;
 
@@ -56,6 +57,8 @@ pub(crate) struct World {
     pub(crate) records_at_siblings: bool,
     pub(crate) has_local_reads: bool,
     pub(crate) has_limits: bool,
+    /// Only a calm world has them.
+    pub(crate) turns: Option<turns::Turns>,
     /// What the witnesses' wall clocks showed when the run began, had they always been as now.
     pub(crate) wall_origin: WallTime,
     agenda: Agenda<Happening>,
@@ -144,6 +147,7 @@ enum Happening {
     Boot(NodeId, u64),
     Tick(Peer, u32),
     Poll(Peer, u32),
+    TurnEnds(Peer),
     Disk(NodeId, u32, engine::Worker),
     Save(WitnessId, u32),
     SavePoints(GatewayId, u32),
@@ -172,6 +176,7 @@ impl World {
             records_at_siblings: false,
             has_local_reads: false,
             has_limits: false,
+            turns: None,
             wall_origin: WallTime(1 << 40),
             agenda: Agenda::default(),
             network: network::Network::new(topology, medium),
@@ -220,6 +225,7 @@ impl World {
             Some(Happening::SavePoints(id, run)) if self.process(Peer::Gateway(id)).run == run => {
                 self.save_points(id);
             }
+            Some(Happening::TurnEnds(peer)) => self.end_turn(peer),
             Some(Happening::Upgrade(step)) => self.step_upgrade(step),
             Some(Happening::Handshake(route)) => self.handshake(route),
             Some(Happening::Arrival(route, channel)) => self.arrive(route, channel),
@@ -238,6 +244,7 @@ impl World {
     /// How long the next disk operation takes, or how long until a stuck one is looked at again.
     fn disk_latency(&mut self, peer: Peer) -> Duration {
         match self.disk_health(peer) {
+            DiskHealth::Good if self.turns.is_some() => turns::SYNC,
             DiskHealth::Good if self.rng.chance(0.03) => self.rng.spread(ms(1)..=ms(20)),
             DiskHealth::Good => self.rng.spread(us(50)..=ms(2)),
             DiskHealth::Slow(most) => self.rng.within(most / 4..=most),

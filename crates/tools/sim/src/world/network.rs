@@ -324,7 +324,7 @@ impl World {
             (from, to) if from == to => 50,
             _ => 750,
         };
-        let hiccup = if self.rng.chance(0.02) { 15_000 } else { 0 };
+        let hiccup = if self.turns.is_none() && self.rng.chance(0.02) { 15_000 } else { 0 };
         let lag = self.network.path(route).lag().map_or(0, |lag| lag.as_micros() as u64);
         us(self.rng.within(base..=base * 3 / 2 + hiccup + lag))
     }

@@ -269,7 +269,9 @@ impl World {
 
     pub(super) fn deliver(&mut self, peer: Peer, event: Event<Input>) {
         let process = &mut self.processes[self.topology.index(peer)];
-        let Some(program) = &mut process.program else { return };
+        if process.program.is_none() {
+            return;
+        }
         if process.pause == Pause::Yes {
             return process.inbox.push_back(event);
         }
@@ -279,14 +281,25 @@ impl World {
                 process.clock.stop(self.now);
             }
         }
-        process.batch.add(&event);
-        program.handle(process.clock.read(self.now), event);
-        let (run, first) = (process.run, process.batch.events == 1);
-        if self.rng.chance(0.85) {
+        if self.turns.is_some() && matches!(peer, Peer::Node(_)) {
+            return self.deliver_in_turns(peer, event);
+        }
+        let (run, first) = (process.run, process.batch.events == 0);
+        self.handle(peer, event);
+        if self.turns.is_some() || self.rng.chance(0.85) {
             self.poll(peer);
         } else if first {
             let delay = self.rng.spread(us(5)..=ms(1));
             self.after(delay, Happening::Poll(peer, run));
+        }
+    }
+
+    /// Adds the event to the batch that the next poll ends.
+    pub(super) fn handle(&mut self, peer: Peer, event: Event<Input>) {
+        let process = &mut self.processes[self.topology.index(peer)];
+        if let Some(program) = &mut process.program {
+            process.batch.add(&event);
+            program.handle(process.clock.read(self.now), event);
         }
     }
 
