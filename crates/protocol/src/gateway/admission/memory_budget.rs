@@ -1,7 +1,7 @@
 //! Limits the bytes of requests that the gateway holds in memory.
 //!
-//! Each group has a small reserved share, so that its small requests proceed however many other
-//! groups are stalled. Beyond that share, a group borrows from a common pool, but only while it has
+//! Each group has a small share of its lane's reserve, so that its small requests proceed although
+//! thousands of other groups are stalled. Beyond that share, a group borrows from a common pool, but only while it has
 //! borrowed less than remains there (a dynamic threshold, as in a switch's shared buffer). One
 //! stalled group therefore takes about half the pool, a second takes half of the rest, and so on. A
 //! group's large and small requests are counted separately, so the large cannot block the small.
@@ -20,8 +20,12 @@ use crate::util::tables::Map;
 /// link can drain it before any request times out.
 const POOL: u64 = 64 << 20;
 
-/// A group has this on each lane that it uses.
+/// What all groups of a lane may hold without borrowing. Each has [`OWN_SHARE`] of the first [`SHARED_OUT`]. The
+/// rest is for a group's only request, which may take one part in [`RESERVE_PARTS`] of what remains.
+const RESERVE: u64 = 40 << 20;
+const SHARED_OUT: u64 = 100 * OWN_SHARE;
 const OWN_SHARE: u64 = 256 << 10;
+const RESERVE_PARTS: u64 = 512;
 
 /// The most bytes that may be set aside. It is more than the pool lends at one time.
 pub(super) const SET_ASIDE_MAX: u64 = 128 << 20;
@@ -64,10 +68,34 @@ impl Loans {
 pub(super) struct MemoryBudget {
     lane: Lane,
     pool: Pool,
-    held: Map<Borrower, u64>,
+    held: Map<Borrower, Held>,
+    reserved: u64,
     /// Who has been refused since the other lanes were last told, and whether they were told of any.
     refused: Vec<(Borrower, Instant)>,
     is_waiting: bool,
+}
+
+#[derive(Default)]
+struct Held {
+    reserved: u64,
+    borrowed: u64,
+}
+
+impl Held {
+    fn is_empty(&self) -> bool {
+        self.reserved + self.borrowed == 0
+    }
+
+    /// How many of a request's bytes the reserve has room for, if so much of it is `used`.
+    fn room_for(&self, bytes: u64, used: u64) -> u64 {
+        if used < SHARED_OUT {
+            bytes.min(OWN_SHARE - self.reserved)
+        } else if self.is_empty() && bytes * RESERVE_PARTS <= RESERVE - used {
+            bytes
+        } else {
+            0
+        }
+    }
 }
 
 impl MemoryBudget {
@@ -87,7 +115,7 @@ impl MemoryBudget {
 
     fn take_if(&mut self, who: Borrower, bytes: u64, may_borrow: impl Fn(&Loans) -> bool) -> bool {
         let held = self.held.entry(who).or_default();
-        let loan = borrowed(*held + bytes) - borrowed(*held);
+        let loan = bytes - held.room_for(bytes, self.reserved);
         if loan > 0 {
             let mut loans = self.pool.loans();
             if !may_borrow(&loans) {
@@ -96,16 +124,20 @@ impl MemoryBudget {
             loans.lent += loan;
             *loans.borrowed.entry(who).or_default() += loan;
         }
-        *held += bytes;
+        held.borrowed += loan;
+        held.reserved += bytes - loan;
+        self.reserved += bytes - loan;
         true
     }
 
     pub(super) fn release(&mut self, group: GroupId, bytes: u64) {
         let who = (group, Class::of(bytes));
         let held = self.held.get_mut(&who).expect("only what was taken is released");
-        let loan = borrowed(*held) - borrowed(*held - bytes);
-        *held -= bytes;
-        if *held == 0 {
+        let loan = bytes.min(held.borrowed);
+        held.borrowed -= loan;
+        held.reserved -= bytes - loan;
+        self.reserved -= bytes - loan;
+        if held.is_empty() {
             self.held.swap_remove(&who);
         }
         if loan > 0 {
@@ -148,10 +180,6 @@ impl MemoryBudget {
     }
 }
 
-fn borrowed(held: u64) -> u64 {
-    held.saturating_sub(OWN_SHARE)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -180,14 +208,28 @@ mod tests {
             for stalled in (1..100).map(GroupId) {
                 stall(&mut lanes, stalled, 1 << 20);
                 let held = lanes.iter().flat_map(|it| it.held.values());
-                assert!(held.map(|it| borrowed(*it)).sum::<u64>() <= POOL + (1 << 20));
+                assert!(held.map(|it| it.borrowed).sum::<u64>() <= POOL + (1 << 20));
                 assert!(has_room(
                     &mut lanes[0],
                     0,
                     if stalled.0 < 4 { 32 << 20 } else { OWN_SHARE }
                 ));
             }
-            assert_eq!(lanes[0].held[&(GroupId(1), Class::Bulk)], POOL / 2 + (1 << 20));
+            let first = &lanes[0].held[&(GroupId(1), Class::Bulk)];
+            assert_eq!(first.reserved + first.borrowed, POOL / 2 + (1 << 20));
+        }
+    }
+
+    #[test]
+    fn thousands_of_backlogs_have_one_bound_and_leave_room_for_a_small_request() {
+        for sizes in [&[4096][..], &[OWN_SHARE], &[OWN_SHARE, 4096]] {
+            let mut lanes = lanes(1);
+            for stalled in 1..20_000 {
+                sizes.iter().for_each(|bytes| stall(&mut lanes, GroupId(stalled), *bytes));
+                assert!(stalled > 3000 || has_room(&mut lanes[0], 0, 4096));
+            }
+            let held = lanes[0].held.values().map(|it| it.reserved + it.borrowed);
+            assert!(held.sum::<u64>() <= POOL + RESERVE + OWN_SHARE);
         }
     }
 

@@ -20,7 +20,7 @@ use self::path::Path;
 use crate::types::time::Instant;
 
 static KNOBS: std::sync::LazyLock<Vec<f64>> = std::sync::LazyLock::new(|| { // KNOB
-    let text = std::fs::read_to_string("/tmp/flow-knobs").unwrap_or("64 512 1.1 4 0.5 3".into()); // KNOB
+    let text = std::fs::read_to_string("/tmp/flow-knobs").unwrap_or("64 512 1.1 4 0.5 3 1".into()); // KNOB
     text.split_whitespace().map(|it| it.parse().unwrap()).collect() // KNOB
 }); // KNOB
 
@@ -124,7 +124,7 @@ impl QueueLimit {
         if sample.admitted >= round.began {
             if !round.has_drained {
                 self.earn_credit(now);
-                self.adjust(surroundings.is_alone);
+                self.adjust(now, surroundings.is_alone);
             }
             self.path.follow_periods(now, surroundings.common_time);
             self.round = Round { began: now, most_in_flight: in_flight, ..Round::default() };
@@ -145,21 +145,22 @@ impl QueueLimit {
     }
 
     /// Moves the limit half of the way to where it would leave just the allowance queued.
-    fn adjust(&mut self, is_alone: bool) {
+    fn adjust(&mut self, now: Instant, is_alone: bool) {
         let Round { most_in_flight, count, latency, peer_wait, .. } = self.round;
         let (latency, peer_wait) = ((latency / count) as f64, peer_wait / count);
         let allowance = KNOBS[usize::from(is_alone)] as u64 * 1024;
         let queued = most_in_flight as f64 * (1.0 - self.path.base(peer_wait) / latency);
-        self.path.note_round(latency as u64, most_in_flight >= self.limit, queued as u64 > KNOBS[0] as u64 * 1024);
-        let fit = match latency < self.path.base(peer_wait) * 0.95 {
-            true => 2.0,
-            false => self.path.unqueued_latency(peer_wait) / latency,
+        let rate = self.round.bytes as f64 / latency.max(micros(now.since(self.round.began)) as f64);
+        self.path.note_round(latency as u64, rate, most_in_flight >= self.limit, queued as u64 > KNOBS[0] as u64 * 1024);
+        let unqueued = match latency < self.path.base(peer_wait) * 0.95 {
+            true => 2.0 * self.limit as f64,
+            false => (self.limit as f64 * self.path.unqueued_latency(peer_wait) / latency)
+                .min(self.path.capacity(peer_wait)),
         };
-        let unqueued = self.limit as f64 * fit;
         // A limit that is not used says nothing about the path.
         let most = LIMIT_AT_REST.max(2 * most_in_flight).max(self.limit - self.limit / 16);
         self.limit = self.limit.midpoint(unqueued as u64 + allowance).clamp(LIMIT_MIN, most);
-        if KNOBS.len() > 6 && most_in_flight > 128 << 10 { use std::io::Write; // KNOB
+        if KNOBS.len() > 7 && most_in_flight > 128 << 10 { use std::io::Write; // KNOB
         let l = format!("{} {:p} t={} limit={} most={} base={:.0} target={:.0} mean={latency} credit={}\n", std::process::id(), self, self.round.began.0/1000, self.limit>>12, most_in_flight>>12, self.path.base(peer_wait), self.path.unqueued_latency(peer_wait), self.credit>>12); // KNOB
         std::fs::OpenOptions::new().append(true).create(true).open("/mnt/labs/flow/trace").unwrap().write_all(l.as_bytes()).unwrap(); } // KNOB
     }

@@ -24,7 +24,6 @@ const PERIOD_IN_BASES: u64 = 32;
 const DRAINED_BASE_MAX: Duration = Duration::from_millis(500);
 
 const SECOND: u64 = 1_000_000;
-const NEVER: Instant = Instant(u64::MAX);
 
 /// Its latencies are in microseconds, and leave out the peer wait.
 #[derive(Default)]
@@ -47,6 +46,7 @@ pub(super) struct Path {
 #[derive(Clone, Copy)]
 struct Period {
     shortest: u64,
+    best_rate: f64,
     /// The sum and the number of the usual latencies.
     total: u64,
     count: u64,
@@ -55,7 +55,7 @@ struct Period {
 
 impl Default for Period {
     fn default() -> Period {
-        Period { shortest: u64::MAX, total: 0, count: 0, has_standing_queue: true }
+        Period { shortest: u64::MAX, best_rate: 0.0, total: 0, count: 0, has_standing_queue: true }
     }
 }
 
@@ -80,7 +80,8 @@ impl Path {
         }
     }
 
-    pub(super) fn note_round(&mut self, latency: u64, is_full: bool, has_queue: bool) {
+    pub(super) fn note_round(&mut self, latency: u64, rate: f64, is_full: bool, has_queue: bool) {
+        self.periods[0].best_rate = self.periods[0].best_rate.max(rate);
         let fall = self.latencies[0].saturating_sub(latency * 3 / 2) as f64;
         self.rounds = 128.min(self.rounds + 1).max(16);
         self.fall += (fall - self.fall) / f64::from(self.rounds);
@@ -120,14 +121,24 @@ impl Path {
         (self.shortest() + peer_wait) as f64 * KNOBS[2]
     }
 
-    /// The longest latency of such a request that is no sign of a queue. It is the periods' median, so that
-    /// a stall in one drain lets no flood loose.
-    pub(super) fn unqueued_latency(&self, peer_wait: u64) -> f64 {
+    /// The usual latency less the shortest. It takes the periods' median, so that a stall in one drain lets
+    /// no flood loose.
+    fn noise(&self) -> f64 {
         let mut means = self.periods.map(|it| it.total.checked_div(it.count));
         means.sort_unstable();
         let usual = means[1].or(means[2]).unwrap_or(0);
-        let noise = (usual.saturating_sub(self.shortest()) as f64).max(KNOBS[5] * self.fall);
+        (usual.saturating_sub(self.shortest()) as f64).max(KNOBS[5] * self.fall)
+    }
+
+    /// The longest latency of such a request that is no sign of a queue.
+    pub(super) fn unqueued_latency(&self, peer_wait: u64) -> f64 {
         let base = self.base(peer_wait);
-        base + KNOBS[3] * (noise - KNOBS[4] * base).max(0.0)
+        base + KNOBS[3] * (self.noise() - KNOBS[4] * base).max(0.0)
+    }
+
+    /// The bytes that the path holds at the flow's best recent rate.
+    pub(super) fn capacity(&self, peer_wait: u64) -> f64 {
+        let rate = self.periods[0].best_rate.max(self.periods[1].best_rate);
+        rate * (self.base(peer_wait) + KNOBS[6] * self.noise())
     }
 }
