@@ -1,34 +1,35 @@
-//! Limits a flow's bytes in flight to its recent throughput times a target delay.
+//! Limits a flow's bytes in flight to its rate times a delay. Requests beyond the limit stay in their
+//! sockets, which slows their hosts down.
 //!
-//! A request must be answered within ten seconds, so a longer queue inside the gateway would only
-//! produce errors. Requests beyond the limit stay in their sockets, which slows their hosts down.
-//!
-//! A flow must meet a [`QueueLimit`] too, unless it is of bulk writes. Those queue at the leader, where
-//! they are overtaken.
+//! For most flows that delay is the path's own: see [`QueueLimit`]. Bulk writes queue at the leader, where
+//! they are overtaken, so theirs only has to be short enough for an answer within ten seconds.
 
 use std::time::Duration;
 
 use super::queue_limit::{QueueLimit, Sample, Surroundings};
 use crate::types::time::Instant;
 
-/// The queueing delay to aim for. A flow can suddenly become 25 times slower before a request times
-/// out.
-const TARGET_DELAY: Duration = Duration::from_millis(300);
+/// The delay for bulk writes. A flow can suddenly become 25 times slower before a request times out.
+const BULK_DELAY: Duration = Duration::from_millis(300);
 
-/// The target for a flow that misses [`TARGET_DELAY`] even at the minimum limit, as on a slow disk.
-const SLOW_TARGET_DELAY: Duration = Duration::from_secs(2);
+/// The same for a flow that misses that even at the minimum limit, as on a slow disk.
+const SLOW_BULK_DELAY: Duration = Duration::from_secs(2);
 
-/// The limit in bytes before the flow's first answer. It never falls below [`LIMIT_MIN`].
-const INITIAL_LIMIT: u64 = 256 << 10;
-const LIMIT_MIN: u64 = 32 << 10;
+/// Their limit in bytes before the flow's first answer. It never falls below [`BULK_LIMIT_MIN`].
+const BULK_LIMIT_FIRST: u64 = 256 << 10;
+const BULK_LIMIT_MIN: u64 = 32 << 10;
 
-/// One flow's bytes in flight (`held`), its total of `completed` bytes, and its `limit` in bytes.
+/// One flow's bytes in flight (`held`), its total of `completed` bytes, and their limit.
 pub(super) struct InflightLimit {
     held: u64,
     completed: u64,
-    limit: u64,
-    target_delay: Duration,
-    queue_limit: Option<QueueLimit>,
+    rule: Rule,
+}
+
+#[allow(clippy::large_enum_variant, reason = "most flows have the large one")]
+enum Rule {
+    ShortQueue(QueueLimit),
+    BulkWrites { limit: u64, delay: Duration },
 }
 
 /// When a request was admitted, and how many bytes its flow had completed by then.
@@ -43,32 +44,41 @@ pub(super) struct AdmissionStamp {
 }
 
 impl InflightLimit {
-    pub(super) fn new(is_overtaken: bool) -> InflightLimit {
-        let (limit, target_delay) = (INITIAL_LIMIT, TARGET_DELAY);
-        InflightLimit {
-            held: 0,
-            completed: 0,
-            limit,
-            target_delay,
-            queue_limit: (!is_overtaken).then(QueueLimit::new),
+    pub(super) fn new(is_of_bulk_writes: bool) -> InflightLimit {
+        let rule = match is_of_bulk_writes {
+            true => Rule::BulkWrites { limit: BULK_LIMIT_FIRST, delay: BULK_DELAY },
+            false => Rule::ShortQueue(QueueLimit::new()),
+        };
+        InflightLimit { held: 0, completed: 0, rule }
+    }
+
+    fn limit(&self) -> u64 {
+        match &self.rule {
+            Rule::ShortQueue(it) => it.limit(),
+            Rule::BulkWrites { limit, .. } => *limit,
         }
     }
 
     pub(super) fn has_room(&self, now: Instant) -> bool {
-        self.held < self.limit && self.queue_limit.as_ref().is_none_or(|it| it.has_room(now, self.held))
+        match &self.rule {
+            Rule::ShortQueue(it) => it.has_room(now, self.held),
+            Rule::BulkWrites { limit, .. } => self.held < *limit,
+        }
     }
 
     pub(super) fn is_filled_by(&self, bytes: u64) -> bool {
-        bytes >= self.limit
+        bytes >= self.limit()
     }
 
     pub(super) fn take(&mut self, now: Instant, bytes: u64) -> AdmissionStamp {
-        self.queue_limit.iter_mut().for_each(|it| it.take(now, self.held, bytes));
+        if let Rule::ShortQueue(it) = &mut self.rule {
+            it.take(now, self.held, bytes);
+        }
         self.held += bytes;
         AdmissionStamp {
             at: now,
             completed: self.completed,
-            at_min_limit: self.limit == LIMIT_MIN,
+            at_min_limit: self.limit() == BULK_LIMIT_MIN,
             peer_wait: Duration::ZERO,
         }
     }
@@ -82,9 +92,7 @@ impl InflightLimit {
         self.held += bytes;
     }
 
-    /// Completes a request and recomputes the limit. Throughput is measured over all the bytes that
-    /// the flow completed while this request was in flight, so a request that overtook others does
-    /// not inflate it. There are `surroundings` only if the request was served.
+    /// Completes a request and recomputes the limit. There are `surroundings` only if it was served.
     pub(super) fn release(
         &mut self,
         now: Instant,
@@ -92,22 +100,28 @@ impl InflightLimit {
         bytes: u64,
         admitted: AdmissionStamp,
     ) {
-        let took = now.since(admitted.at);
-        if took < TARGET_DELAY + admitted.peer_wait {
-            self.target_delay = TARGET_DELAY;
-        } else if admitted.at_min_limit {
-            self.target_delay = SLOW_TARGET_DELAY;
-        }
-        if let Some((limit, surroundings)) = self.queue_limit.as_mut().zip(surroundings) {
-            let sample = Sample { bytes, admitted: admitted.at, peer_wait: admitted.peer_wait };
-            limit.learn(now, sample, self.held, surroundings);
+        let (took, peer_wait) = (now.since(admitted.at), admitted.peer_wait);
+        self.completed += bytes;
+        match (&mut self.rule, surroundings) {
+            (Rule::ShortQueue(_), None) => {}
+            (Rule::ShortQueue(it), Some(surroundings)) => {
+                let sample = Sample { bytes, admitted: admitted.at, peer_wait };
+                it.learn(now, sample, self.held, surroundings);
+            }
+            (Rule::BulkWrites { limit, delay }, _) => {
+                if took < BULK_DELAY + peer_wait {
+                    *delay = BULK_DELAY;
+                } else if admitted.at_min_limit {
+                    *delay = SLOW_BULK_DELAY;
+                }
+                // All that was completed meanwhile counts, so a request that overtook others does not
+                // inflate the rate.
+                let carried = (self.completed - admitted.completed) as f64;
+                let fitting = carried * (*delay + peer_wait).div_duration_f64(took);
+                *limit = BULK_LIMIT_MIN.max(fitting as u64);
+            }
         }
         self.held -= bytes;
-        self.completed += bytes;
-        let target = self.target_delay + admitted.peer_wait;
-        let within_target =
-            (self.completed - admitted.completed) as f64 * target.div_duration_f64(took);
-        self.limit = (within_target as u64).max(LIMIT_MIN);
     }
 }
 

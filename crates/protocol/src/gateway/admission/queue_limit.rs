@@ -19,14 +19,15 @@ use std::time::Duration;
 use self::path::Path;
 use crate::types::time::Instant;
 
-static KNOBS: std::sync::LazyLock<Vec<f64>> = std::sync::LazyLock::new(|| { // KNOB
-    let text = std::fs::read_to_string("/tmp/flow-knobs").unwrap_or("64 512 1.1 4 0.5 3 1".into()); // KNOB
-    text.split_whitespace().map(|it| it.parse().unwrap()).collect() // KNOB
-}); // KNOB
+/// The allowances. The second buys larger batches, where no other group is known to pay for them.
+const ALLOWANCE: u64 = 32 << 10;
+const ALLOWANCE_ALONE: u64 = 512 << 10;
 
-/// The limit of a flow that has had little in flight.
+/// The least limit of a flow that does not reach it.
 const LIMIT_AT_REST: u64 = 256 << 10;
-const LIMIT_MIN: u64 = 32 << 10;
+
+/// Whatever else holds, a flow queues only what it carries in this time, so that no request runs out of its own.
+const STAY_MAX: Duration = Duration::from_secs(2);
 
 /// A drain divides the limit by this.
 const DRAIN_DIVISOR: u64 = 16;
@@ -97,6 +98,10 @@ impl QueueLimit {
         }
     }
 
+    pub(super) fn limit(&self) -> u64 {
+        self.limit
+    }
+
     /// Notes that `bytes` have been admitted beside those `in_flight`.
     pub(super) fn take(&mut self, now: Instant, in_flight: u64, bytes: u64) {
         if in_flight >= self.limit {
@@ -144,24 +149,22 @@ impl QueueLimit {
             credit_for(span.max(micros(CREDIT_KEEPS))).min(self.credit + credit_for(span));
     }
 
-    /// Moves the limit half of the way to where it would leave just the allowance queued.
+    /// Moves the limit half of the way to what the path holds and the allowance.
     fn adjust(&mut self, now: Instant, is_alone: bool) {
-        let Round { most_in_flight, count, latency, peer_wait, .. } = self.round;
-        let (latency, peer_wait) = ((latency / count) as f64, peer_wait / count);
-        let allowance = KNOBS[usize::from(is_alone)] as u64 * 1024;
-        let queued = most_in_flight as f64 * (1.0 - self.path.base(peer_wait) / latency);
-        let rate = self.round.bytes as f64 / latency.max(micros(now.since(self.round.began)) as f64);
-        self.path.note_round(latency as u64, rate, most_in_flight >= self.limit, queued as u64 > KNOBS[0] as u64 * 1024);
-        let unqueued = match latency < self.path.base(peer_wait) * 0.95 {
-            true => 2.0 * self.limit as f64,
-            false => (self.limit as f64 * self.path.unqueued_latency(peer_wait) / latency)
-                .min(self.path.capacity(peer_wait)),
+        let Round { began, most_in_flight, count, bytes, latency, peer_wait, .. } = self.round;
+        let (latency, peer_wait) = (latency / count, peer_wait / count);
+        let rate = bytes as f64 / latency.max(micros(now.since(began))) as f64;
+        let queued = most_in_flight as f64 * (1.0 - self.path.base(peer_wait) / latency as f64);
+        let is_full = most_in_flight >= self.limit;
+        self.path.note_round(latency, rate, is_full, queued > ALLOWANCE as f64);
+        let allowance = if is_alone { ALLOWANCE_ALONE } else { ALLOWANCE };
+        let wanted = (self.path.capacity(peer_wait) + allowance)
+            .min(self.path.carries_in((micros(STAY_MAX) + peer_wait) as f64) + ALLOWANCE);
+        let least = match is_full {
+            false => LIMIT_AT_REST,
+            true if self.path.is_empty(latency, peer_wait) => 2 * self.limit,
+            true => 0,
         };
-        // A limit that is not used says nothing about the path.
-        let most = LIMIT_AT_REST.max(2 * most_in_flight).max(self.limit - self.limit / 16);
-        self.limit = self.limit.midpoint(unqueued as u64 + allowance).clamp(LIMIT_MIN, most);
-        if KNOBS.len() > 7 && most_in_flight > 128 << 10 { use std::io::Write; // KNOB
-        let l = format!("{} {:p} t={} limit={} most={} base={:.0} target={:.0} mean={latency} credit={}\n", std::process::id(), self, self.round.began.0/1000, self.limit>>12, most_in_flight>>12, self.path.base(peer_wait), self.path.unqueued_latency(peer_wait), self.credit>>12); // KNOB
-        std::fs::OpenOptions::new().append(true).create(true).open("/mnt/labs/flow/trace").unwrap().write_all(l.as_bytes()).unwrap(); } // KNOB
+        self.limit = self.limit.midpoint(wanted.max(least));
     }
 }

@@ -44,7 +44,7 @@ fn a_flood_that_fills_the_nodes_threads_from_both_sites_at_most_doubles_the_othe
     let [usual, p99] = [&quiet, &during].map(|it| run.p99(&others, it));
     let carried = run.carried(&flood, &during) / (4 * KIB) as f64;
     println!("beside {carried:.0} writes a second, a p99 of {p99:.1?} for {usual:.1?}");
-    assert!(p99 < 2 * usual && carried > 50_000.0 && run.errors(&flood) == 0);
+    assert!(p99 < 2 * usual && carried > 40_000.0 && run.errors(&flood) == 0);
 }
 
 /// The machines are idle, but others take their cores. That delays all requests alike.

@@ -1,8 +1,9 @@
-//! Measures what a flow's path takes when the flow itself queues nothing there.
+//! Measures what a flow's path holds when the flow itself queues nothing there.
 //!
-//! The **base** is the shortest latency. A disk or a disturbed machine usually takes far longer, and to send
-//! less would not help. So the **usual** latency counts too: the mean of the requests that met no queue of
-//! the flow's own.
+//! That is its best recent rate times the sum of two delays. The **base** is about the shortest latency. A disk
+//! or a disturbed machine usually takes far longer, and to send less would not help. That **noise** shows in
+//! two ways: in the mean of the requests that met no queue of the flow's own, and in sudden falls of the
+//! latency, which a queue that is kept filled does not have.
 //!
 //! A flow with a standing queue has no such requests, so it **drains** once in each period: it lets nearly
 //! all that it has in flight be answered. Periods begin at the whole seconds of a clock that all gateways
@@ -11,8 +12,15 @@
 use std::time::Duration;
 
 use super::micros;
-use super::KNOBS; // KNOB
 use crate::types::time::Instant;
+
+/// The base is so many times the shortest latency. The margin lets a flow find out that its path can take more.
+const BASE_MARGIN: f64 = 1.1;
+
+/// A round's fall is what the round before it took beyond 1.5 times its own latency. The noise is at least
+/// so many times the average fall of so many rounds.
+const NOISE_IN_FALLS: f64 = 3.0;
+const FALL_ROUNDS: u8 = 128;
 
 /// A drain goes on for this long after its first admission. Two readings of the common clock differ by less.
 const DRAIN_MARGIN: Duration = Duration::from_millis(4);
@@ -38,7 +46,7 @@ pub(super) struct Path {
     is_full: bool,
     /// The means of the last two rounds, with the peer wait.
     latencies: [u64; 2],
-    /// The average of the rounds' sudden falls, and how many rounds it is of.
+    /// The average fall, and how many rounds it is of.
     fall: f64,
     rounds: u8,
 }
@@ -47,7 +55,7 @@ pub(super) struct Path {
 struct Period {
     shortest: u64,
     best_rate: f64,
-    /// The sum and the number of the usual latencies.
+    /// The sum and the number of the latencies that no queue of the flow's own has lengthened.
     total: u64,
     count: u64,
     has_standing_queue: bool,
@@ -83,7 +91,7 @@ impl Path {
     pub(super) fn note_round(&mut self, latency: u64, rate: f64, is_full: bool, has_queue: bool) {
         self.periods[0].best_rate = self.periods[0].best_rate.max(rate);
         let fall = self.latencies[0].saturating_sub(latency * 3 / 2) as f64;
-        self.rounds = 128.min(self.rounds + 1).max(16);
+        self.rounds = (self.rounds + 1).clamp(FALL_ROUNDS / 8, FALL_ROUNDS);
         self.fall += (fall - self.fall) / f64::from(self.rounds);
         (self.is_full, self.latencies) = (is_full, [latency, self.latencies[0]]);
         self.periods[0].has_standing_queue &= is_full || has_queue;
@@ -116,29 +124,31 @@ impl Path {
         self.periods[0].shortest.min(self.periods[1].shortest)
     }
 
-    /// The base with a margin, for a request with this peer wait. A request must have been served.
+    /// The base for a request with this peer wait. A request must have been served.
     pub(super) fn base(&self, peer_wait: u64) -> f64 {
-        (self.shortest() + peer_wait) as f64 * KNOBS[2]
+        (self.shortest() + peer_wait) as f64 * BASE_MARGIN
     }
 
-    /// The usual latency less the shortest. It takes the periods' median, so that a stall in one drain lets
-    /// no flood loose.
+    /// It takes the periods' median, so that a stall in one drain lets no flood loose.
     fn noise(&self) -> f64 {
         let mut means = self.periods.map(|it| it.total.checked_div(it.count));
         means.sort_unstable();
         let usual = means[1].or(means[2]).unwrap_or(0);
-        (usual.saturating_sub(self.shortest()) as f64).max(KNOBS[5] * self.fall)
+        (usual.saturating_sub(self.shortest()) as f64).max(NOISE_IN_FALLS * self.fall)
     }
 
-    /// The longest latency of such a request that is no sign of a queue.
-    pub(super) fn unqueued_latency(&self, peer_wait: u64) -> f64 {
-        let base = self.base(peer_wait);
-        base + KNOBS[3] * (self.noise() - KNOBS[4] * base).max(0.0)
+    /// Whether this latency is so near the shortest that the path can take much more.
+    pub(super) fn is_empty(&self, latency: u64, peer_wait: u64) -> bool {
+        (latency as f64) < (self.shortest() + peer_wait) as f64 * BASE_MARGIN.sqrt()
     }
 
-    /// The bytes that the path holds at the flow's best recent rate.
-    pub(super) fn capacity(&self, peer_wait: u64) -> f64 {
-        let rate = self.periods[0].best_rate.max(self.periods[1].best_rate);
-        rate * (self.base(peer_wait) + KNOBS[6] * self.noise())
+    /// The bytes of so many microseconds, at the flow's best recent rate.
+    pub(super) fn carries_in(&self, time: f64) -> u64 {
+        (self.periods[0].best_rate.max(self.periods[1].best_rate) * time) as u64
+    }
+
+    /// The bytes that the path holds without a queue.
+    pub(super) fn capacity(&self, peer_wait: u64) -> u64 {
+        self.carries_in(self.base(peer_wait) + self.noise())
     }
 }

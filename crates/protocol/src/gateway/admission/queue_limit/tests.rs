@@ -73,7 +73,7 @@ fn floods_keep_the_queue_busy_and_short() {
     for flows in [1, 2, 3, 4, 8, 16] {
         let outcome = share(flows, |_| 1700, floods);
         println!("{flows} floods: {outcome:?}");
-        //assert!(outcome.used > 0.95 && outcome.queue < 1000 + 150 * flows);
+        assert!(outcome.used > 0.95 && outcome.queue < 1000 + 150 * flows);
     }
 }
 
@@ -116,6 +116,8 @@ fn noisy(seed: u64, span: u64, now: u64) -> u64 {
 fn delay_that_a_flow_does_not_cause_hardly_holds_it_back() {
     for span in [10_000, 50_000, 200_000] {
         let backlog = |seed| share(1, |now| noisy(seed, span, now), |_, now| now / 100).backlog;
-        println!("{span}: {:.1?}", Vec::from_iter((0..20).map(backlog)));
+        let backlogs = Vec::from_iter((0..20).map(backlog));
+        println!("{span}: {backlogs:.1?}");
+        assert!(backlogs.iter().all(|it| *it < 1.5) && backlogs.iter().sum::<f64>() < 20.0 * 0.4);
     }
 }
