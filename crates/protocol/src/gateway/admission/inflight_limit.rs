@@ -163,7 +163,7 @@ mod tests {
         for flows in [2, 10, 50] {
             let (answered, longest) = flood(flows, Duration::from_millis(2), gap);
             assert!(
-                answered > 29_900 && longest < 3 * SLOW_TARGET_DELAY,
+                answered > 29_900 && longest < 3 * SLOW_BULK_DELAY,
                 "{flows}: {answered}, {longest:?}"
             );
         }

@@ -47,6 +47,7 @@ use crate::types::extent::BLOCK;
 use crate::types::ids::{GroupId, Lane, ShardIndex, VolumeId};
 use crate::types::limit::VolumeLimits;
 use crate::types::time::Instant;
+use crate::util::ready_queue::ReadyQueue;
 use crate::util::tables::Map;
 
 /// The requests that wait for a permit, and the resources that admitted requests hold.
@@ -64,6 +65,8 @@ pub(super) struct Admission {
     /// Each is ordered by when its requests reached the heads of their connections. A connection has at
     /// most one request here, so connections are served in round robin.
     queues: Map<usize, VecDeque<Waiter>>,
+    /// The flows whose queues may have room that they lacked at the last turn.
+    stirred: ReadyQueue<usize>,
     /// It is empty between turns, and is kept for its capacity.
     due: BinaryHeap<Reverse<(Instant, usize)>>,
 }
@@ -240,6 +243,7 @@ impl Admission {
         self.flow_of(request).aging.see(now, request.since);
         let queue = self.queues.entry(request.flow).or_default();
         queue.insert(queue.partition_point(|other| other.at_head <= waiter.at_head), waiter);
+        self.stirred.push(request.flow);
     }
 
     /// Gives back what a request that will not be sent has used of the operator's limits.
@@ -272,6 +276,7 @@ impl Admission {
             let oldest = queue.iter().map(|waiter| waiter.request.since).min();
             oldest.inspect(|since| self.flows[*flow].aging.see(now, *since)).is_some()
         });
+        self.stirred.extend(self.queues.keys().copied());
     }
 
     pub(super) fn is_overdue(&self, now: Instant, address: VolumeAddress, demand: Demand) -> bool {
@@ -283,25 +288,33 @@ impl Admission {
     /// Suspends all limits but that on memory while the gateway resumes from a pause. It must then read its
     /// sockets to the end, to find out which hosts have hung up.
     pub(super) fn set_resuming(&mut self, resuming: bool) {
-        self.resuming = resuming;
+        if !std::mem::replace(&mut self.resuming, resuming) && resuming {
+            self.stirred.extend(self.queues.keys().copied());
+        }
     }
 
-    /// Appends permits for the waiting requests that can now be admitted. A full flow costs one look,
-    /// however many wait in it.
+    /// Appends permits for the waiting requests that can now be admitted. A flow that is still
+    /// full costs nothing.
     pub(super) fn advance(&mut self, now: Instant, permits: &mut Vec<(ConnectionId, Permit)>) {
         let by = if self.resuming { Instant(u64::MAX) } else { now };
         while let Some(Waiter { connection, mut request, .. }) = self.rate_limits.pop_due(by) {
             request.since = self.rate_limits.excuse(now, request.address.volume, request.since);
             self.enqueue(now, Waiter { connection, request, at_head: now });
         }
-        (0..self.queues.len()).for_each(|queue| self.offer_next(now, queue));
+        while let Some(flow) = self.stirred.pop() {
+            self.queues.get_index_of(&flow).into_iter().for_each(|it| self.offer_next(now, it));
+        }
         while let Some(Reverse((_, queue))) = self.due.pop() {
             let Some(place) = self.next_in(now, queue) else { continue };
             let waiter @ Waiter { connection, request, at_head } = self.queues[queue][place];
             if self.is_blocked(request) {
                 self.enqueue(now, waiter);
             } else {
-                let Some(permit) = self.issue(now, request, at_head) else { continue };
+                let Some(permit) = self.issue(now, request, at_head) else {
+                    // Another lane may free memory at any time.
+                    self.stirred.push(request.flow);
+                    continue;
+                };
                 permits.push((connection, permit));
             }
             self.queues[queue].remove(place);
@@ -322,6 +335,12 @@ impl Admission {
         let flow =
             Some(&self.flows[*flow]).filter(|it| self.resuming || it.inflight_limit.has_room(now))?;
         queue.iter().position(|it| self.resuming || flow.has_room(now, it.request))
+    }
+
+    fn stir(&mut self, request: Request) {
+        if self.queues.contains_key(&request.flow) {
+            self.stirred.push(request.flow);
+        }
     }
 
     fn flow_of(&mut self, request: Request) -> &mut FlowState {
@@ -356,6 +375,7 @@ impl Admission {
         {
             permit.is_set_aside = true;
             self.flow_of(request).inflight_limit.set_aside(request.bytes);
+            self.stir(request);
         }
     }
 
@@ -391,6 +411,7 @@ impl Admission {
             });
             inflight_limit.release(now, surroundings, request.bytes, admitted);
             queue_timeout.learn(now, request.since, admitted.at);
+            self.stir(request);
         }
         if abandoned {
             let volume = request.address.volume;

@@ -132,7 +132,8 @@ impl QueueLimit {
                 self.adjust(now, surroundings.is_alone);
             }
             self.path.follow_periods(now, surroundings.common_time);
-            self.round = Round { began: now, most_in_flight: in_flight, ..Round::default() };
+            let has_drained = self.path.is_draining(sample.admitted);
+self.round = Round { began: now, most_in_flight: in_flight, has_drained, ..Round::default() };
         }
     }
 

@@ -22,8 +22,9 @@ const BASE_MARGIN: f64 = 1.1;
 const NOISE_IN_FALLS: f64 = 3.0;
 const FALL_ROUNDS: u8 = 128;
 
-/// A drain goes on for this long after its first admission. Two readings of the common clock differ by less.
-const DRAIN_MARGIN: Duration = Duration::from_millis(4);
+/// Two readings of the common clock differ by less. A drain waits for this long and one latency, and goes
+/// on for this long after its next admission.
+const DRAIN_MARGIN: Duration = Duration::from_millis(3);
 
 /// A slow flow leaves out some seconds, so that its period is at least so many bases.
 const PERIOD_IN_BASES: u64 = 32;
@@ -41,6 +42,8 @@ pub(super) struct Path {
     period_began: Instant,
     /// When the last drain had emptied the queue.
     drained_at: Instant,
+    /// The first admission after that.
+    probed_at: Instant,
     drain_ends: Instant,
     /// Whether the flow reached its limit in the last round.
     is_full: bool,
@@ -74,13 +77,14 @@ impl Path {
 
     pub(super) fn note_admitted(&mut self, now: Instant, is_full: bool) {
         self.is_full |= is_full;
-        if now >= self.drained_at {
+        if self.probed_at < self.drained_at && self.drained_at <= now {
+            self.probed_at = now;
             self.drain_ends = self.drain_ends.min(now + DRAIN_MARGIN);
         }
     }
 
     pub(super) fn note_served(&mut self, admitted: Instant, latency: u64) {
-        let is_usual = !self.has_queue() || (self.drained_at..self.drain_ends).contains(&admitted);
+        let is_usual = !self.has_queue() || admitted == self.probed_at;
         let period = &mut self.periods[0];
         period.shortest = period.shortest.min(latency);
         if is_usual {
@@ -103,7 +107,7 @@ impl Path {
 
     pub(super) fn follow_periods(&mut self, now: Instant, common_time: Instant) {
         // The readings of the common clock jitter.
-        if now.0.saturating_sub(common_time.0 % SECOND) < self.period_began.0 + SECOND / 2 {
+        if self.rounds == 0 || now.0.saturating_sub(common_time.0 % SECOND) < self.period_began.0 + SECOND / 2 {
             return;
         }
         let seconds = (self.shortest() * PERIOD_IN_BASES / SECOND + 1).next_power_of_two();
@@ -114,7 +118,7 @@ impl Path {
             self.period_began = began;
             if self.has_queue() && self.shortest() < micros(DRAINED_BASE_MAX) {
                 let latency = Duration::from_micros(self.latencies[0].min(self.latencies[1]));
-                self.drained_at = began + latency * 5 / 4;
+                self.drained_at = now + latency + DRAIN_MARGIN;
                 self.drain_ends = self.drained_at + latency + DRAIN_MARGIN;
             }
         }
