@@ -73,7 +73,8 @@ pub(super) struct QueueLimit {
 struct Round {
     began: Instant,
     most_in_flight: u64,
-    has_drained: bool,
+    /// Such a round says nothing about the queue.
+    is_near_drain: bool,
     /// These are sums over the requests that have been served.
     count: u64,
     bytes: u64,
@@ -108,7 +109,6 @@ impl QueueLimit {
             self.credit = self.credit.saturating_sub(bytes);
         }
         self.round.most_in_flight = self.round.most_in_flight.max(in_flight + bytes);
-        self.round.has_drained |= self.path.is_draining(now);
         self.path.note_admitted(now, in_flight + bytes >= self.limit);
     }
 
@@ -126,14 +126,14 @@ impl QueueLimit {
         let round = &mut self.round;
         (round.count, round.bytes) = (round.count + 1, round.bytes + sample.bytes);
         (round.latency, round.peer_wait) = (round.latency + latency, round.peer_wait + peer_wait);
+        round.is_near_drain |= self.path.is_near_drain(sample.admitted, surroundings.common_time);
         if sample.admitted >= round.began {
-            if !round.has_drained {
+            if !round.is_near_drain {
                 self.earn_credit(now);
                 self.adjust(now, surroundings.is_alone);
             }
             self.path.follow_periods(now, surroundings.common_time);
-            let has_drained = self.path.is_draining(sample.admitted);
-self.round = Round { began: now, most_in_flight: in_flight, has_drained, ..Round::default() };
+            self.round = Round { began: now, most_in_flight: in_flight, ..Round::default() };
         }
     }
 

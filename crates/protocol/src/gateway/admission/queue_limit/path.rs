@@ -75,6 +75,13 @@ impl Path {
         now < self.drain_ends
     }
 
+    /// Whether a request may have met a queue that was drained, by this flow or by one whose reading of the
+    /// clock differs.
+    pub(super) fn is_near_drain(&self, admitted: Instant, common_time: Instant) -> bool {
+        admitted < self.drain_ends + DRAIN_MARGIN
+            || common_time.0 % SECOND + micros(DRAIN_MARGIN) > SECOND + self.shortest()
+    }
+
     pub(super) fn note_admitted(&mut self, now: Instant, is_full: bool) {
         self.is_full |= is_full;
         if self.probed_at < self.drained_at && self.drained_at <= now {
@@ -118,7 +125,7 @@ impl Path {
             self.period_began = began;
             if self.has_queue() && self.shortest() < micros(DRAINED_BASE_MAX) {
                 let latency = Duration::from_micros(self.latencies[0].min(self.latencies[1]));
-                self.drained_at = now + latency + DRAIN_MARGIN;
+                self.drained_at = began.max(now.before(latency)) + latency + DRAIN_MARGIN;
                 self.drain_ends = self.drained_at + latency + DRAIN_MARGIN;
             }
         }
