@@ -122,7 +122,7 @@ impl QueueLimit {
     ) {
         let latency = now.0.saturating_sub(sample.admitted.0).max(1);
         let peer_wait = latency.min(micros(sample.peer_wait));
-        self.path.note_served(sample.admitted, latency - peer_wait);
+        self.path.note_served(latency - peer_wait);
         let round = &mut self.round;
         (round.count, round.bytes) = (round.count + 1, round.bytes + sample.bytes);
         (round.latency, round.peer_wait) = (round.latency + latency, round.peer_wait + peer_wait);

@@ -2,10 +2,9 @@
 //!
 //! That is its best recent rate times the sum of two delays. The **base** is about the shortest latency. A disk
 //! or a disturbed machine usually takes far longer, and to send less would not help. That **noise** shows in
-//! two ways: in the mean of the requests that met no queue of the flow's own, and in sudden falls of the
-//! latency, which a queue that is kept filled does not have.
+//! sudden falls of the latency, which a queue that is kept filled does not have.
 //!
-//! A flow with a standing queue has no such requests, so it **drains** once in each period: it lets nearly
+//! A flow with a standing queue never sees the base, so it **drains** once in each period: it lets nearly
 //! all that it has in flight be answered. Periods begin at the whole seconds of a clock that all gateways
 //! read. So flows drain together, and none takes another's queue for the path.
 
@@ -19,7 +18,7 @@ const BASE_MARGIN: f64 = 1.1;
 
 /// A round's fall is what the round before it took beyond 1.5 times its own latency. The noise is at least
 /// so many times the average fall of so many rounds.
-const NOISE_IN_FALLS: f64 = 3.0;
+const NOISE_IN_FALLS: f64 = 5.0;
 const FALL_ROUNDS: u8 = 128;
 
 /// Two readings of the common clock differ by less. A drain waits for this long and one latency, and goes
@@ -38,12 +37,10 @@ const SECOND: u64 = 1_000_000;
 #[derive(Default)]
 pub(super) struct Path {
     /// The present one comes first.
-    periods: [Period; 3],
+    periods: [Period; 2],
     period_began: Instant,
     /// When the last drain had emptied the queue.
     drained_at: Instant,
-    /// The first admission after that.
-    probed_at: Instant,
     drain_ends: Instant,
     /// Whether the flow reached its limit in the last round.
     is_full: bool,
@@ -58,15 +55,12 @@ pub(super) struct Path {
 struct Period {
     shortest: u64,
     best_rate: f64,
-    /// The sum and the number of the latencies that no queue of the flow's own has lengthened.
-    total: u64,
-    count: u64,
     has_standing_queue: bool,
 }
 
 impl Default for Period {
     fn default() -> Period {
-        Period { shortest: u64::MAX, best_rate: 0.0, total: 0, count: 0, has_standing_queue: true }
+        Period { shortest: u64::MAX, best_rate: 0.0, has_standing_queue: true }
     }
 }
 
@@ -84,19 +78,13 @@ impl Path {
 
     pub(super) fn note_admitted(&mut self, now: Instant, is_full: bool) {
         self.is_full |= is_full;
-        if self.probed_at < self.drained_at && self.drained_at <= now {
-            self.probed_at = now;
+        if now >= self.drained_at {
             self.drain_ends = self.drain_ends.min(now + DRAIN_MARGIN);
         }
     }
 
-    pub(super) fn note_served(&mut self, admitted: Instant, latency: u64) {
-        let is_usual = !self.has_queue() || admitted == self.probed_at;
-        let period = &mut self.periods[0];
-        period.shortest = period.shortest.min(latency);
-        if is_usual {
-            (period.total, period.count) = (period.total + latency, period.count + 1);
-        }
+    pub(super) fn note_served(&mut self, latency: u64) {
+        self.periods[0].shortest = self.periods[0].shortest.min(latency);
     }
 
     pub(super) fn note_round(&mut self, latency: u64, rate: f64, is_full: bool, has_queue: bool) {
@@ -109,7 +97,7 @@ impl Path {
     }
 
     fn has_queue(&self) -> bool {
-        self.is_full || self.periods[..2].iter().all(|it| it.has_standing_queue)
+        self.is_full || self.periods.iter().all(|it| it.has_standing_queue)
     }
 
     pub(super) fn follow_periods(&mut self, now: Instant, common_time: Instant) {
@@ -140,12 +128,8 @@ impl Path {
         (self.shortest() + peer_wait) as f64 * BASE_MARGIN
     }
 
-    /// It takes the periods' median, so that a stall in one drain lets no flood loose.
     fn noise(&self) -> f64 {
-        let mut means = self.periods.map(|it| it.total.checked_div(it.count));
-        means.sort_unstable();
-        let usual = means[1].or(means[2]).unwrap_or(0);
-        (usual.saturating_sub(self.shortest()) as f64).max(NOISE_IN_FALLS * self.fall)
+        NOISE_IN_FALLS * self.fall
     }
 
     /// Whether this latency is so near the shortest that the path can take much more.
