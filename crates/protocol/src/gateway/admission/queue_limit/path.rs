@@ -25,8 +25,8 @@ const FALL_ROUNDS: u8 = 128;
 /// on for this long after its next admission.
 const DRAIN_MARGIN: Duration = Duration::from_millis(3);
 
-/// A slow flow leaves out some seconds, so that its period is at least so many bases.
-const PERIOD_IN_BASES: u64 = 32;
+/// A slow flow leaves out some seconds, so that its period is at least so many latencies.
+const PERIOD_IN_LATENCIES: u64 = 32;
 
 /// A flow with a longer base never drains. Its deadlines already keep its queue to a few bases.
 const DRAINED_BASE_MAX: Duration = Duration::from_millis(500);
@@ -105,7 +105,8 @@ impl Path {
         if self.rounds == 0 || now.0.saturating_sub(common_time.0 % SECOND) < self.period_began.0 + SECOND / 2 {
             return;
         }
-        let seconds = (self.shortest() * PERIOD_IN_BASES / SECOND + 1).next_power_of_two();
+        let latency = self.shortest() + 2 * self.noise() as u64;
+        let seconds = (latency * PERIOD_IN_LATENCIES / SECOND + 1).next_power_of_two();
         let began = Instant(now.0.saturating_sub(common_time.0 % (seconds * SECOND)));
         if began.0 >= self.period_began.0 + SECOND / 2 {
             self.periods.rotate_right(1);
