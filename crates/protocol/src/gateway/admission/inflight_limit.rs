@@ -66,6 +66,11 @@ impl InflightLimit {
         }
     }
 
+    /// Bulk writes never count, since they delay nobody.
+    pub(super) fn is_unhindered(&self) -> bool {
+        matches!(&self.rule, Rule::ShortQueue(it) if it.is_unhindered())
+    }
+
     pub(super) fn is_filled_by(&self, bytes: u64) -> bool {
         bytes >= self.limit()
     }
@@ -149,7 +154,7 @@ mod tests {
             }
             now = now + gap(now.since(start));
             if let Some((flow, stamp)) = queue.pop_front_if(|(_, stamp)| stamp.at + trip <= now) {
-                limits[flow].release(now, Some(Surroundings { common_time: now, is_alone: false }), REQUEST, stamp);
+                limits[flow].release(now, Some(Surroundings { common_time: now, is_alone: false, unhindered: 0 }), REQUEST, stamp);
                 answered += u64::from(now.since(start).as_secs() >= 15);
                 longest = longest.max(now.since(stamp.at));
             }
@@ -183,7 +188,7 @@ mod tests {
             for stamp in stamps {
                 inflight_limit.release(
                     now,
-                    Some(Surroundings { common_time: now, is_alone: false }),
+                    Some(Surroundings { common_time: now, is_alone: false, unhindered: 0 }),
                     MIB,
                     AdmissionStamp { peer_wait, ..stamp },
                 );

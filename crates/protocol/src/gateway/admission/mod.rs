@@ -60,6 +60,8 @@ pub(super) struct Admission {
     /// How far the clock that all gateways can read is ahead of this one's, in microseconds. It wraps.
     common_offset: u64,
     recent_groups: RecentGroups,
+    /// The bytes of the permits whose flows were within their limits.
+    unhindered: u64,
     /// Those of the volumes that have any.
     abandoned_writes: Map<VolumeId, AbandonedWrites>,
     /// Each is ordered by when its requests reached the heads of their connections. A connection has at
@@ -109,6 +111,8 @@ struct FlowState {
     inflight_limit: InflightLimit,
     queue_timeout: QueueTimeout,
     aging: Aging,
+    /// Its part of [`Admission::unhindered`].
+    unhindered: u64,
 }
 
 impl FlowState {
@@ -118,6 +122,7 @@ impl FlowState {
             inflight_limit: InflightLimit::new(key.writes && key.class == Class::Bulk),
             queue_timeout,
             aging,
+            unhindered: 0,
         }
     }
 
@@ -166,6 +171,7 @@ pub(super) struct Permit {
     admitted: AdmissionStamp,
     abandoned: bool,
     is_set_aside: bool,
+    was_unhindered: bool,
 }
 
 impl Permit {
@@ -364,7 +370,12 @@ impl Admission {
         let flow = self.flow_of(request);
         let admitted = flow.inflight_limit.take(now, request.bytes);
         flow.aging.see(now, request.since);
-        Some(Permit { request, admitted, abandoned: false, is_set_aside: false })
+        let was_unhindered = flow.inflight_limit.is_unhindered();
+        if was_unhindered {
+            flow.unhindered += request.bytes;
+            self.unhindered += request.bytes;
+        }
+        Some(Permit { request, admitted, abandoned: false, is_set_aside: false, was_unhindered })
     }
 
     /// Lets other requests have this one's share of the limits, unless too much is set aside already.
@@ -398,16 +409,21 @@ impl Admission {
 
     /// A request that was served has a `peer_wait`: the part of its time that was not spent in any queue.
     pub(super) fn release(&mut self, now: Instant, permit: Permit, peer_wait: Option<Duration>) {
-        let Permit { request, mut admitted, abandoned, is_set_aside } = permit;
+        let Permit { request, mut admitted, abandoned, is_set_aside, was_unhindered } = permit;
+        if was_unhindered {
+            self.flow_of(request).unhindered -= request.bytes;
+            self.unhindered -= request.bytes;
+        }
         admitted.peer_wait = peer_wait.unwrap_or_default();
         if is_set_aside {
             self.memory_budget.drop_set_aside(request.bytes);
         } else {
             self.memory_budget.release(request.address.group, request.bytes);
-            let FlowState { inflight_limit, queue_timeout, .. } = &mut self.flows[request.flow];
+            let FlowState { inflight_limit, queue_timeout, unhindered, .. } = &mut self.flows[request.flow];
             let surroundings = peer_wait.map(|_| Surroundings {
                 common_time: Instant(now.0.wrapping_add(self.common_offset)),
                 is_alone: self.recent_groups.is_alone(now, request.address.group),
+                unhindered: self.unhindered - *unhindered,
             });
             inflight_limit.release(now, surroundings, request.bytes, admitted);
             queue_timeout.learn(now, request.since, admitted.at);

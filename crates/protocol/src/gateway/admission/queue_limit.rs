@@ -8,7 +8,8 @@
 //! they get equal rates.
 //!
 //! A flow may also go on at twice its **usual rate**, which is what it carries while it is within its
-//! limit. So its bursts and the backlog of a stall pass, and a flood gains nothing.
+//! limit. So its bursts and the backlog of a stall pass, and a flood gains nothing. Nor is the busiest
+//! group of a busy lane made to pay for the queue of all the others.
 
 mod path;
 #[cfg(test)]
@@ -22,6 +23,10 @@ use crate::types::time::Instant;
 /// The allowances. The second buys larger batches, where no other group is known to pay for them.
 const ALLOWANCE: u64 = 32 << 10;
 const ALLOWANCE_ALONE: u64 = 512 << 10;
+
+/// A flow may have so many times as much in flight as the lane's unhindered flows together, up to a bound.
+const LIMIT_IN_UNHINDERED: u64 = 2;
+const MINORITY_LIMIT_MAX: u64 = 1 << 20;
 
 /// The least limit of a flow that does not reach it.
 const LIMIT_AT_REST: u64 = 256 << 10;
@@ -48,6 +53,8 @@ pub(super) struct Surroundings {
     pub(super) common_time: Instant,
     /// Whether no other group has used the lane lately.
     pub(super) is_alone: bool,
+    /// The bytes in flight of the lane's other flows that are within their limits.
+    pub(super) unhindered: u64,
 }
 
 /// A request that has been served.
@@ -99,6 +106,10 @@ impl QueueLimit {
         }
     }
 
+    pub(super) fn is_unhindered(&self) -> bool {
+        !self.path.is_full
+    }
+
     pub(super) fn limit(&self) -> u64 {
         self.limit
     }
@@ -130,7 +141,7 @@ impl QueueLimit {
         if sample.admitted >= round.began {
             if !round.is_near_drain {
                 self.earn_credit(now);
-                self.adjust(now, surroundings.is_alone);
+                self.adjust(now, surroundings);
             }
             self.path.follow_periods(now, surroundings.common_time);
             self.round = Round { began: now, most_in_flight: in_flight, ..Round::default() };
@@ -151,7 +162,7 @@ impl QueueLimit {
     }
 
     /// Moves the limit half of the way to what the path holds and the allowance.
-    fn adjust(&mut self, now: Instant, is_alone: bool) {
+    fn adjust(&mut self, now: Instant, Surroundings { is_alone, unhindered, .. }: Surroundings) {
         let Round { began, most_in_flight, count, bytes, latency, peer_wait, .. } = self.round;
         let (latency, peer_wait) = (latency / count, peer_wait / count);
         let rate = bytes as f64 / latency.max(micros(now.since(began))) as f64;
@@ -160,6 +171,7 @@ impl QueueLimit {
         self.path.note_round(latency, rate, is_full, queued > ALLOWANCE as f64);
         let allowance = if is_alone { ALLOWANCE_ALONE } else { ALLOWANCE };
         let wanted = (self.path.capacity(peer_wait) + allowance)
+            .max((LIMIT_IN_UNHINDERED * unhindered).min(MINORITY_LIMIT_MAX))
             .min(self.path.carries_in((micros(STAY_MAX) + peer_wait) as f64) + ALLOWANCE);
         let least = match is_full {
             false => LIMIT_AT_REST,

@@ -42,8 +42,8 @@ pub(super) struct Path {
     /// When the last drain had emptied the queue.
     drained_at: Instant,
     drain_ends: Instant,
-    /// Whether the flow reached its limit in the last round.
-    is_full: bool,
+    /// Whether the flow has reached its limit in this round or the last.
+    pub(super) is_full: bool,
     /// The means of the last two rounds, with the peer wait.
     latencies: [u64; 2],
     /// The average fall, and how many rounds it is of.
