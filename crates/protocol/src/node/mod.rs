@@ -275,6 +275,11 @@ impl Node {
                 self.shared.resync.handle_receipt(now, node)
             }
             _ if !known => {}
+            // In a stampede, the replica would have left the CPU's caches by the next poll.
+            (_, message @ GroupMessage::Announcement(..)) => {
+                self.with(now, group, |replica, cx| replica.handle_message(cx, peer, message));
+                self.advance(now, group);
+            }
             (_, message) => {
                 self.touch(now, group, |replica, cx| replica.handle_message(cx, peer, message))
             }
@@ -518,6 +523,7 @@ impl Machine for Node {
             let Some(group) = self.shared.touched.pop() else { break };
             self.advance(now, group);
         }
+        self.shared.writes.bulk.begin_turn();
         while let Some((group, class)) = self.shared.writes.next_turn(now) {
             self.with(now, group, |replica, cx| replica.admit_writes(cx, class));
         }
@@ -531,7 +537,7 @@ impl Machine for Node {
     }
 
     fn has_backlog(&self) -> bool {
-        !self.shared.touched.is_empty()
+        !self.shared.touched.is_empty() || self.shared.writes.bulk.has_used_its_turn()
     }
 
     fn take_rejections(&mut self) -> BTreeMap<Peer, Rejection> {

@@ -312,6 +312,7 @@ impl Replica {
         let repairing = view.has_background_repair() || !self.unrepaired.is_empty();
         self.needs_reconcile |= std::mem::replace(&mut self.repairing, repairing) != repairing;
         if may_serve {
+            view.poll_shards(cx);
             view.follow_layout(cx);
             view.lead_snapshot(cx);
         }
@@ -484,7 +485,13 @@ impl Replica {
                 self.acknowledged = self.acknowledged.max(Some(point));
                 self.needs_reconcile |= self.lacks_an_acknowledged_write(cx);
             }
-            (Peer::Witness(witness), GroupMessage::Announcement(announcement)) => {
+            (Peer::Witness(witness), GroupMessage::Repeat) => {
+                self.proposer_client.repeat_report(cx, witness);
+            }
+            (Peer::Witness(witness), GroupMessage::Announcement(mut announcement, named)) => {
+                if !self.proposer_client.complete(cx, &mut announcement, named) {
+                    return self.request_reconcile();
+                }
                 let (answered, limit) = (self.proposer_client.answered(), announcement.tail_limit);
                 let is_trusted = self.trust == Fitness::Trusted && cx.membership().is_some();
                 if let Some(active_config) =

@@ -21,6 +21,7 @@ mod fair_queue;
 mod order;
 mod reads;
 mod repair;
+mod rollback;
 mod service;
 mod snapshot;
 mod verify;
@@ -49,6 +50,7 @@ use crate::types::class::Class;
 use crate::types::extent::Content;
 use crate::types::extent_set::ExtentSet;
 use crate::types::ids::{Lsn, NodeId, Peer, VolumeId};
+use crate::types::layout::VolumeSpec;
 use crate::types::position::{Index, Position, View};
 use crate::types::scrub::Rescrub;
 use crate::types::store::{Answer, Digests};
@@ -105,6 +107,7 @@ pub(super) struct OpenView {
     unsent_digests: Option<(Index, Digests)>,
     verifier: Verifier,
     taking: Option<Box<Taking>>,
+    poll: Option<Box<rollback::Poll>>,
 }
 
 impl OpenView {
@@ -156,6 +159,7 @@ impl OpenView {
             unsent_digests: None,
             verifier: Verifier::resume(&cx.durable.log),
             taking: None,
+            poll: None,
         })
     }
 
@@ -190,6 +194,12 @@ impl OpenView {
         self.others.iter().for_each(|node| self.send(cx, *node, message.clone()));
     }
 
+    fn date_next_messages(&self, cx: &mut Cx) {
+        for node in &self.others {
+            cx.shared.connections.date_next_message(cx.now, Peer::Node(*node));
+        }
+    }
+
     /// Appends an entry that this member has not been forwarded, and no gateway has given it.
     fn append(&mut self, cx: &mut Cx, entry: Entry) -> Index {
         self.append_from(cx, entry, Entered::At(self.upstream), None)
@@ -209,9 +219,11 @@ impl OpenView {
             if !cx.durable.at_risk.is_exposed() {
                 cx.shared.resync.on_foreground_write(cx.now);
             }
-            if Class::of(write.piece.payload()) == Class::Bulk && matches!(entered, Entered::At(_))
-            {
-                self.last_foreign_bulk = index;
+            match (Class::of(write.piece.payload()), entered) {
+                (Class::Small, _) if write.may_end_a_long_one() => {}
+                (Class::Small, _) => cx.shared.writes.bulk.note_small_write(cx.now),
+                (Class::Bulk, Entered::At(_)) => self.last_foreign_bulk = index,
+                (Class::Bulk, Entered::Here(_)) => {}
             }
             self.order.note_logged(cx.now, index, write, entered);
             place = &write.place;
@@ -297,9 +309,7 @@ impl OpenView {
         if let Some(durable) = newly_durable {
             // The others' bulk windows need to know how long the acknowledgement queues.
             if self.durable.is_some_and(|before| before < self.last_foreign_bulk) {
-                for node in &self.others {
-                    cx.shared.connections.date_next_message(cx.now, Peer::Node(*node));
-                }
+                self.date_next_messages(cx);
             }
             self.service.note_synced(cx.now, self.durable.replace(durable), durable);
         }
@@ -309,7 +319,7 @@ impl OpenView {
         let everywhere = theirs().try_fold(ours, |least, it| Some(least.min(it?.durable)));
         let committed_elsewhere = theirs().flatten().map(|it| it.committed.min(ours)).max();
         self.established |= everywhere.is_some();
-        self.service.note_inbound_delay(cx, &self.others);
+        self.service.note_queueing(cx, &self.others);
         self.service.release(cx, everywhere.unwrap_or_default());
         let mut limit =
             everywhere.map(|it| it.min(recorded)).max(committed_elsewhere).unwrap_or_default();
@@ -422,7 +432,16 @@ impl OpenView {
             .filter(|spec| {
                 !log.is_deleted(spec.id) && log.volumes().get(&spec.id) < Some(&spec.size)
             })
-            .map(|spec| Entry::Resize { volume: spec.id, size: spec.size });
+            .filter_map(|&VolumeSpec { id: volume, size, .. }| {
+                match layout.snapshots.clones.get(&volume) {
+                    Some(&origin) if !log.volumes().contains_key(&volume) => Some(Entry::Clone {
+                        volume,
+                        origin,
+                        size: size.max(log.size_of_origin(origin)?),
+                    }),
+                    _ => Some(Entry::Resize { volume, size }),
+                }
+            });
         let to_delete = layout
             .deleted_volumes
             .iter()

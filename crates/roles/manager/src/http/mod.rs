@@ -103,6 +103,7 @@ fn status_of(error: &Error) -> StatusCode {
         | NoSuchGateway(_)
         | NoSuchSeat { .. }
         | NoSuchSnapshot { .. }
+        | NotInSnapshot { .. }
         | NoSuchHostSet(_)
         | NotInHostSet { .. }
         | UnheardHost(_)
@@ -141,6 +142,9 @@ fn status_of(error: &Error) -> StatusCode {
         | NowhereToGo { .. }
         | VolumeInUse { .. }
         | SnapshotExists { .. }
+        | SnapshotGivenUp { .. }
+        | SnapshotHasClones { .. }
+        | RollbackUnderWay(_)
         | NothingToSnapshot(_)
         | TooManySnapshots(_)
         | SnapshotUnderWay { .. }
@@ -190,6 +194,8 @@ fn status_of(error: &Error) -> StatusCode {
         | ResumeUnheard(_)
         | PreferencePending { .. }
         | NotCompared { .. }
+        | NotRolledBack { .. }
+        | RollbackUndecided { .. }
         | SnapshotNotTaken { .. }
         | NotInSync { .. } => StatusCode::SERVICE_UNAVAILABLE,
         DivergedUnreadable { .. } | Catalog(_) => StatusCode::INTERNAL_SERVER_ERROR,

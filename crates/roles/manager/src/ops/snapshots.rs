@@ -50,7 +50,8 @@ pub(crate) async fn create(
             Ok(_) if left().is_zero() => {
                 return Err(Error::SnapshotNotTaken { reason: reason(&manager, &group), group });
             }
-            Err(Error::SnapshotUnderWay { .. }) if !left().is_zero() => {}
+            Err(Error::SnapshotUnderWay { .. } | Error::RollbackUnderWay(_))
+                if !left().is_zero() => {}
             Err(error) => return Err(error),
             Ok(_) => {}
         }
@@ -65,7 +66,7 @@ pub(crate) async fn create(
     view(&manager.state(), group, name)
 }
 
-fn check_new(group: &Group, name: &Name) -> Result<(), Error> {
+pub(super) fn check_new(group: &Group, name: &Name) -> Result<(), Error> {
     if group.kept_snapshots().any(|snapshot| snapshot.name == *name) {
         Err(Error::SnapshotExists { group: group.name.clone(), snapshot: name.clone() })
     } else if group.live_volumes().all(|volume| volume.is_being_deleted()) {
@@ -100,6 +101,9 @@ pub(super) fn add_order<'a>(
     name: Name,
 ) -> Result<&'a mut Snapshot, Error> {
     check_new(group, &name)?;
+    if group.rollback_under_way().is_some() {
+        return Err(Error::RollbackUnderWay(group.name.clone()));
+    }
     if let Some(other) = group.ordered_snapshot() {
         return Err(Error::SnapshotUnderWay {
             snapshot: other.name.clone(),
@@ -113,12 +117,13 @@ pub(super) fn add_order<'a>(
     if !unlisted::volumes(state, group).is_empty() {
         return Err(Error::UnlistedVolumes(group.name.clone()));
     }
-    let order = SnapshotOrder(rand::random());
     let shards = group.layout().volumes.iter().map(|volume| volume.shard).collect();
     let (ordered_at, ordered_in) = (clock::wall_time(), group.revision);
     group.snapshots.push(Snapshot {
         name,
-        order,
+        order: SnapshotOrder(rand::random()),
+        before_rollback_to: None,
+        is_given_up: false,
         ordered_at,
         ordered_in,
         shards,
@@ -129,7 +134,11 @@ pub(super) fn add_order<'a>(
     Ok(group.snapshots.last_mut().expect("it has just been added"))
 }
 
-fn find(state: &State, id: GroupId, order: SnapshotOrder) -> Option<(&Group, &Snapshot)> {
+pub(super) fn find(
+    state: &State,
+    id: GroupId,
+    order: SnapshotOrder,
+) -> Option<(&Group, &Snapshot)> {
     let group = state.wanted.get(id)?;
     Some((group, group.snapshots.iter().find(|snapshot| snapshot.order == order)?))
 }

@@ -18,6 +18,7 @@ pub(crate) mod preference;
 pub(crate) mod reconcile;
 pub(crate) mod relocation;
 pub(crate) mod revisions;
+mod rollback;
 pub(crate) mod room;
 pub(crate) mod schedules;
 pub(crate) mod snapshots;

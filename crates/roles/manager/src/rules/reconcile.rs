@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use twinsite_protocol::types::ids::GroupId;
 
-use super::{deleted, fences, gateways, relocation, revisions, snapshots, versions, volumes};
+use super::{
+    deleted, fences, gateways, relocation, revisions, rollback, snapshots, versions, volumes,
+};
 use crate::catalog::{Edit, Group, Key, LastKnown, Record};
 use crate::state::State;
 
@@ -42,6 +44,7 @@ fn advance(state: &State, group: &Group) -> Option<Group> {
         .or_else(|| fences::follow(state, group))
         .or_else(|| deleted::list_survivors(state, group))
         .or_else(|| snapshots::follow(state, group))
+        .or_else(|| rollback::follow(state, group))
         .or_else(|| relocation::forget_cancelled(state, group))
 }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use twinsite_api::Name;
 use twinsite_api::admin::{SnapshotState, SnapshotView};
+use twinsite_api::words::some_of;
 use twinsite_protocol::types::ids::NodeId;
 use twinsite_protocol::types::snapshot::SnapshotMark;
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
@@ -21,7 +22,7 @@ use crate::state::State;
 const ORDER_LIFE: Duration = Duration::from_secs(60);
 
 /// The copies that served in the group's present timeline when they last reported.
-fn serving<'a>(state: &'a State, group: &'a Group) -> Vec<&'a ReplicaStatus> {
+pub(super) fn serving<'a>(state: &'a State, group: &'a Group) -> Vec<&'a ReplicaStatus> {
     let timeline = state.config(group.id).map(|config| config.id.timeline);
     let is_current = |copy: &&ReplicaStatus| {
         copy.state == ReplicaState::Serving
@@ -60,12 +61,16 @@ pub(super) fn follow(state: &State, group: &Group) -> Option<Group> {
     });
     let overdue = ordered.filter(|it| {
         let is_heard = it.shards.is_subset(&serving.iter().map(|it| it.placement.shard).collect());
-        let age = Duration::from_millis(clock::wall_time().0.abs_diff(it.ordered_at.0));
-        taken.is_none() && is_heard && age > ORDER_LIFE
+        taken.is_none() && is_heard && is_overdue(it) && group.rollback_under_way().is_none()
     });
     let unlisted = unlisted(group, &serving);
+    let is_given_up = |it: &Snapshot| is_surely_given_up(group, &serving, it);
     let has_missed_a_lock = group.snapshots.iter().any(|it| missed_lock(&serving, it).is_some());
-    let is_news = taken.is_some() || overdue.is_some() || !unlisted.is_empty() || has_missed_a_lock;
+    let is_news = taken.is_some()
+        || has_missed_a_lock
+        || overdue.is_some()
+        || !unlisted.is_empty()
+        || group.snapshots.iter().any(|it| it.is_given_up != is_given_up(it));
     if !(is_news || group.snapshots.iter().any(is_forgotten))
         || !revisions::is_current(state, group)
     {
@@ -74,6 +79,7 @@ pub(super) fn follow(state: &State, group: &Group) -> Option<Group> {
     let mut next = revisions::raised(group);
     overdue.into_iter().for_each(|snapshot| next.delete_snapshot(snapshot.order));
     for snapshot in &mut next.snapshots {
+        snapshot.is_given_up = is_given_up(snapshot);
         if let Some(mark) = taken.filter(|mark| mark.order == snapshot.order) {
             snapshot.phase = Phase::Taken(mark.id);
             if let Some(schedule) =
@@ -100,6 +106,27 @@ pub(super) fn follow(state: &State, group: &Group) -> Option<Group> {
         }
     }
     Some(next)
+}
+
+pub(super) fn is_overdue(snapshot: &Snapshot) -> bool {
+    Duration::from_millis(clock::wall_time().0.abs_diff(snapshot.ordered_at.0)) > ORDER_LIFE
+}
+
+/// Whether some shard of the snapshot has copies among these, and none that has it.
+fn is_lost(copies: &[&ReplicaStatus], snapshot: &Snapshot, mark: SnapshotMark) -> bool {
+    snapshot.shards.iter().any(|shard| {
+        let mut copies = copies.iter().filter(|it| it.placement.shard == *shard).peekable();
+        copies.peek().is_some() && copies.all(|copy| !copy.snapshots.contains(&mark))
+    })
+}
+
+/// A report of an older layout may be from before the snapshot.
+fn is_surely_given_up(group: &Group, serving: &[&ReplicaStatus], snapshot: &Snapshot) -> bool {
+    snapshot.mark().is_some_and(|mark| {
+        let current = serving.iter().copied().filter(|it| it.layout_revision >= group.revision);
+        !is_whole_in(serving, snapshot, mark)
+            && (snapshot.is_given_up || is_lost(&Vec::from_iter(current), snapshot, mark))
+    })
 }
 
 /// A lock that a log has, if it lasts longer than the catalog's.
@@ -131,7 +158,17 @@ fn require_unlocked(group: &Group, snapshot: &Snapshot) -> Result<(), Error> {
 
 /// The one check before a snapshot is deleted, whether by a command, by a schedule or for its space.
 pub(crate) fn require_deletable(group: &Group, snapshot: &Snapshot) -> Result<(), Error> {
-    require_unlocked(group, snapshot)
+    require_unlocked(group, snapshot)?;
+    let rollback = group.rollback_under_way().map(|it| &it.order);
+    let clones = Vec::from_iter(group.clones_of(snapshot.order).map(|it| it.name.as_str()));
+    if rollback.is_some_and(|it| [it.keeps, it.to.order].contains(&snapshot.order)) {
+        Err(Error::RollbackUnderWay(group.name.clone()))
+    } else if !clones.is_empty() {
+        let (group, snapshot) = (group.name.clone(), snapshot.name.clone());
+        Err(Error::SnapshotHasClones { group, snapshot, clones: some_of(clones) })
+    } else {
+        Ok(())
+    }
 }
 
 /// The one check before a volume is purged, which takes it out of every snapshot.
@@ -189,6 +226,8 @@ fn unlisted(group: &Group, serving: &[&ReplicaStatus]) -> Vec<Snapshot> {
         Snapshot {
             name: format!("found-{:016x}", mark.order.0).parse().expect("the name is valid"),
             order: mark.order,
+            before_rollback_to: None,
+            is_given_up: false,
             ordered_at: Default::default(),
             ordered_in: group.revision,
             shards: holders.map(|copy| copy.placement.shard).collect(),
@@ -212,18 +251,13 @@ pub(super) fn is_given_up(state: &State, group: &Group, snapshot: &Snapshot) -> 
     snapshot.mark().is_some_and(|mark| is_lost(&serving(state, group), snapshot, mark))
 }
 
-fn is_lost(serving: &[&ReplicaStatus], snapshot: &Snapshot, mark: SnapshotMark) -> bool {
-    snapshot.shards.iter().any(|shard| {
-        let mut copies = serving.iter().filter(|it| it.placement.shard == *shard).peekable();
-        copies.peek().is_some() && copies.all(|copy| !copy.snapshots.contains(&mark))
-    })
-}
-
 pub(crate) fn views(state: &State, group: &Group) -> Vec<SnapshotView> {
     let serving = serving(state, group);
     let view = |snapshot: &Snapshot| SnapshotView {
         name: snapshot.name.clone(),
         group: group.name.clone(),
+        before_rollback_to: snapshot.before_rollback_to.clone(),
+        clones: group.clones_of(snapshot.order).map(|it| it.name.clone()).collect(),
         created: Some(snapshot.ordered_at).filter(|at| at.0 > 0).map(clock::rfc3339),
         state: match snapshot.mark() {
             None => SnapshotState::Creating,
