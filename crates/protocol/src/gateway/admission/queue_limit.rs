@@ -24,7 +24,8 @@ use crate::types::time::Instant;
 const ALLOWANCE: u64 = 32 << 10;
 const ALLOWANCE_ALONE: u64 = 512 << 10;
 
-/// A flow may have so many times as much in flight as the lane's unhindered flows together, up to a bound.
+/// A flow may have so many times as much in flight as the lane's unhindered flows together, up to so
+/// many bytes and its credit.
 const LIMIT_IN_UNHINDERED: u64 = 2;
 const MINORITY_LIMIT_MAX: u64 = 1 << 20;
 
@@ -171,7 +172,7 @@ impl QueueLimit {
         self.path.note_round(latency, rate, is_full, queued > ALLOWANCE as f64);
         let allowance = if is_alone { ALLOWANCE_ALONE } else { ALLOWANCE };
         let wanted = (self.path.capacity(peer_wait) + allowance)
-            .max((LIMIT_IN_UNHINDERED * unhindered).min(MINORITY_LIMIT_MAX))
+            .max((LIMIT_IN_UNHINDERED * unhindered).min(MINORITY_LIMIT_MAX + self.credit))
             .min(self.path.carries_in((micros(STAY_MAX) + peer_wait) as f64) + ALLOWANCE);
         let least = match is_full {
             false => LIMIT_AT_REST,

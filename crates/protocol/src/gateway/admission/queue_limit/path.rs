@@ -18,7 +18,7 @@ const BASE_MARGIN: f64 = 1.1;
 
 /// A round's fall is what either of the two before it took beyond twice its own latency. The noise is at least
 /// so many times the average fall of so many rounds.
-const NOISE_IN_FALLS: f64 = 5.0;
+const NOISE_IN_FALLS: f64 = 8.0;
 const FALL_ROUNDS: u8 = 128;
 
 /// Two readings of the common clock differ by less. A drain waits for this long and one latency, and goes
