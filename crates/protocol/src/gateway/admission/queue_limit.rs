@@ -24,10 +24,9 @@ use crate::types::time::Instant;
 const ALLOWANCE: u64 = 32 << 10;
 const ALLOWANCE_ALONE: u64 = 512 << 10;
 
-/// A flow may have so many times as much in flight as the lane's unhindered flows together, up to so
-/// many bytes and its credit.
+/// A flow may have so many times as much in flight as the lane's unhindered flows together, up to a bound.
 const LIMIT_IN_UNHINDERED: u64 = 2;
-const MINORITY_LIMIT_MAX: u64 = 1 << 20;
+const MINORITY_LIMIT_MAX: u64 = 2 << 20;
 
 /// The least limit of a flow that does not reach it.
 const LIMIT_AT_REST: u64 = 256 << 10;
@@ -172,7 +171,7 @@ impl QueueLimit {
         self.path.note_round(latency, rate, is_full, queued > ALLOWANCE as f64);
         let allowance = if is_alone { ALLOWANCE_ALONE } else { ALLOWANCE };
         let wanted = (self.path.capacity(peer_wait) + allowance)
-            .max((LIMIT_IN_UNHINDERED * unhindered).min(MINORITY_LIMIT_MAX + self.credit))
+            .max((LIMIT_IN_UNHINDERED * unhindered).min(MINORITY_LIMIT_MAX))
             .min(self.path.carries_in((micros(STAY_MAX) + peer_wait) as f64) + ALLOWANCE);
         let least = match is_full {
             false => LIMIT_AT_REST,
