@@ -51,9 +51,9 @@ fn a_flood_that_fills_the_nodes_threads_from_both_sites_at_most_doubles_the_othe
 #[test]
 fn the_busiest_group_of_a_nearly_full_lane_waits_little_longer_than_the_others() {
     let mut run = Overload::calm(0);
-    let others = Vec::from_iter((1..20).map(|it| run.start(10 * it, 4 * KIB, Pace::Rate(10 * MIB))));
+    let others = Vec::from_iter((1..20).map(|it| run.start(10 * it, 4 * KIB, Pace::Rate(8 * MIB))));
     run.run_for(ms(100));
-    let busiest = [run.start(0, 4 * KIB, Pace::Rate(120 * MIB))];
+    let busiest = [run.start(0, 4 * KIB, Pace::Rate(100 * MIB))];
     run.run_for(ms(100));
     let during = run.run_for(ms(600));
     let [busiest, others] = [&busiest[..], &others].map(|it| run.p99(it, &during));

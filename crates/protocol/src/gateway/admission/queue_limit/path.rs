@@ -16,9 +16,9 @@ use crate::types::time::Instant;
 /// The base is so many times the shortest latency. The margin lets a flow find out that its path can take more.
 const BASE_MARGIN: f64 = 1.1;
 
-/// A round's fall is what either of the two before it took beyond 1.5 times its own latency. The noise is at least
+/// A round's fall is what either of the two before it took beyond 1.75 times its own latency. The noise is at least
 /// so many times the average fall of so many rounds.
-const NOISE_IN_FALLS: f64 = 3.0;
+const NOISE_IN_FALLS: f64 = 5.0;
 const FALL_ROUNDS: u8 = 128;
 
 /// Two readings of the common clock differ by less. A drain waits for this long and one latency, and goes
@@ -89,7 +89,7 @@ impl Path {
 
     pub(super) fn note_round(&mut self, latency: u64, rate: f64, is_full: bool, has_queue: bool) {
         self.periods[0].best_rate = self.periods[0].best_rate.max(rate);
-        let fall = self.latencies[0].max(self.latencies[1]).saturating_sub(latency * 3 / 2) as f64;
+        let fall = self.latencies[0].max(self.latencies[1]).saturating_sub(latency * 7 / 4) as f64;
         self.rounds = (self.rounds + 1).clamp(FALL_ROUNDS / 8, FALL_ROUNDS);
         self.fall += (fall - self.fall) / f64::from(self.rounds);
         (self.is_full, self.latencies) = (is_full, [latency, self.latencies[0]]);
