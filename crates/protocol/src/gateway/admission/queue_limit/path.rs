@@ -21,7 +21,7 @@ const BASE_MARGIN: f64 = 1.1;
 const NOISE_IN_FALLS: f64 = 5.0;
 const FALL_ROUNDS: u8 = 128;
 
-/// Two readings of the common clock differ by less. A drain waits for this long and one latency, and goes
+/// Two readings of the common clock differ by less. A drain waits for this long and nearly a latency, and goes
 /// on for this long after its next admission.
 const DRAIN_MARGIN: Duration = Duration::from_millis(3);
 
@@ -114,7 +114,8 @@ impl Path {
             self.period_began = began;
             if self.has_queue() && self.shortest() < micros(DRAINED_BASE_MAX) {
                 let latency = Duration::from_micros(self.latencies[0].min(self.latencies[1]));
-                self.drained_at = began.max(now.before(latency)) + latency + DRAIN_MARGIN;
+                let queue = latency.saturating_sub(Duration::from_micros(self.shortest() / 2));
+                self.drained_at = began.max(now.before(latency)) + queue + DRAIN_MARGIN;
                 self.drain_ends = self.drained_at + latency + DRAIN_MARGIN;
             }
         }
