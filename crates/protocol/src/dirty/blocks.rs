@@ -83,6 +83,11 @@ impl DirtyBlocks {
         self.data.remove(volume, extent);
     }
 
+    pub(crate) fn remove_each(&mut self, volume: VolumeId, extents: &[Extent]) {
+        self.zeros.remove_each(volume, extents);
+        self.data.remove_each(volume, extents);
+    }
+
     /// See [`DirtyMap::share_with`].
     pub(crate) fn share_with(&mut self, other: &DirtyBlocks, volume: VolumeId, extent: Extent) {
         self.zeros.share_with(&other.zeros, volume, extent);

@@ -347,7 +347,7 @@ impl DirtyLog {
                 }
             }
             DirtyLogStep::Sent { id, kind, volume, extents } => {
-                extents.iter().for_each(|extent| self.dirty.remove(*volume, *extent));
+                self.dirty.remove_each(*volume, extents);
                 let (kind, volume, bytes) = (*kind, *volume, total(extents));
                 self.in_flight_bytes[kind as usize] += bytes;
                 self.in_flight

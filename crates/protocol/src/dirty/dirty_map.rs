@@ -63,6 +63,21 @@ impl DirtyMap {
         }
     }
 
+    /// Like [`DirtyMap::remove`] for each, but many long extents replace a span's bitmap only once.
+    pub(crate) fn remove_each(&mut self, volume: VolumeId, extents: &[Extent]) {
+        let runs = Vec::from_iter(extents.iter().flat_map(|extent| by_span(extent.blocks())));
+        for runs in runs.chunk_by(|one, next| one.0 == next.0) {
+            let key = (volume, runs[0].0);
+            let Some(mut span) = self.take(key) else { continue };
+            let runs = runs.iter().map(|(_, blocks)| blocks.clone());
+            let runs = Vec::from_iter(runs.filter(|blocks| span.count(blocks) > 0));
+            if !runs.is_empty() {
+                Arc::make_mut(&mut span).remove_each(runs);
+            }
+            self.put(key, span);
+        }
+    }
+
     /// Drops the new bitmaps around `extent` that `other` has too, and uses those of `other`. The
     /// set does not change.
     pub(crate) fn share_with(&mut self, other: &DirtyMap, volume: VolumeId, extent: Extent) {
@@ -255,6 +270,21 @@ mod tests {
             from = found.last().unwrap() + 1;
         }
         assert_eq!(&found, model);
+    }
+
+    #[test]
+    fn many_extents_are_removed_at_once_as_they_would_be_singly() {
+        let mut map = DirtyMap::default();
+        let (all, mut model) = (SPAN - 20_000..SPAN + 20_000, Model::new());
+        map.insert(VOLUME, Extent::of_blocks(all.clone()));
+        model.extend(all.clone());
+        for (step, len) in [(9000, 2), (700, 300), (90, 80), (40_000, 50_000)] {
+            let runs = all.clone().step_by(step).map(|start| start..start + len);
+            map.remove_each(VOLUME, &Vec::from_iter(runs.clone().map(Extent::of_blocks)));
+            runs.flatten().for_each(|block| _ = model.remove(&block));
+            check(&map, &model);
+        }
+        assert!(map.spans.is_empty());
     }
 
     /// `docs/limits.md` allows 256 MiB for each TB that a node stores.

@@ -125,6 +125,15 @@ impl Span {
         }
     }
 
+    pub(crate) fn remove_each(&mut self, runs: Vec<Range<u32>>) {
+        if runs.iter().map(Range::len).sum::<usize>() <= FLIPPED_MAX {
+            return runs.into_iter().for_each(|blocks| self.set(blocks, false));
+        }
+        let mut bitmap = self.to_bitmap();
+        runs.into_iter().for_each(|blocks| _ = bitmap.remove_range(blocks));
+        *self = bitmap.into();
+    }
+
     pub(crate) fn to_bitmap(&self) -> RoaringBitmap {
         let mut bitmap = RoaringBitmap::clone(&self.base);
         for block in &self.flipped {
