@@ -72,3 +72,14 @@ It was not run at 250,000 a second, or on a disk.
 On a busy machine and the dev profile, fio filled one volume at 200 to 290 MiB/s, with 16 writes of 1 MiB in flight and the disks in memory. No thread was more than 55% busy.
 Of a part's 44 ms, 32 were spent waiting for the node's bulk window, and 6 in the commit. That window aims at 2.5 ms above the quickest commit, and takes the CPU time of the two nodes and the emulated link for a queue.
 One volume is also bounded by its lane, which took about 2 ms a MiB there. This was not repeated on a quiet machine, and nothing was changed.
+
+## Beside `peak`, and after a trim
+`scripts/bench-cold-resync` measures the target as it is worded. Its first version zeroed 256 GiB during the cut, before the scattered writes, as a new file system does. On the quiet machine the resync then sent 3 MB/s,
+and **other groups' p99 rose from 7 ms to 3.9 s**. Each of the zeroed ranges between two writes left the dirty map by itself, and nearly each copied its span's bitmap. One turn did that for thousands.
+A chunk's ranges now leave together. On a busy machine, 107 GB of them were left after 3 s before that change, and none after it. The p99 was not measured again.
+
+Those runs used up the time on the quiet machine, where fio read 686 MB/s at random. The 370 MB/s above would be 54% of that. The mended script has run only on a busy machine, on 1 Gb/s with `peak` at 15,000:
+88% of the idle link, and a p99 of 27 ms beside 25 while paused. So high a base says nothing of the target. No remedy for the 2.1 times has been built.
+
+The long cut was repeated there at 100,000 a second, with one run each. As it is, half of 2.2 GB took 6.0 s and all of it 11.6, with a p99 of 5 to 14 ms until the power loss.
+With lanes side by side and a least target of 0.3 ms, they took 2.2 and 6.2 s, at 9 to 22 ms. The run that was to tell those two changes apart was cut off, so neither was kept.

@@ -30,6 +30,8 @@ So 2.5 Gb/s is 93% full. Short turns alone may cost something on 10 Gb/s, but tw
 **The disk is now its own limit.** A window of 8 MB carries no more, at three times the latency. fio wrote 1,294 MiB/s to a new file there, so the two sites' 572 each is 88% of their shares.
 Against the 2.1 GB/s that fio reached on another day it is 57%. Each byte [is written twice](large-writes-once.md), though some here were overwritten before a checkpoint. The sites' shares of a full disk are uneven.
 
+**Filling one volume** with 1 GiB took `qemu-img convert -W` 11.2 s before and 6.0 with the code that was kept, and `nbdcopy` 10.4 and 5.0. That is one run each of the dev profile, on the disk of a busy machine.
+
 ## What failed
 - **Pacing**, in the model. It took the queue of bulk in both directions from 5.0 ms to 4.8, and would need a fine timer.
 - **The shortest delay alone** does not protect small writes: see `mixed`. With bulk both ways the directions take turns, so each queue is empty once in every round. Faster growth made that 10 ms in the model.
