@@ -154,7 +154,12 @@ mod tests {
             }
             now = now + gap(now.since(start));
             if let Some((flow, stamp)) = queue.pop_front_if(|(_, stamp)| stamp.at + trip <= now) {
-                limits[flow].release(now, Some(Surroundings { common_time: now, is_alone: false, unhindered: 0 }), REQUEST, stamp);
+                limits[flow].release(
+                    now,
+                    Some(Surroundings { common_time: now, is_alone: false, unhindered: 0 }),
+                    REQUEST,
+                    stamp,
+                );
                 answered += u64::from(now.since(start).as_secs() >= 15);
                 longest = longest.max(now.since(stamp.at));
             }

@@ -338,8 +338,8 @@ impl Admission {
     /// The place of the request whose turn it is, if its flow has room for it.
     fn next_in(&self, now: Instant, queue: usize) -> Option<usize> {
         let (flow, queue) = self.queues.get_index(queue)?;
-        let flow =
-            Some(&self.flows[*flow]).filter(|it| self.resuming || it.inflight_limit.has_room(now))?;
+        let flow = Some(&self.flows[*flow])
+            .filter(|it| self.resuming || it.inflight_limit.has_room(now))?;
         queue.iter().position(|it| self.resuming || flow.has_room(now, it.request))
     }
 
@@ -419,7 +419,8 @@ impl Admission {
             self.memory_budget.drop_set_aside(request.bytes);
         } else {
             self.memory_budget.release(request.address.group, request.bytes);
-            let FlowState { inflight_limit, queue_timeout, unhindered, .. } = &mut self.flows[request.flow];
+            let FlowState { inflight_limit, queue_timeout, unhindered, .. } =
+                &mut self.flows[request.flow];
             let surroundings = peer_wait.map(|_| Surroundings {
                 common_time: Instant(now.0.wrapping_add(self.common_offset)),
                 is_alone: self.recent_groups.is_alone(now, request.address.group),

@@ -37,7 +37,8 @@ fn a_flood_leaves_other_groups_their_latency_and_gets_most_of_the_link() {
 fn a_flood_that_fills_the_nodes_threads_from_both_sites_at_most_doubles_the_others_p99() {
     let mut run = Overload::calm(0);
     let at = |n: u64| Peer::Gateway(GatewayId(n % 2));
-    let others = [4, 5, 6, 7].map(|n| run.start_at(at(n / 2), 10 * n, 4 * KIB, Pace::Rate(4 * MIB)));
+    let others =
+        [4, 5, 6, 7].map(|n| run.start_at(at(n / 2), 10 * n, 4 * KIB, Pace::Rate(4 * MIB)));
     run.run_for(ms(200));
     let quiet = run.run_for(ms(500));
     let flood = [0, 1].map(|n| run.start_at(at(n), n, 4 * KIB, Pace::Depth(512)));
@@ -77,7 +78,9 @@ fn a_busy_group_on_a_disturbed_path_waits_little_longer_than_a_light_one() {
             run.world.clear(link, lag);
         }
         let [busy, light] = [busy, light].map(|it| run.p99(&it, &during));
-        println!("seed {seed}: the busy group's p99 is {busy:.0?}, and the light one's {light:.0?}");
+        println!(
+            "seed {seed}: the busy group's p99 is {busy:.0?}, and the light one's {light:.0?}"
+        );
         assert!(busy < light * 2);
     }
 }

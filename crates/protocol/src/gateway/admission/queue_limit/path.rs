@@ -102,7 +102,9 @@ impl Path {
 
     pub(super) fn follow_periods(&mut self, now: Instant, common_time: Instant) {
         // The readings of the common clock jitter.
-        if self.rounds == 0 || now.0.saturating_sub(common_time.0 % SECOND) < self.period_began.0 + SECOND / 2 {
+        if self.rounds == 0
+            || now.0.saturating_sub(common_time.0 % SECOND) < self.period_began.0 + SECOND / 2
+        {
             return;
         }
         let latency = self.shortest() + 2 * self.noise() as u64;
