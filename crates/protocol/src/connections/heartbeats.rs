@@ -88,6 +88,15 @@ impl Connections {
         let (clock, arrived) = self.connection(peer)?.peer_clock?;
         Some(clock + now.since(arrived))
     }
+
+    /// The same for the connected node with the lowest number.
+    pub(crate) fn estimate_first_clock(&self, now: Instant) -> Option<Instant> {
+        let clocks = self.peers.keys().filter_map(|peer| match peer {
+            Peer::Node(node) => Some((node.number(), self.estimate_peer_clock(now, *peer)?)),
+            _ => None,
+        });
+        clocks.min_by_key(|(number, _)| *number).map(|(_, clock)| clock)
+    }
 }
 
 impl PeerState {
