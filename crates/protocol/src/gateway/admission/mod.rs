@@ -20,9 +20,9 @@
 //! A request that waits for longer than its flow's [`QueueTimeout`] fails.
 
 mod aging;
-mod flood;
 mod inflight_limit;
 mod memory_budget;
+mod queue_limit;
 mod queue_timeout;
 mod rate_limits;
 #[cfg(test)]
@@ -33,10 +33,10 @@ use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use self::aging::Aging;
-use self::flood::WallOffset;
 use self::inflight_limit::{AdmissionStamp, InflightLimit};
 use self::memory_budget::MemoryBudget;
 pub(super) use self::memory_budget::Pool;
+use self::queue_limit::Surroundings;
 use self::queue_timeout::QueueTimeout;
 pub(super) use self::rate_limits::GroupBuckets;
 use self::rate_limits::RateLimits;
@@ -46,7 +46,8 @@ use crate::types::class::Class;
 use crate::types::extent::BLOCK;
 use crate::types::ids::{GroupId, Lane, ShardIndex, VolumeId};
 use crate::types::limit::VolumeLimits;
-use crate::types::time::{Instant, WallTime};
+use crate::types::time::Instant;
+use crate::util::ready_queue::ReadyQueue;
 use crate::util::tables::Map;
 
 /// The requests that wait for a permit, and the resources that admitted requests hold.
@@ -56,14 +57,39 @@ pub(super) struct Admission {
     memory_budget: MemoryBudget,
     flows: Map<FlowKey, FlowState>,
     resuming: bool,
-    wall: WallOffset,
+    /// How far the clock that all gateways can read is ahead of this one's, in microseconds. It wraps.
+    common_offset: u64,
+    recent_groups: RecentGroups,
+    /// The bytes of the permits whose flows were within their limits.
+    unhindered: u64,
     /// Those of the volumes that have any.
     abandoned_writes: Map<VolumeId, AbandonedWrites>,
     /// Each is ordered by when its requests reached the heads of their connections. A connection has at
     /// most one request here, so connections are served in round robin.
     queues: Map<usize, VecDeque<Waiter>>,
+    /// The flows whose queues may have room that they lacked at the last turn.
+    stirred: ReadyQueue<usize>,
     /// It is empty between turns, and is kept for its capacity.
     due: BinaryHeap<Reverse<(Instant, usize)>>,
+}
+
+/// The group that was last served, and until when the one before it counts as active.
+#[derive(Default)]
+struct RecentGroups {
+    last: Option<(GroupId, Instant)>,
+    shared_until: Instant,
+}
+
+impl RecentGroups {
+    const ACTIVE_FOR: Duration = Duration::from_secs(2);
+
+    /// Notes that the group has been served, and returns whether no other is active.
+    fn is_alone(&mut self, now: Instant, group: GroupId) -> bool {
+        if let Some((_, at)) = self.last.replace((group, now)).filter(|it| it.0 != group) {
+            self.shared_until = at + Self::ACTIVE_FOR;
+        }
+        now >= self.shared_until
+    }
 }
 
 #[derive(Default)]
@@ -85,6 +111,8 @@ struct FlowState {
     inflight_limit: InflightLimit,
     queue_timeout: QueueTimeout,
     aging: Aging,
+    /// Its part of [`Admission::unhindered`].
+    unhindered: u64,
 }
 
 impl FlowState {
@@ -94,12 +122,13 @@ impl FlowState {
             inflight_limit: InflightLimit::new(key.writes && key.class == Class::Bulk),
             queue_timeout,
             aging,
+            unhindered: 0,
         }
     }
 
     fn has_room(&self, now: Instant, request: Request) -> bool {
         let overtakes = || self.aging.has_much_older(now, request.since);
-        self.inflight_limit.has_room()
+        self.inflight_limit.has_room(now)
             && !(self.inflight_limit.is_filled_by(request.bytes) && overtakes())
     }
 }
@@ -142,6 +171,7 @@ pub(super) struct Permit {
     admitted: AdmissionStamp,
     abandoned: bool,
     is_set_aside: bool,
+    was_unhindered: bool,
 }
 
 impl Permit {
@@ -171,8 +201,8 @@ impl Admission {
         }
     }
 
-    pub(super) fn set_wall_time(&mut self, now: Instant, wall: WallTime) {
-        self.wall = WallOffset::between(now, wall);
+    pub(super) fn set_common_time(&mut self, now: Instant, common: Instant) {
+        self.common_offset = common.0.wrapping_sub(now.0);
     }
 
     pub(super) fn set_limits(&mut self, now: Instant, limited: Vec<(VolumeAddress, VolumeLimits)>) {
@@ -219,6 +249,7 @@ impl Admission {
         self.flow_of(request).aging.see(now, request.since);
         let queue = self.queues.entry(request.flow).or_default();
         queue.insert(queue.partition_point(|other| other.at_head <= waiter.at_head), waiter);
+        self.stirred.push(request.flow);
     }
 
     /// Gives back what a request that will not be sent has used of the operator's limits.
@@ -251,6 +282,7 @@ impl Admission {
             let oldest = queue.iter().map(|waiter| waiter.request.since).min();
             oldest.inspect(|since| self.flows[*flow].aging.see(now, *since)).is_some()
         });
+        self.stirred.extend(self.queues.keys().copied());
     }
 
     pub(super) fn is_overdue(&self, now: Instant, address: VolumeAddress, demand: Demand) -> bool {
@@ -262,25 +294,33 @@ impl Admission {
     /// Suspends all limits but that on memory while the gateway resumes from a pause. It must then read its
     /// sockets to the end, to find out which hosts have hung up.
     pub(super) fn set_resuming(&mut self, resuming: bool) {
-        self.resuming = resuming;
+        if !std::mem::replace(&mut self.resuming, resuming) && resuming {
+            self.stirred.extend(self.queues.keys().copied());
+        }
     }
 
-    /// Appends permits for the waiting requests that can now be admitted. A full flow costs one look,
-    /// however many wait in it.
+    /// Appends permits for the waiting requests that can now be admitted. A flow that is still
+    /// full costs nothing.
     pub(super) fn advance(&mut self, now: Instant, permits: &mut Vec<(ConnectionId, Permit)>) {
         let by = if self.resuming { Instant(u64::MAX) } else { now };
         while let Some(Waiter { connection, mut request, .. }) = self.rate_limits.pop_due(by) {
             request.since = self.rate_limits.excuse(now, request.address.volume, request.since);
             self.enqueue(now, Waiter { connection, request, at_head: now });
         }
-        (0..self.queues.len()).for_each(|queue| self.offer_next(now, queue));
+        while let Some(flow) = self.stirred.pop() {
+            self.queues.get_index_of(&flow).into_iter().for_each(|it| self.offer_next(now, it));
+        }
         while let Some(Reverse((_, queue))) = self.due.pop() {
             let Some(place) = self.next_in(now, queue) else { continue };
             let waiter @ Waiter { connection, request, at_head } = self.queues[queue][place];
             if self.is_blocked(request) {
                 self.enqueue(now, waiter);
             } else {
-                let Some(permit) = self.issue(now, request, at_head) else { continue };
+                let Some(permit) = self.issue(now, request, at_head) else {
+                    // Another lane may free memory at any time.
+                    self.stirred.push(request.flow);
+                    continue;
+                };
                 permits.push((connection, permit));
             }
             self.queues[queue].remove(place);
@@ -298,9 +338,15 @@ impl Admission {
     /// The place of the request whose turn it is, if its flow has room for it.
     fn next_in(&self, now: Instant, queue: usize) -> Option<usize> {
         let (flow, queue) = self.queues.get_index(queue)?;
-        let flow =
-            Some(&self.flows[*flow]).filter(|it| self.resuming || it.inflight_limit.has_room())?;
+        let flow = Some(&self.flows[*flow])
+            .filter(|it| self.resuming || it.inflight_limit.has_room(now))?;
         queue.iter().position(|it| self.resuming || flow.has_room(now, it.request))
+    }
+
+    fn stir(&mut self, request: Request) {
+        if self.queues.contains_key(&request.flow) {
+            self.stirred.push(request.flow);
+        }
     }
 
     fn flow_of(&mut self, request: Request) -> &mut FlowState {
@@ -324,7 +370,12 @@ impl Admission {
         let flow = self.flow_of(request);
         let admitted = flow.inflight_limit.take(now, request.bytes);
         flow.aging.see(now, request.since);
-        Some(Permit { request, admitted, abandoned: false, is_set_aside: false })
+        let was_unhindered = flow.inflight_limit.is_unhindered();
+        if was_unhindered {
+            flow.unhindered += request.bytes;
+            self.unhindered += request.bytes;
+        }
+        Some(Permit { request, admitted, abandoned: false, is_set_aside: false, was_unhindered })
     }
 
     /// Lets other requests have this one's share of the limits, unless too much is set aside already.
@@ -335,6 +386,7 @@ impl Admission {
         {
             permit.is_set_aside = true;
             self.flow_of(request).inflight_limit.set_aside(request.bytes);
+            self.stir(request);
         }
     }
 
@@ -355,17 +407,28 @@ impl Admission {
         }
     }
 
-    /// `peer_wait` is the part of the request's time that was not spent in any queue.
-    pub(super) fn release(&mut self, now: Instant, permit: Permit, peer_wait: Duration) {
-        let Permit { request, mut admitted, abandoned, is_set_aside } = permit;
-        admitted.peer_wait = peer_wait;
+    /// A request that was served has a `peer_wait`: the part of its time that was not spent in any queue.
+    pub(super) fn release(&mut self, now: Instant, permit: Permit, peer_wait: Option<Duration>) {
+        let Permit { request, mut admitted, abandoned, is_set_aside, was_unhindered } = permit;
+        if was_unhindered {
+            self.flow_of(request).unhindered -= request.bytes;
+            self.unhindered -= request.bytes;
+        }
+        admitted.peer_wait = peer_wait.unwrap_or_default();
         if is_set_aside {
             self.memory_budget.drop_set_aside(request.bytes);
         } else {
             self.memory_budget.release(request.address.group, request.bytes);
-            let FlowState { inflight_limit, queue_timeout, .. } = &mut self.flows[request.flow];
-            inflight_limit.release(now, self.wall, request.bytes, admitted);
+            let FlowState { inflight_limit, queue_timeout, unhindered, .. } =
+                &mut self.flows[request.flow];
+            let surroundings = peer_wait.map(|_| Surroundings {
+                common_time: Instant(now.0.wrapping_add(self.common_offset)),
+                is_alone: self.recent_groups.is_alone(now, request.address.group),
+                unhindered: self.unhindered - *unhindered,
+            });
+            inflight_limit.release(now, surroundings, request.bytes, admitted);
             queue_timeout.learn(now, request.since, admitted.at);
+            self.stir(request);
         }
         if abandoned {
             let volume = request.address.volume;
