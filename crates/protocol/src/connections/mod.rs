@@ -8,6 +8,7 @@
 //! - `local_reads` says the same by a gateway's clock.
 //! - `path_test` finds paths that carry heartbeats but no data.
 //! - `peer` is the state that all these keep of one peer.
+//! - `starvation` gives peers longer while this process is short of CPU time.
 
 mod backlog;
 mod dialling;
@@ -17,6 +18,7 @@ mod leases;
 mod local_reads;
 mod path_test;
 mod peer;
+mod starvation;
 #[cfg(test)]
 mod tests;
 
@@ -27,6 +29,7 @@ use self::dialling::LINGER;
 use self::heartbeats::ECHO_LATE;
 use self::path_test::{PADDING_LEN, PING_VALID, bytes_of, own_verdict};
 use self::peer::{Connection, PeerState};
+use self::starvation::Starvation;
 use crate::machine::Rejection;
 use crate::types::ids::{GroupId, Peer};
 use crate::types::time::Instant;
@@ -72,6 +75,7 @@ pub(crate) struct Connections {
     woken: VecDeque<GroupId>,
     /// When this process last started, resumed from a pause, withdrew or came back.
     awake_since: Instant,
+    starvation: Starvation,
     withdrawn: bool,
     changes: Vec<Change>,
     /// The latest rejection for each peer, until the driver takes it.
@@ -93,6 +97,7 @@ impl Connections {
             awaiting_echo: BTreeMap::new(),
             woken: VecDeque::new(),
             awake_since: now,
+            starvation: Starvation::default(),
             withdrawn: false,
             changes: Vec::new(),
             rejections: BTreeMap::new(),
@@ -164,6 +169,7 @@ impl Connections {
 
     pub(crate) fn notice_pause(&mut self, now: Instant) {
         if now.since(self.last_tick) > PAUSE_THRESHOLD {
+            self.starvation.note_gap(now, now.since(self.last_tick));
             self.awake_since = now;
             self.last_tick = now;
         }
@@ -238,6 +244,10 @@ impl Connections {
         last_heard.max(self.awake_since)
     }
 
+    pub(crate) fn patience(&self) -> Duration {
+        self.starvation.patience()
+    }
+
     pub(crate) fn awake_since(&self) -> Instant {
         self.awake_since
     }
@@ -284,6 +294,7 @@ impl Connections {
 
     fn tick(&mut self, now: Instant) {
         let span = now.since(std::mem::replace(&mut self.last_tick, now));
+        self.starvation.note_gap(now, span);
         self.new_verdicts.clear();
         self.woken.extend(std::mem::take(&mut self.awaiting_echo).into_values());
         for (peer, state) in &mut self.peers {
@@ -301,7 +312,8 @@ impl Connections {
             }
         }
         self.close_unused(now);
-        self.close_where(|connection| connection.has_failed(now));
+        let patience = self.patience();
+        self.close_where(|connection| connection.has_failed(now, patience));
         if now >= self.next_round {
             self.heartbeat_round(now);
         }

@@ -125,8 +125,8 @@ impl Connection {
         self.ping_answered.is_some_and(|at| now.since(at) < within)
     }
 
-    pub(super) fn has_failed(&self, now: Instant) -> bool {
-        now.since(self.echoed) > LEASE || self.has_stalled(now)
+    pub(super) fn has_failed(&self, now: Instant, patience: Duration) -> bool {
+        now.since(self.echoed) > LEASE + patience || self.has_stalled(now)
     }
 
     pub(super) fn has_stalled(&self, now: Instant) -> bool {

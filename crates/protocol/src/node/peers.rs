@@ -198,7 +198,7 @@ impl PeerReplica {
             false => connections.silent_since(self.id()),
         };
         let since = *self.troubled_since.get_or_insert(onset.max(self.fellow_since));
-        let due = since.max(connections.awake_since()) + grace;
+        let due = since.max(connections.awake_since()) + grace + connections.patience();
         cx.has_passed(due)
             && (!self.may_be_a_blip(cx) || cx.has_passed(due + BLIP))
             && !(self.member_state(config).is_none() && self.may_have_answered(cx, due))

@@ -610,3 +610,23 @@ fn the_preferred_site_keeps_every_group_in_a_stampede() {
     cluster.run_until("every group is decided", |it| !it.winners().contains(&None));
     assert_eq!(cluster.winners(), [Some(Site::A); 200]);
 }
+
+/// The two take turns on one core, and the turns grow to over a second.
+#[test]
+fn starved_nodes_slow_down_and_do_not_split_but_still_outlive_each_other() {
+    let mut cluster = Cluster::in_sync();
+    let whole = cluster.newest_config();
+    for turn in [200, 200, 200, 200, 200, 600, 1200, 600, 1200, 1200] {
+        for node in [A, B] {
+            cluster.stop(node);
+            cluster.run_for(turn);
+            cluster.resume(node);
+            cluster.run_for(50);
+        }
+    }
+    assert!(is_served(&mut cluster, Site::A));
+    assert_eq!(cluster.newest_config(), whole);
+    cluster.stop(B);
+    cluster.run_for(5000);
+    assert_eq!(cluster.serving_members(), Some([A].into()));
+}
