@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use super::path_test::{own_verdict, padding};
 use super::peer::PeerState;
+use super::starvation::PATIENCE_MAX;
 use super::{Connections, Outgoing};
 use crate::types::ids::Peer;
 use crate::types::time::{Instant, LEASE, with_drift};
@@ -61,6 +62,7 @@ impl Connections {
         let is_urgent = connection.take_turn_to_check() || is_urgent;
         state.pace.note_announced(now, heartbeat.sent);
         state.peer_verdict = heartbeat.verdict;
+        state.peer_plea = heartbeat.plea.min(PATIENCE_MAX);
         if now + ROUND_EARLY_MAX >= self.next_round {
             self.heartbeat_round(now);
         } else if is_urgent {
@@ -142,6 +144,7 @@ impl PeerState {
             barrier: connection.barrier,
             check: connection.checks.sent,
             check_echo: connection.checks.received,
+            plea: self.own_plea,
             verdict: own_verdict(&self.pace, now),
             wants_padding: self.pace.wants_padding() && connection.received >= connection.announced,
         };

@@ -206,7 +206,7 @@ impl Connections {
         self.withdrawn = withdrawn;
         self.awake_since = now;
         if withdrawn {
-            self.close_where(|_| true);
+            self.close_where(|_, _| true);
         }
     }
 
@@ -244,8 +244,12 @@ impl Connections {
         last_heard.max(self.awake_since)
     }
 
-    pub(crate) fn patience(&self) -> Duration {
-        self.starvation.patience()
+    /// How much longer than usual the peer may be silent, because one of the two is starved.
+    pub(crate) fn patience(&self, peer: Peer) -> Duration {
+        let is_recent = |it: &&PeerState| self.last_tick.since(it.last_heard) < starvation::SPAN;
+        let plea =
+            self.peers.get(&peer).filter(is_recent).map(|it| it.peer_plea).unwrap_or_default();
+        self.starvation.patience().max(plea)
     }
 
     pub(crate) fn awake_since(&self) -> Instant {
@@ -297,7 +301,9 @@ impl Connections {
         self.starvation.note_gap(now, span);
         self.new_verdicts.clear();
         self.woken.extend(std::mem::take(&mut self.awaiting_echo).into_values());
+        let plea = self.starvation.plea();
         for (peer, state) in &mut self.peers {
+            state.own_plea = plea;
             state.pace.tick(now, span, state.connection.as_ref().map(|it| it.received));
             if state.connection.as_ref().is_some_and(|it| it.has_stalled(now)) {
                 state.pace.note_stall();
@@ -312,17 +318,18 @@ impl Connections {
             }
         }
         self.close_unused(now);
-        let patience = self.patience();
-        self.close_where(|connection| connection.has_failed(now, patience));
+        let patience = self.starvation.patience();
+        self.close_where(|state, it| it.has_failed(now, patience.max(state.peer_plea)));
         if now >= self.next_round {
             self.heartbeat_round(now);
         }
     }
 
-    fn close_where(&mut self, should_close: impl Fn(&Connection) -> bool) {
+    fn close_where(&mut self, should_close: impl Fn(&PeerState, &Connection) -> bool) {
         let peers = self.peers.iter();
-        let failed =
-            peers.filter(|(_, state)| state.connection.as_ref().is_some_and(&should_close));
+        let failed = peers.filter(|(_, state)| {
+            state.connection.as_ref().is_some_and(|it| should_close(state, it))
+        });
         for peer in failed.map(|(peer, _)| *peer).collect::<Vec<_>>() {
             self.drop_connection(peer);
             self.outgoing.push(Outgoing::Close(peer));

@@ -149,6 +149,9 @@ pub(super) struct PeerState {
     /// What the peer's last heartbeat said of the path towards it.
     pub(super) peer_verdict: PathVerdict,
     pub(super) verdict: PathVerdict,
+    /// The patience that each end asks of the other.
+    pub(super) own_plea: Duration,
+    pub(super) peer_plea: Duration,
 }
 
 /// Whether this process keeps dialling a peer.

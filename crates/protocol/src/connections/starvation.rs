@@ -1,25 +1,26 @@
 //! Tells slow peers from dead ones, on a machine that is short of CPU time.
 //!
-//! A process whose own ticks keep coming late gives its peers longer to answer, since they are probably late
-//! too. Leases end as they always do, so that only costs time. A process that runs promptly gives no extra time,
-//! so a peer that starves alone is still left behind.
+//! A process whose ticks keep coming late gives its peers longer to answer, and asks them for the same. Leases
+//! end as they always do, so that only costs time. One that keeps standing still asks for nothing, since
+//! its groups are better off without it.
 
 use std::time::Duration;
 
-use crate::types::time::Instant;
+use super::PAUSE_THRESHOLD;
+use crate::types::time::{Instant, LEASE};
 
 /// A shorter gap between two ticks is usual on a busy machine.
 const LATE: Duration = Duration::from_millis(100);
 
-/// So many late ticks must lie within that span. A single pause says nothing about the next.
+/// So many late ticks must lie within that span. Pauses do not count.
 const EVIDENCE: usize = 4;
-const SPAN: Duration = Duration::from_secs(10);
+pub(super) const SPAN: Duration = Duration::from_secs(10);
 
 /// An answer waits for a turn at each end, and the peer's gaps may be longer than ours.
 const FACTOR: u32 = 8;
 
 /// This leaves an arbitration six of its ten seconds.
-const PATIENCE_MAX: Duration = Duration::from_secs(3);
+pub(super) const PATIENCE_MAX: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Starvation {
@@ -37,6 +38,13 @@ impl Starvation {
 
     /// How much longer than usual a peer may be silent.
     pub(super) fn patience(&self) -> Duration {
-        self.gaps.get(EVIDENCE - 1).map_or(Duration::ZERO, |it| PATIENCE_MAX.min(it.1 * FACTOR))
+        let mut gaps = self.gaps.iter().map(|it| it.1).filter(|gap| *gap <= PAUSE_THRESHOLD);
+        gaps.nth(EVIDENCE - 1).map_or(Duration::ZERO, |gap| PATIENCE_MAX.min(gap * FACTOR))
+    }
+
+    /// What this process asks of its peers.
+    pub(super) fn plea(&self) -> Duration {
+        let keeps_pausing = self.gaps.get(1).is_some_and(|it| it.1 > LEASE);
+        if keeps_pausing { Duration::ZERO } else { self.patience() }
     }
 }

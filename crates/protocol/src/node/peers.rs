@@ -32,6 +32,10 @@ const BACKLOG_POLL: Duration = Duration::from_millis(100);
 /// How long a new copy is given to hear of its placement and to connect.
 const FIRST_CONTACT: Duration = Duration::from_secs(3);
 
+/// How much longer a starved member is given while its shard is being founded. An import is then what starves it,
+/// and no host is waiting.
+const STARVED_FOUNDING: Duration = Duration::from_secs(20);
+
 /// What a replica knows of one other copy of its shard.
 pub(super) struct PeerReplica {
     pub(super) placement: Placement,
@@ -198,7 +202,13 @@ impl PeerReplica {
             false => connections.silent_since(self.id()),
         };
         let since = *self.troubled_since.get_or_insert(onset.max(self.fellow_since));
-        let due = since.max(connections.awake_since()) + grace + connections.patience();
+        let patience = connections.patience(self.id());
+        let due = since.max(connections.awake_since()) + grace + patience;
+        let is_founding =
+            config.id == ConfigId::default() && cx.durable.log.end().view == View::default();
+        if is_founding && !patience.is_zero() && cx.now < due + STARVED_FOUNDING {
+            return cx.has_passed(cx.now + SUSPICION);
+        }
         cx.has_passed(due)
             && (!self.may_be_a_blip(cx) || cx.has_passed(due + BLIP))
             && !(self.member_state(config).is_none() && self.may_have_answered(cx, due))

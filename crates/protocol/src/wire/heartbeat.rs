@@ -34,6 +34,8 @@ pub struct Heartbeat {
     pub(crate) verdict: PathVerdict,
     /// Whether that path is to be tested, and has delivered all that it was given.
     pub(crate) wants_padding: bool,
+    /// How much longer than usual the sender, being short of CPU time, asks to be waited for.
+    pub(crate) plea: Duration,
 }
 
 /// What the pace of a path means for the copies at its ends.

@@ -616,11 +616,11 @@ fn the_preferred_site_keeps_every_group_in_a_stampede() {
 fn starved_nodes_slow_down_and_do_not_split_but_still_outlive_each_other() {
     let mut cluster = Cluster::in_sync();
     let whole = cluster.newest_config();
-    for turn in [200, 200, 200, 200, 200, 600, 1200, 600, 1200, 1200] {
+    for turn in [200, 200, 200, 200, 200, 1200, 300, 300, 1200] {
         for node in [A, B] {
-            cluster.stop(node);
+            cluster.frozen = Some(node);
             cluster.run_for(turn);
-            cluster.resume(node);
+            cluster.frozen = None;
             cluster.run_for(50);
         }
     }

@@ -124,6 +124,8 @@ pub(crate) struct Cluster {
     pub(crate) has_claimed_clean_exit: bool,
     /// A node that runs, but reaches no other process.
     pub(crate) isolated: Option<NodeId>,
+    /// A node that does not run, but keeps its connections.
+    pub(crate) frozen: Option<NodeId>,
     pub(crate) gateway_disks: [Cuts; 2],
     saved_points: [Acknowledged; 2],
     /// If this is set, saves of diverged data are listed here and are not acknowledged.
@@ -271,6 +273,7 @@ impl Cluster {
             on_link: BTreeMap::new(),
             has_claimed_clean_exit: false,
             isolated: None,
+            frozen: None,
             saved_points: Default::default(),
             gateway_disks: Default::default(),
             held_saves: None,

@@ -127,6 +127,7 @@ impl Cluster {
     pub(super) fn deliver_arrivals(&mut self) {
         let is_due = (self.now.0 / (Instant(0) + TICK / 5).0).is_multiple_of(self.witness_period);
         let due = self.in_flight.iter_mut().filter(|((from, _), _)| *from != WITNESS || is_due);
+        let due = due.filter(|((_, to), _)| Some(*to) != self.frozen.map(Peer::Node));
         let arrived = due.map(|(path, queue)| (*path, std::mem::take(queue)));
         for (path, mut queue) in arrived.collect::<Vec<_>>() {
             if let Some(late) = &mut self.late_from_witness

@@ -154,6 +154,9 @@ impl Cluster {
     }
 
     pub(super) fn poll_node(&mut self, id: NodeId) {
+        if self.frozen == Some(id) {
+            return;
+        }
         let host = &mut self.hosts[index(Peer::Node(id))];
         while let Some((_, answer)) = host.answers.pop_front_if(|(ready, _)| *ready <= self.now) {
             host.node.handle(self.now, Event::Local(answer));
