@@ -20,6 +20,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [small-writes-pass-bulk](small-writes-pass-bulk.md): keeping a journal's writes fast beside large ones.
 - [bulk-on-a-noisy-path](bulk-on-a-noisy-path.md): telling a hiccup from a queue.
 - [one-way-delay](one-way-delay.md): large writes that fill the link both ways, and a base that all lanes measure together.
+- [two-queues](two-queues.md): short turns for bulk, and the queue of the link apart from that of the lanes.
 - [four-tails](four-tails.md): why `database`, a survivor, the long cut and the stampede's test were slow.
 - [gateway-budget](gateway-budget.md): sharing a gateway's memory, so that one stalled group stops no other.
 - [overload-without-errors](overload-without-errors.md): three reasons why requests ran out of time in a queue.
@@ -43,6 +44,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [gateway-lanes](gateway-lanes.md): a gateway's lanes own whole shards, and what a request costs there.
 - [the-gateways-turn](the-gateways-turn.md): what a write costs a gateway, and which lanes are the limit.
 - [the-gateways-ring](the-gateways-ring.md): the gateway's save as one direct append.
+- [one-append-for-all-lanes](one-append-for-all-lanes.md): the lanes share that append; the journal's flag; checkpoints without a break.
 - [using-all-cores](using-all-cores.md): **An attempt that did not ship.** Nodes and gateways on several threads.
 - [io-uring-or-epoll](io-uring-or-epoll.md): **An attempt that did not ship.** A gateway's sockets on io_uring.
 

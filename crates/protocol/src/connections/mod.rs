@@ -13,11 +13,11 @@
 mod backlog;
 mod dialling;
 mod heartbeats;
-mod inbound_queue;
 mod leases;
 mod local_reads;
 mod path_test;
 mod peer;
+pub(crate) mod queueing;
 mod starvation;
 #[cfg(test)]
 mod tests;
