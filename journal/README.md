@@ -91,6 +91,8 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [older-images](older-images.md): promoting what is older than the split, and saying so first.
 - [one-trip-at-a-survivor](one-trip-at-a-survivor.md): pipelined positions, the witness's ring, and why a node without a copy cannot record.
 - [stampede](stampede.md): deciding 12,000 groups at once.
+- [witness-lanes](witness-lanes.md): a witness on several threads, 48,000 shards at a cut, and a survivor at 250,000.
+- [slow-or-dead](slow-or-dead.md): starved nodes, and nodes that keep freezing.
 - [a-thousand-nodes](a-thousand-nodes.md): what the witness and the manager need for a large fleet.
 - [idle-wake-ups](idle-wake-ups.md): what an idle node wakes for.
 - [waiting-when-unsure](waiting-when-unsure.md): a witness that has restarted waits until somebody vouches for it.
