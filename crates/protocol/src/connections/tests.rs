@@ -10,6 +10,7 @@ use crate::wire::message::{Channel, ResyncMessage};
 fn heartbeat(now: Instant, sent: u64) -> Heartbeat {
     let (echo_held, barrier, check, check_echo) = Default::default();
     Heartbeat {
+        plea: Duration::ZERO,
         clock: now,
         echo: Some(now),
         echo_held,
