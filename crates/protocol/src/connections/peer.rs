@@ -130,8 +130,8 @@ impl Connection {
         self.ping_answered.is_some_and(|at| now.since(at) < within)
     }
 
-    pub(super) fn has_failed(&self, now: Instant) -> bool {
-        now.since(self.echoed) > LEASE || self.has_stalled(now)
+    pub(super) fn has_failed(&self, now: Instant, patience: Duration) -> bool {
+        now.since(self.echoed) > LEASE + patience || self.has_stalled(now)
     }
 
     pub(super) fn has_stalled(&self, now: Instant) -> bool {
@@ -154,6 +154,9 @@ pub(super) struct PeerState {
     /// What the peer's last heartbeat said of the path towards it.
     pub(super) peer_verdict: PathVerdict,
     pub(super) verdict: PathVerdict,
+    /// The patience that each end asks of the other.
+    pub(super) own_plea: Duration,
+    pub(super) peer_plea: Duration,
 }
 
 /// Whether this process keeps dialling a peer.
