@@ -216,7 +216,9 @@ fn a_rollback_brings_the_images_that_a_promotion_has_joined_to_one_instant() {
     lab.admin("snapshot create hourly --group g").succeeds();
     lab.fill("b", "w", 0, MIB);
     scene.control("kill", &[("a", 0)]);
-    lab.wait_alone_at("g", "b");
+    eventually("site a has dropped out", || {
+        lab.admin("events").succeeds().contains("site b carries on alone")
+    });
     let v = lab.fill("b", "v", 0, MIB);
     scene.control("kill", &[("b", 1)]);
     scene.expect_preview(&["order of writes is no longer promised"]);
