@@ -1,5 +1,7 @@
 # Floods and limits
 
+*The flood limit has since been [replaced](short-queues.md).*
+
 ## The problem
 A gateway let each flow have 300 ms of its throughput in flight, and each node 150 ms. Everything beyond the gateway is first in, first out, so every other group of the lane waited as long. In the simulator a flood took
 the journals' p99 from 23 to 323 ms, and of two floods the one with the longer queue got 3.4 times as much. There were no limits for an operator to set.

@@ -423,7 +423,8 @@ impl Nemesis {
 /// Pauses a process and its clock.
 fn freeze(world: &mut World, evidence: &mut Evidence, peer: Peer) {
     let before_poll = world.rng.chance(0.5);
-    if world.has_local_reads && matches!(peer, Peer::Gateway(_)) {
+    let shares_clock = world.has_limits && world.topology.lanes > 1;
+    if (world.has_local_reads || shares_clock) && matches!(peer, Peer::Gateway(_)) {
         trace!(world, "fault", "{} is paused, before a poll: {before_poll}", Name(peer));
         return world.pause(peer, before_poll);
     }

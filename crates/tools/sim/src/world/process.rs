@@ -140,7 +140,13 @@ impl World {
 
     /// Returns the seed of the run.
     pub(super) fn boot(&mut self, peer: Peer, seed: Option<u64>) -> u64 {
-        let clock = Clock::incarnation(&mut self.rng, self.now);
+        let clock = match peer {
+            // A gateway's lanes keep a group's limit by one clock, as they do in a real process.
+            Peer::Gateway(id) if self.has_limits && id != id.process() => {
+                self.process(Peer::Gateway(id.process())).clock
+            }
+            _ => Clock::incarnation(&mut self.rng, self.now),
+        };
         let (seed, now) = (seed.unwrap_or_else(|| self.rng.seed()), clock.read(self.now));
         trace!(self, "process", "{} starts at {now:?}", Name(peer));
         let program = match peer {

@@ -16,7 +16,7 @@ use crate::types::time::Instant;
 /// The base is so many times the shortest latency. The margin lets a flow find out that its path can take more.
 const BASE_MARGIN: f64 = 1.1;
 
-/// A round's fall is what either of the two before it took beyond 1.75 times its own latency. The noise is at least
+/// A round's fall is what either of the two before it took beyond 1.75 times its own latency. The noise is
 /// so many times the average fall of so many rounds.
 const NOISE_IN_FALLS: f64 = 5.0;
 const FALL_ROUNDS: u8 = 128;
