@@ -32,7 +32,9 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [the-nodes-turn](the-nodes-turn.md): no hand-overs in memory, and no long step on a node's thread.
 - [who-goes-first](who-goes-first.md): with lanes, the tail was threads waiting for a core.
 - [cuts-in-a-lane](cuts-in-a-lane.md): small savings in a node's lane, whose time goes to the kernel and to misses of the cache.
-- [a-lone-write](a-lone-write.md): waking just before a reply is due.
+- [a-lone-write](a-lone-write.md): waking just before a reply is due, and gathering quiet lanes on one core.
+- [the-order-of-a-turn](the-order-of-a-turn.md): where a write's time goes under load, and answering before reading.
+- [polling-through-stalls](polling-through-stalls.md): why one lost time slice no longer ends the polling.
 - [records-in-place](records-in-place.md): TLS without its own buffers, and where a lane's time goes.
 - [how-many-lanes](how-many-lanes.md): four lanes in memory, and two on a shared disk.
 - [fresh-memory](fresh-memory.md): the tail was page faults, not the disk.
@@ -92,6 +94,8 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [older-images](older-images.md): promoting what is older than the split, and saying so first.
 - [one-trip-at-a-survivor](one-trip-at-a-survivor.md): pipelined positions, the witness's ring, and why a node without a copy cannot record.
 - [stampede](stampede.md): deciding 12,000 groups at once.
+- [witness-lanes](witness-lanes.md): a witness on several threads, 48,000 shards at a cut, and a survivor at 250,000.
+- [slow-or-dead](slow-or-dead.md): starved nodes, and nodes that keep freezing.
 - [a-thousand-nodes](a-thousand-nodes.md): what the witness and the manager need for a large fleet.
 - [idle-wake-ups](idle-wake-ups.md): what an idle node wakes for.
 - [waiting-when-unsure](waiting-when-unsure.md): a witness that has restarted waits until somebody vouches for it.

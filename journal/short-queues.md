@@ -61,6 +61,9 @@ A release build on 32 cores, one run each, before the second of those rules. The
 Two runs of the final code with one lane, on a machine with twice as many busy threads as cores, were void too: 7 to 27 ms against 2.4 to 5.5, and 34 to 105 against 5 to 53.
 **So the target of twice the usual p99 has been shown only in the simulator.**
 
+There, too, that lane carried 59,000 writes a second when 160,000 were offered, and 50,000 when 400,000 were, with no error. With one flooding group it had carried 74,000, and the best for `peak` was not measured.
+The steady load's p99 was 130 to 360 ms meanwhile, since every group with a backlog queues its allowance. At the higher rate the surge's p99 was 12 s, which includes the wait in the generator.
+
 ## One bound on memory
 Each group had 256 KiB of each class on each lane, with no bound on the sum. Those shares now come from a reserve of 40 MiB a lane. Its last 15 MiB go only to groups that hold nothing,
 so a small request still passes beside 3,000 stalled groups (unit test). A gateway's memory was not measured again.
