@@ -83,3 +83,4 @@ Those runs used up the time on the quiet machine, where fio read 686 MB/s at ran
 
 The long cut was repeated there at 100,000 a second, with one run each. As it is, half of 2.2 GB took 6.0 s and all of it 11.6, with a p99 of 5 to 14 ms until the power loss.
 With lanes side by side and a least target of 0.3 ms, they took 2.2 and 6.2 s, at 9 to 22 ms. The run that was to tell those two changes apart was cut off, so neither was kept.
+On the disk of a busy machine, 8,000 writes a second on 1 Gb/s left 0.8 GB after a cut of 26 s. Only half was copied in the 25 s of load after the heal, and all after 36 s, with identical copies.

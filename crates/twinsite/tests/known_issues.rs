@@ -79,8 +79,12 @@ expected_to_fail! {
     new_authority_and_lost_catalog_forget_a_removal: ByTiming,
     overload_gives_eio: ByTiming,
     rolling_restart_fails_a_long_write: ByTiming,
-    rolling_restart_on_a_full_link: Never,
     both_sites_dip_one_returns: Always,
     site_returns_while_witness_down: ByTiming,
     survivor_loses_witness_then_site_returns: Always,
+}
+
+#[test]
+fn rolling_restart_on_a_full_link() {
+    expect_failure("rolling_restart_on_a_full_link", Shows::Never);
 }
