@@ -51,21 +51,29 @@ pub struct Listing {
     pub limits: VolumeLimits,
 }
 
+/// Which parts of a [`Directory`] have changed. Schedules change the snapshots all the time, and the rest
+/// is too large to be copied and saved that often.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Changed {
+    pub volumes: bool,
+    pub snapshots: bool,
+}
+
 impl Directory {
     pub fn snapshots_of(&self, group: GroupId) -> &[(Name, SnapshotId)] {
         self.snapshots.get(&group).map_or(&[], |it| &it.names)
     }
 
-    /// Applies the orders, and returns whether the directory changed. A catalog that has lost a
+    /// Applies the orders, and returns what they have changed. A catalog that has lost a
     /// volume's name gives it another, so an order applies under every name that its volume has here.
-    pub(super) fn apply_all(&mut self, mut orders: Vec<GatewayOrder>) -> bool {
+    pub(super) fn apply_all(&mut self, mut orders: Vec<GatewayOrder>) -> Changed {
         // A false claim must be gone before the genuine volume can be listed.
         orders.sort_by_key(|order| !matches!(order, GatewayOrder::Withdraw(..)));
         let mut names = BTreeMap::<VolumeId, Vec<Name>>::new();
         for (name, listing) in &self.volumes {
             names.entry(listing.address.volume).or_default().push(name.clone());
         }
-        let mut changed = false;
+        let mut changed = Changed::default();
         // This comes first, since two volumes may have swapped their names.
         for order in &orders {
             if let GatewayOrder::Revive(name, listing, OtherNames::Dropped) = order {
@@ -74,7 +82,7 @@ impl Directory {
                         it.address == listing.address && it.revision <= listing.revision
                     };
                     if other != name && self.volumes.get(other).is_some_and(is_former) {
-                        changed |= self.volumes.remove(other).is_some();
+                        changed.volumes |= self.volumes.remove(other).is_some();
                     }
                 }
             }
@@ -88,7 +96,7 @@ impl Directory {
                 }
                 GatewayOrder::Withdraw(name, group, volume) => (name, *group, *volume),
                 GatewayOrder::Snapshots(..) => {
-                    changed |= self.apply(order);
+                    changed.snapshots |= self.apply(order);
                     continue;
                 }
             };
@@ -112,10 +120,10 @@ impl Directory {
                     {
                         renamed.clone_from(name);
                     }
-                    changed |= self.apply(order);
+                    changed.volumes |= self.apply(order);
                 }
             }
-            changed |= self.apply(order);
+            changed.volumes |= self.apply(order);
         }
         changed
     }
@@ -128,7 +136,7 @@ impl Directory {
                 false
             }
             GatewayOrder::Publish(name, mut listing) => {
-                if let Some(known) = self.volumes.get(&name) {
+                if let Some(known) = self.volumes.get_mut(&name) {
                     if known.address == listing.address {
                         listing.revoked.merge(&known.revoked);
                         listing.hosts.retain(|_, epoch| !listing.revoked.contains(*epoch));
@@ -136,6 +144,8 @@ impl Directory {
                             (listing.placements, listing.revision) =
                                 (known.placements.clone(), known.revision);
                         }
+                        // Each snapshot raises it. It is saved with the next change that it has to guard.
+                        known.revision = listing.revision;
                     }
                     if *known == listing {
                         return false;
@@ -175,8 +185,9 @@ impl Directory {
                 Some(known) if known.revision > snapshots.revision || *known == snapshots => false,
                 _ if snapshots.names.is_empty() => self.snapshots.remove(&group).is_some(),
                 _ => {
+                    let is_news = self.snapshots_of(group) != snapshots.names;
                     self.snapshots.insert(group, snapshots);
-                    true
+                    is_news
                 }
             },
         }
@@ -189,9 +200,8 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn names_are_swapped_at_once_and_an_old_catalog_takes_none_back() {
-        let listing = |id, revision| Listing {
+    fn listing(id: u64, revision: u64) -> Listing {
+        Listing {
             address: VolumeAddress {
                 group: GroupId(1),
                 shard: ShardIndex(0),
@@ -202,7 +212,28 @@ mod tests {
             hosts: BTreeMap::new(),
             revoked: Revocations::default(),
             limits: VolumeLimits::default(),
+        }
+    }
+
+    #[test]
+    fn a_snapshot_changes_no_volume() {
+        let (mut directory, name) = (Directory::default(), "v".parse::<Name>().unwrap());
+        let mut publish = |revision, count| {
+            let names = vec![(name.clone(), SnapshotId(1)); count];
+            let Changed { volumes, snapshots } = directory.apply_all(vec![
+                GatewayOrder::Publish(name.clone(), listing(1, revision)),
+                GatewayOrder::Snapshots(GroupId(1), SnapshotNames { revision, names }),
+            ]);
+            (volumes, snapshots)
         };
+        assert_eq!(
+            [publish(1, 0), publish(2, 1), publish(3, 1)],
+            [(true, false), (false, true), (false, false)]
+        );
+    }
+
+    #[test]
+    fn names_are_swapped_at_once_and_an_old_catalog_takes_none_back() {
         let mut directory = Directory::default();
         let mut names_after = |revision, orders: &[(&str, u64)]| {
             let order = |&(name, id): &(&str, u64)| {

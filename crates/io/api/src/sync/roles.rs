@@ -15,7 +15,7 @@ use super::wire::{
     self, GatewayOrder, GatewayReport, GatewayStatus, LaneReport, NodeOrder, NodeReport, Notice,
     WitnessOrder, WitnessReport,
 };
-use super::{CopyUsage, Directory, DiskUse, DivergedStatus, OrderId};
+use super::{Changed, CopyUsage, Directory, DiskUse, DivergedStatus, OrderId};
 
 /// The most notices that a witness queues while the manager is unreachable. It is enough for a few
 /// stampedes.
@@ -64,7 +64,7 @@ pub fn gateway(
     manager: &Contact,
     id: GatewayId,
     directory: Directory,
-    publish: impl FnMut(&Directory) + Send + 'static,
+    publish: impl FnMut(&Directory, Changed) + Send + 'static,
     status: impl FnMut() -> Option<GatewayStatus> + Send + 'static,
 ) -> SyncThread {
     let (publish, status) = (Box::new(publish), Box::new(status));
@@ -185,9 +185,11 @@ impl Role for Node {
     }
 }
 
+type Publish = Box<dyn FnMut(&Directory, Changed) + Send>;
+
 struct Gateway {
     directory: Directory,
-    publish: Box<dyn FnMut(&Directory) + Send>,
+    publish: Publish,
     status: CollectStatus<GatewayStatus>,
 }
 
@@ -206,8 +208,12 @@ impl Role for Gateway {
     fn confirm(&mut self) {}
 
     fn apply_orders(&mut self, orders: Vec<GatewayOrder>) {
-        if self.directory.apply_all(orders) {
-            (self.publish)(&self.directory);
+        if orders.is_empty() {
+            return;
+        }
+        let changed = self.directory.apply_all(orders);
+        if changed != Changed::default() {
+            (self.publish)(&self.directory, changed);
         }
     }
 }

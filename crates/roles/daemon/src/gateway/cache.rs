@@ -1,22 +1,57 @@
 //! The directory on disk, from which a gateway starts while the manager is down.
 
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use twinsite_api::sync::Directory;
+use twinsite_api::sync::{Changed, Directory};
 
+use super::saver::Saver;
 use crate::{checksummed, format_12};
 
 const FILE: &str = "directory-6";
 
-/// A cache that is missing or damaged counts as empty. The manager fills it again.
-pub(super) fn load(dir: &Path) -> io::Result<Directory> {
-    checksummed::load(&dir.join(FILE), &format_12::DIRECTORY)
+/// A directory that has only the snapshots, which change far more often.
+const SNAPSHOTS_FILE: &str = "snapshots-1";
+
+pub(super) struct Cache {
+    dir: PathBuf,
+    volumes: Saver,
+    snapshots: Saver,
 }
 
-/// Replaces the cache atomically.
-pub(super) fn save(dir: &Path, directory: &Directory) -> io::Result<()> {
-    checksummed::save(&dir.join(FILE), directory)
+impl Cache {
+    pub(super) fn open(dir: &Path) -> io::Result<(Cache, Directory)> {
+        let (volumes, snapshots) =
+            (Saver::start("save-directory")?, Saver::start("save-snapshots")?);
+        Ok((Cache { dir: dir.into(), volumes, snapshots }, load(dir)?))
+    }
+
+    /// Replaces each file atomically.
+    pub(super) fn save(&self, directory: &Directory, changed: Changed) {
+        let save = |saver: &Saver, file, part: Directory| {
+            let path = self.dir.join(file);
+            if let Err(error) = saver.run(move || checksummed::save(&path, &part)) {
+                tracing::warn!(%error, "cannot cache the directory");
+            }
+        };
+        if changed.volumes {
+            save(
+                &self.volumes,
+                FILE,
+                Directory { snapshots: Default::default(), ..directory.clone() },
+            );
+        }
+        if changed.snapshots {
+            let snapshots = directory.snapshots.clone();
+            save(&self.snapshots, SNAPSHOTS_FILE, Directory { snapshots, ..Default::default() });
+        }
+    }
+}
+
+/// A file that is missing or damaged counts as empty. The manager fills it again.
+fn load(dir: &Path) -> io::Result<Directory> {
+    let load = |file| checksummed::load::<Directory>(&dir.join(file), &format_12::DIRECTORY);
+    Ok(Directory { snapshots: load(SNAPSHOTS_FILE)?.snapshots, ..load(FILE)? })
 }
 
 #[cfg(test)]
@@ -28,10 +63,15 @@ mod tests {
     fn a_cache_comes_back_whole_or_not_at_all() {
         let dir = tempfile::tempdir().unwrap();
         assert_eq!(load(dir.path()).unwrap(), Directory::default());
-        let directory = directory_of(&[("v", 1)]);
-        save(dir.path(), &directory).unwrap();
+        let mut directory = directory_of(&[("v", 1)]);
+        directory.snapshots.insert(directory.volumes["v"].address.group, Default::default());
+        Cache::open(dir.path())
+            .unwrap()
+            .0
+            .save(&directory, Changed { volumes: true, snapshots: true });
         assert_eq!(load(dir.path()).unwrap(), directory);
 
+        std::fs::remove_file(dir.path().join(SNAPSHOTS_FILE)).unwrap();
         let good = std::fs::read(dir.path().join(FILE)).unwrap();
         for at in 0..good.len() {
             let mut flipped = good.clone();

@@ -8,15 +8,16 @@ use std::time::Duration;
 use tokio::sync::{Semaphore, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout, timeout_at};
-use twinsite_api::sync::{self, Contact, Directory, GatewayStatus, Listing, SyncThread, Vouchers};
+use twinsite_api::sync::{
+    self, Changed, Contact, Directory, GatewayStatus, Listing, SyncThread, Vouchers,
+};
 use twinsite_protocol::gateway::{ConnectionId, VolumeAddress, Voucher};
 use twinsite_protocol::types::ids::VolumeId;
 use twinsite_protocol::types::snapshot::SnapshotId;
 use twinsite_settings::GatewaySettings;
 
-use super::cache;
+use super::cache::Cache;
 use super::latencies::Latencies;
-use super::saver::Saver;
 
 /// For this long after start-up, a lookup waits for the manager's update before it uses the cached
 /// directory.
@@ -52,15 +53,20 @@ impl Volumes {
         settings: &GatewaySettings,
         manager: &Contact,
     ) -> io::Result<(Volumes, SyncThread)> {
-        let (dir, saver) = (settings.dir.clone(), Saver::start("save-directory")?);
-        let cached = cache::load(&dir)?;
+        let (cache, cached) = Cache::open(&settings.dir)?;
         let (publisher, directory) = watch::channel(cached.clone());
-        let publish = move |directory: &Directory| {
-            publisher.send_replace(directory.clone());
-            let (dir, directory) = (dir.clone(), directory.clone());
-            if let Err(error) = saver.run(move || cache::save(&dir, &directory)) {
-                tracing::warn!(%error, "cannot cache the directory");
+        let publish = move |directory: &Directory, changed: Changed| {
+            if changed.volumes {
+                publisher.send_replace(directory.clone());
+            } else {
+                // This wakes no lane, which would then look at each of its connections.
+                let mut snapshots = directory.snapshots.clone();
+                publisher.send_if_modified(|published| {
+                    std::mem::swap(&mut published.snapshots, &mut snapshots);
+                    false
+                });
             }
+            cache.save(directory, changed);
         };
         let vouchers = Vouchers::new(manager);
         let volumes = Volumes::new(directory, Arc::new(move |volume| vouchers.ask(volume)));
@@ -137,9 +143,9 @@ impl Volumes {
         let find = |directory: &Directory| {
             Some(directory.snapshots_of(of.group).iter().find(|it| it.0.as_str() == name)?.1)
         };
-        let mut directory = self.directory.clone();
-        let listed = directory.wait_for(|directory| find(directory).is_some());
-        find(&*timeout(LOOKUP_TIMEOUT, listed).await.ok()?.ok()?)
+        let mut reports = self.reports.subscribe();
+        drop(timeout(LOOKUP_TIMEOUT, reports.wait_for(|_| find(&self.current()).is_some())).await);
+        find(&self.current())
     }
 
     pub(super) async fn voucher(&self, volume: VolumeAddress) -> Option<Voucher> {

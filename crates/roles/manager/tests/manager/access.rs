@@ -40,7 +40,7 @@ fn nobody_reports_or_takes_orders_as_another() {
             &lab.contact(role),
             id,
             Directory::default(),
-            move |_| {
+            move |_, _| {
                 let _ = publish.send(role);
             },
             || Some(Default::default()),

@@ -169,7 +169,7 @@ impl Deployment {
             &self.contact(Role::Gateway(site, id)),
             id,
             cached,
-            move |it| world.lock().unwrap().directory = it.clone(),
+            move |it, _| world.lock().unwrap().directory = it.clone(),
             move || Some(reported.lock().unwrap().gateways[site.index()].clone()),
         )
     }
