@@ -183,7 +183,20 @@ fn list(snapshots: &[SnapshotView]) -> String {
         };
         let created = created.as_deref().map_or("-".into(), moment);
         let lock = locked_until.as_deref().map_or("-".into(), date);
-        [name.to_string(), group.to_string(), created, state.into(), size::show(*used_bytes), lock]
+        let notes = [
+            view.before_rollback_to.as_ref().map(|to| format!("before the rollback to {to}")),
+            (!view.clones.is_empty()).then(|| count(view.clones.len() as u64, "clone")),
+        ];
+        let notes = Vec::from_iter(notes.into_iter().flatten()).join("; ");
+        [
+            name.to_string(),
+            group.to_string(),
+            created,
+            state.into(),
+            size::show(*used_bytes),
+            lock,
+            notes,
+        ]
     });
-    table(["SNAPSHOT", "GROUP", "CREATED", "STATE", "HOLDS", "LOCKED UNTIL"], rows)
+    table(["SNAPSHOT", "GROUP", "CREATED", "STATE", "HOLDS", "LOCKED UNTIL", "NOTES"], rows)
 }

@@ -32,6 +32,8 @@ pub struct SnapshotNames {
     pub revision: u64,
     /// The oldest first.
     pub names: Vec<(Name, SnapshotId)>,
+    /// Those of them that some shard no longer has, after a promotion.
+    pub given_up: Vec<SnapshotId>,
 }
 
 /// What a gateway needs to know to reach one volume. It has no size or access, which could be out of date.
@@ -62,6 +64,10 @@ pub struct Changed {
 impl Directory {
     pub fn snapshots_of(&self, group: GroupId) -> &[(Name, SnapshotId)] {
         self.snapshots.get(&group).map_or(&[], |it| &it.names)
+    }
+
+    pub fn is_given_up(&self, group: GroupId, snapshot: SnapshotId) -> bool {
+        self.snapshots.get(&group).is_some_and(|it| it.given_up.contains(&snapshot))
     }
 
     /// Applies the orders, and returns what they have changed. A catalog that has lost a
@@ -185,7 +191,9 @@ impl Directory {
                 Some(known) if known.revision > snapshots.revision || *known == snapshots => false,
                 _ if snapshots.names.is_empty() => self.snapshots.remove(&group).is_some(),
                 _ => {
-                    let is_news = self.snapshots_of(group) != snapshots.names;
+                    let is_news = self.snapshots.remove(&group).is_none_or(|known| {
+                        SnapshotNames { revision: snapshots.revision, ..known } != snapshots
+                    });
                     self.snapshots.insert(group, snapshots);
                     is_news
                 }
@@ -222,7 +230,10 @@ mod tests {
             let names = vec![(name.clone(), SnapshotId(1)); count];
             let Changed { volumes, snapshots } = directory.apply_all(vec![
                 GatewayOrder::Publish(name.clone(), listing(1, revision)),
-                GatewayOrder::Snapshots(GroupId(1), SnapshotNames { revision, names }),
+                GatewayOrder::Snapshots(
+                    GroupId(1),
+                    SnapshotNames { revision, names, given_up: Vec::new() },
+                ),
             ]);
             (volumes, snapshots)
         };

@@ -71,7 +71,7 @@ impl Default for Authority {
     }
 }
 
-/// Why the log refuses a host. The first two apply to reads too.
+/// Why the log refuses a host. The first two and the last apply to reads too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("{}", self.reason())]
 pub enum Fenced {
@@ -118,7 +118,7 @@ impl Fenced {
                  gateway's Unix socket, until `twinsite volume release`"
             }
             Fenced::Ended => {
-                "the volume has been deleted and undeleted since the client began to use it; restart the client"
+                "the volume has been rolled back, renamed or undeleted since the client began to use it; restart the client"
             }
             Fenced::NoSeats => "only a shared volume has seats",
             Fenced::Locked => {

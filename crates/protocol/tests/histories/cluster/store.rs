@@ -62,7 +62,11 @@ impl Store {
             Change::Pin { .. } | Change::Unpin { .. } => {}
             Change::PinStaged { .. }
             | Change::UnpinStaged { .. }
-            | Change::StageSnapshot { .. } => unreachable!("no history resyncs a snapshot"),
+            | Change::Restore { .. }
+            | Change::Rebase { .. }
+            | Change::StageSnapshot { .. } => {
+                unreachable!("no history resyncs or restores a snapshot")
+            }
         }
     }
 

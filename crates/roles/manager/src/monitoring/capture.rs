@@ -54,6 +54,8 @@ pub(crate) struct Totals {
     pub without_witness: usize,
     pub volumes: usize,
     pub size_bytes: u64,
+    pub clones: usize,
+    pub rollbacks: usize,
     pub snapshots: usize,
     /// In all copies together.
     pub snapshot_bytes: u64,
@@ -121,6 +123,8 @@ impl StatusCapture {
                 .flat_map(|it| &it.snapshots)
                 .filter_map(|it| it.lock())
                 .count(),
+            clones: groups().flat_map(|it| it.live_volumes()).filter_map(|it| it.origin).count(),
+            rollbacks: groups().filter_map(|it| it.rollback_under_way()).count(),
             schedules: schedules.len(),
             late_schedules: schedules.iter().filter(|it| it.late).count(),
             deleted_volumes: deleted.len(),
