@@ -92,6 +92,19 @@ A group without snapshots got the same. Each phase ran once, for 10 to 22 s. The
 
 That bounds the hold, and says little about `peak`, or about reads whose index does not fit in memory. Neither was measured.
 
+Later, `scripts/bench-snapshots` ran `peak` at 100,000 writes a second on 1,000 volumes, in memory, with a release build on 32 quiet cores. Each case ran twice. 400,000 a second was not tried.
+
+| Case | p99 of writes, ms |
+|---|---|
+| No snapshot | 3.02, 3.37 |
+| 24 of every group, and every group's oldest deleted twice in 8 s | 2.78, 3.02 |
+
+In the seconds in which a group of 1,000 volumes got a snapshot, its longest write took 43, 8, 8 and 7 ms, and in the second run 57, 7, 8 and 10. The first stalls the other groups just as much, so it is not the hold.
+It opens 48 sockets at each node, whose handshakes cost each lane 10 ms of CPU. The first guess was the kernel's table of files, since a test program slept 16 and 31 ms when that doubled.
+But only the emulated link's table grew in a local run. Every process now grows it at its start anyway. What that gains was not measured.
+
+With 12,000 volumes on 40 hosts, one snapshot a second made each gateway write 18 MB/s and use a quarter of a core, since each new revision saved its whole directory. The snapshots' names now have a file of their own.
+
 ## Weak spots
 - Each snapshot or deletion ends a resync's attempt, and with it the slowing of hosts that lets it converge. That matters only with one every few seconds.
 - A block that only a snapshot has is not salvaged from a copy that is out.

@@ -25,6 +25,8 @@ With 12,000 volumes, each attached to 40 hosts, and about 20,000 writes a second
 ## Latency for each volume
 A histogram for each volume on the gateway's path would cost a lookup and two cache misses a request. Sampling would leave a quiet volume with no figure.
 So a lane appends 16 bytes to a list, and the thread that reports sorts those into histograms. It sends two quantiles for each volume, once in five seconds.
+By `perf`, at 20,000 writes a second on 1,000 volumes, appending took 0.06% of the nodes' and gateways' CPU time, and the nodes' counts 0.03%. All the threads that report took 0.37% (one run, a development build).
+A later run of the listings, with no traffic, gave 0.58 s for `volume list` just after the attachment, and 0.39 s beside 30 snapshots a second.
 
 ## Unused paths
 Nodes dial only the peers of their groups. Failing `doctor` while the link is unmeasured would also fail every sound new deployment, and a trial group would need an admin's credential. So the manager has unused nodes dialled, by

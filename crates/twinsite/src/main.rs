@@ -161,4 +161,8 @@ fn allow_many_files() {
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
+    // Each time the kernel doubles a process's table of files, the thread that opens a socket sleeps for
+    // tens of milliseconds. So the table is grown now, and not by a thread that carries writes.
+    let last = maximum.unwrap_or(u64::MAX).min(1 << 15).saturating_sub(1);
+    drop(rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), last as i32));
 }
