@@ -40,7 +40,7 @@ impl Connections {
     pub(super) fn handle_heartbeat(&mut self, now: Instant, peer: Peer, heartbeat: Heartbeat) {
         let Some(state) = self.peers.get_mut(&peer) else { return };
         let Some(connection) = &mut state.connection else { return };
-        connection.inbound_queue.note(now, heartbeat.clock);
+        connection.inbound_queue.note(now, heartbeat.clock, now);
         // A newer heartbeat has already arrived on the other channel.
         if connection.peer_clock.is_some_and(|(latest, _)| heartbeat.clock < latest) {
             return;
@@ -87,6 +87,15 @@ impl Connections {
     pub(crate) fn estimate_peer_clock(&self, now: Instant, peer: Peer) -> Option<Instant> {
         let (clock, arrived) = self.connection(peer)?.peer_clock?;
         Some(clock + now.since(arrived))
+    }
+
+    /// The same for the connected node with the lowest number.
+    pub(crate) fn estimate_first_clock(&self, now: Instant) -> Option<Instant> {
+        let clocks = self.peers.keys().filter_map(|peer| match peer {
+            Peer::Node(node) => Some((node.number(), self.estimate_peer_clock(now, *peer)?)),
+            _ => None,
+        });
+        clocks.min_by_key(|(number, _)| *number).map(|(_, clock)| clock)
     }
 }
 
