@@ -14,14 +14,20 @@ pub(super) struct OtherShards {
 }
 
 impl OtherShards {
-    /// Connects to every copy of the other shards if it `confers` with them, or else to those of the other site
+    /// Connects to the copies of the other shards with which it `confers`, and to those of the other site
     /// if that is needed. Of each pair the node with the lower id dials, so both must see the need.
     pub(super) fn connect(&mut self, cx: &mut Cx, confers: bool, needs_other_site: bool) {
         let (me, config) = (cx.durable.placement, cx.durable.acceptor.active_config.as_ref());
         let mut placements = SmallVec::new();
         if confers || needs_other_site {
             let all = config.iter().flat_map(|it| &it.members).chain(&cx.durable.layout.placements);
-            let all = all.filter(|it| confers || it.site != me.site);
+            // A snapshot concerns only the sequencers, and each handshake holds up a lane's writes.
+            let sequences = |it: &Placement| {
+                config.and_then(|config| config.sequencer(it.shard)) == Some(it.node)
+            };
+            let confers_with =
+                |it| confers && (cx.durable.may_be_polled || sequences(&me) && sequences(it));
+            let all = all.filter(|it| confers_with(it) || needs_other_site && it.site != me.site);
             placements.extend(all.copied().filter(|it| it.shard != me.shard && it.node != me.node));
             placements.sort();
             placements.dedup();
