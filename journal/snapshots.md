@@ -102,6 +102,7 @@ Later, `scripts/bench-snapshots` ran `peak` at 100,000 writes a second on 1,000 
 In the seconds in which a group of 1,000 volumes got a snapshot, its longest write took 43, 8, 8 and 7 ms, and in the second run 57, 7, 8 and 10. The first stalls the other groups just as much, so it is not the hold.
 It opens 48 sockets at each node, whose handshakes cost each lane 10 ms of CPU. The first guess was the kernel's table of files, since a test program slept 16 and 31 ms when that doubled.
 But only the emulated link's table grew in a local run. Every process now grows it at its start anyway. What that gains was not measured.
+Now only the sequencers connect. That is 24 sockets, none across the link, and the first snapshot's extra CPU fell from about 17 to 8 ms a lane (one run each, a busy machine). The longest write was not measured again.
 
 With 12,000 volumes on 40 hosts, one snapshot a second made each gateway write 18 MB/s and use a quarter of a core, since each new revision saved its whole directory. The snapshots' names now have a file of their own.
 
