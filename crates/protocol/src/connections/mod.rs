@@ -8,6 +8,7 @@
 //! - `local_reads` says the same by a gateway's clock.
 //! - `path_test` finds paths that carry heartbeats but no data.
 //! - `peer` is the state that all these keep of one peer.
+//! - `starvation` gives peers longer while this process is short of CPU time.
 
 mod backlog;
 mod dialling;
@@ -17,6 +18,7 @@ mod local_reads;
 mod path_test;
 mod peer;
 pub(crate) mod queueing;
+mod starvation;
 #[cfg(test)]
 mod tests;
 
@@ -27,6 +29,7 @@ use self::dialling::LINGER;
 use self::heartbeats::ECHO_LATE;
 use self::path_test::{PADDING_LEN, PING_VALID, bytes_of, own_verdict};
 use self::peer::{Connection, PeerState};
+use self::starvation::Starvation;
 use crate::machine::Rejection;
 use crate::types::ids::{GroupId, Peer};
 use crate::types::time::Instant;
@@ -72,6 +75,7 @@ pub(crate) struct Connections {
     woken: VecDeque<GroupId>,
     /// When this process last started, resumed from a pause, withdrew or came back.
     awake_since: Instant,
+    starvation: Starvation,
     withdrawn: bool,
     changes: Vec<Change>,
     /// The latest rejection for each peer, until the driver takes it.
@@ -93,6 +97,7 @@ impl Connections {
             awaiting_echo: BTreeMap::new(),
             woken: VecDeque::new(),
             awake_since: now,
+            starvation: Starvation::default(),
             withdrawn: false,
             changes: Vec::new(),
             rejections: BTreeMap::new(),
@@ -164,6 +169,7 @@ impl Connections {
 
     pub(crate) fn notice_pause(&mut self, now: Instant) {
         if now.since(self.last_tick) > PAUSE_THRESHOLD {
+            self.starvation.note_gap(now, now.since(self.last_tick));
             self.awake_since = now;
             self.last_tick = now;
         }
@@ -200,7 +206,7 @@ impl Connections {
         self.withdrawn = withdrawn;
         self.awake_since = now;
         if withdrawn {
-            self.close_where(|_| true);
+            self.close_where(|_, _| true);
         }
     }
 
@@ -236,6 +242,14 @@ impl Connections {
     pub(crate) fn silent_since(&self, peer: Peer) -> Instant {
         let last_heard = self.peers.get(&peer).map(|state| state.last_heard).unwrap_or_default();
         last_heard.max(self.awake_since)
+    }
+
+    /// How much longer than usual the peer may be silent, because one of the two is starved.
+    pub(crate) fn patience(&self, peer: Peer) -> Duration {
+        let is_recent = |it: &&PeerState| self.last_tick.since(it.last_heard) < starvation::SPAN;
+        let plea =
+            self.peers.get(&peer).filter(is_recent).map(|it| it.peer_plea).unwrap_or_default();
+        self.starvation.patience().max(plea)
     }
 
     pub(crate) fn awake_since(&self) -> Instant {
@@ -284,9 +298,12 @@ impl Connections {
 
     fn tick(&mut self, now: Instant) {
         let span = now.since(std::mem::replace(&mut self.last_tick, now));
+        self.starvation.note_gap(now, span);
         self.new_verdicts.clear();
         self.woken.extend(std::mem::take(&mut self.awaiting_echo).into_values());
+        let plea = self.starvation.plea();
         for (peer, state) in &mut self.peers {
+            state.own_plea = plea;
             state.pace.tick(now, span, state.connection.as_ref().map(|it| it.received));
             if state.connection.as_ref().is_some_and(|it| it.has_stalled(now)) {
                 state.pace.note_stall();
@@ -301,16 +318,18 @@ impl Connections {
             }
         }
         self.close_unused(now);
-        self.close_where(|connection| connection.has_failed(now));
+        let patience = self.starvation.patience();
+        self.close_where(|state, it| it.has_failed(now, patience.max(state.peer_plea)));
         if now >= self.next_round {
             self.heartbeat_round(now);
         }
     }
 
-    fn close_where(&mut self, should_close: impl Fn(&Connection) -> bool) {
+    fn close_where(&mut self, should_close: impl Fn(&PeerState, &Connection) -> bool) {
         let peers = self.peers.iter();
-        let failed =
-            peers.filter(|(_, state)| state.connection.as_ref().is_some_and(&should_close));
+        let failed = peers.filter(|(_, state)| {
+            state.connection.as_ref().is_some_and(|it| should_close(state, it))
+        });
         for peer in failed.map(|(peer, _)| *peer).collect::<Vec<_>>() {
             self.drop_connection(peer);
             self.outgoing.push(Outgoing::Close(peer));
