@@ -118,7 +118,7 @@ impl Fenced {
                  gateway's Unix socket, until `twinsite volume release`"
             }
             Fenced::Ended => {
-                "the volume has been rolled back or undeleted since the client began to use it; restart the client"
+                "the volume has been rolled back, renamed or undeleted since the client began to use it; restart the client"
             }
             Fenced::NoSeats => "only a shared volume has seats",
             Fenced::Locked => {
