@@ -18,7 +18,7 @@ complaints, and the other site wins. That time now stands still while a member t
 | A node acts on an announcement at once, while the replica is in the caches. | Example, 6,000 groups: a lane 361 to 332 ms |
 | The witness saves one shard of a record. It had saved each whole record five times, which is more than its ring holds. | Lab: the saving thread 0.90 to 0.34 s |
 
-With all five, the busy machine had a p99.9 of 2.3 and 3.0 s. **So no run has met 2 s with 48,000 shards.** Halden's 12,000 volumes make at most about 14,000.
+With all five, the busy machine had a p99.9 of 2.3 and 3.0 s. **On the quiet machine the slowest write took 1.80 s, which meets 2 s,** with a p99 of 1.58 and no errors. That is one run. Halden's 12,000 volumes make at most about 14,000.
 
 What remains is the surviving node's lanes. After the second of suspicion, each reconciles a group about eleven times, nearly always from cold caches, and over half of that comes after the decision:
 the new view, and two requests to the recorder. No function takes over 8%. A checkpoint that falls into the stampede makes the lane copy each replica that it then touches. The witness's lanes are about half busy.
@@ -45,7 +45,7 @@ Release builds on a quiet machine, `survivor --cut` on 1,500 volumes, 3 s, one r
 | 4, 250,000 | 201,000 | 57, 2,873 | 0.97, 0.96, 0.41 |
 | 8, 250,000, with 1.8 cores taken by the hypervisor | All | 13.4, 34 | 0.85, 0.93, 0.42 |
 
-**It is missed.** With four lanes, both the gateway's and the node's are always busy, at 19 µs a write each with their polling. With eight, the p99 by stage is 9.7 ms for `network`, 19 for the recorder and 1.0 for the journal,
+**It is missed.** After all five steps, four lanes carried 195,000. With four lanes, both the gateway's and the node's are always busy, at 19 µs a write each with their polling. With eight, the p99 by stage is 9.7 ms for `network`, 19 for the recorder and 1.0 for the journal,
 and the generator was 7.4 ms late. With a witness of one thread that case had 55 ms, on 3,000 volumes and an older build. The witness now uses about three cores for it, where it used one.
 
 In a profile of one lane, what only a survivor does is about a sixth of the time: half of that is the dirty map, and the rest the count at risk and the recorder. It saves the traffic to its peer.
