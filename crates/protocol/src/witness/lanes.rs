@@ -48,7 +48,7 @@ impl WitnessLanes {
 }
 
 /// What one lane of a witness tells another.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Mail(pub(super) Vec<Letter>);
 
 impl Mail {
