@@ -271,21 +271,31 @@ fn a_disk_that_turns_slow_still_gets_megabytes_a_second() {
     assert!(carried > 6 << 20, "{carried}");
 }
 
-#[test]
-fn a_stalled_shard_that_holds_the_window_does_not_stop_the_others() {
-    let (mut window, mut carried) = (BulkWindow { limit: LIMIT_BATCH / 2, ..BulkWindow::new() }, 0);
+/// The bytes that other shards carry in each second, while a stalled one holds a window with this first `limit`.
+fn carried_beside_a_stall(limit: u64) -> [u64; 3] {
+    let (mut window, mut carried) = (BulkWindow { limit, ..BulkWindow::new() }, [0; 3]);
     window.take(Instant(0), 6 << 20);
     window.begin_turn();
-    for now in (0..SECOND).step_by(2000) {
+    for now in (0..3 * SECOND).step_by(2000) {
         window.tick(Instant(now), None, |_| now % HEARTBEAT == 0);
         while window.has_room(Instant(now), 0) {
             window.take(Instant(now), BULK_PART);
             window.begin_turn();
             window.complete(Instant(now + 2000), BULK_PART, Instant(now), Queueing::default());
-            carried += BULK_PART;
+            carried[(now / SECOND) as usize] += BULK_PART;
         }
     }
-    assert!(carried > 4 << 20, "{carried}");
+    println!("from {limit}: {carried:?}");
+    carried
+}
+
+#[test]
+fn a_stalled_shard_that_holds_the_window_does_not_stop_the_others() {
+    assert!(carried_beside_a_stall(LIMIT_BATCH / 2)[0] > 4 << 20);
+    for limit in [LIMIT_FIRST, LIMIT_MIN] {
+        let [first, _, third] = carried_beside_a_stall(limit);
+        assert!(first >= 8 * limit && third > 4 << 20);
+    }
 }
 
 #[test]
