@@ -9,6 +9,9 @@ Every pause stalled the other site's hosts for up to 1.1 s, for as long as the p
 
 The node now counts the pauses that cost it a copy. From the third, it holds its copies out until it has run for 10 s without one (`pace/pauses.rs`). With two copies a site, the stalls ended after 21 s of 38, and the p99 was then about 9 ms. With one copy a site they ended after 12 s.
 
+A lone member that pauses fails its hosts' requests. In a lab where both nodes went on to pause in turn, each pause of the survivor did so, while the other copy stayed out.
+So a copy is held out only beside members that it has not lost for a minute, its own pauses apart.
+
 Counting silences at the peers was not built. It cannot tell a frozen node from a link that is cut three times, after which the group should be mirrored again at once.
 The price is that a pause which also stops the node's clock is not counted.
 

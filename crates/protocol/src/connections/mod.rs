@@ -234,6 +234,11 @@ impl Connections {
         self.peers.get(&peer).is_some_and(|state| state.went_silent)
     }
 
+    /// How long ago a connection to the peer last closed, other than for a pause of this process.
+    pub(crate) fn lost_ago(&self, peer: Peer) -> Option<Duration> {
+        Some(self.last_tick.since(self.peers.get(&peer)?.lost_at?))
+    }
+
     pub(crate) fn round_trip(&self, peer: Peer) -> Option<Duration> {
         self.connection(peer)?.round_trip
     }
@@ -283,6 +288,9 @@ impl Connections {
         state.pace.note_close(self.last_tick, was_up && !self.withdrawn);
         if was_up {
             state.went_silent = self.last_tick.since(state.last_heard) > ECHO_LATE;
+            if self.last_tick.since(self.awake_since) > PAUSE_THRESHOLD {
+                state.lost_at = Some(self.last_tick);
+            }
             self.changes.push(Change::Down(peer));
         }
     }

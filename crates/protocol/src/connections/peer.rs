@@ -149,6 +149,7 @@ pub(super) struct PeerState {
     /// Whether the last connection went silent before it closed. That of a process that dies closes
     /// at once.
     pub(super) went_silent: bool,
+    pub(super) lost_at: Option<Instant>,
     pub(super) granted_until: Instant,
     pub(super) pace: PathPace,
     /// What the peer's last heartbeat said of the path towards it.

@@ -2,6 +2,8 @@
 //!
 //! Each long pause stalls its groups until its copies have been removed, and it catches up at once. So once that
 //! has happened a few times, they are held out until the node has run for a while without a pause.
+//!
+//! That needs members that are steady. One that is left alone fails its hosts' requests whenever it pauses itself.
 
 use std::time::Duration;
 
@@ -32,6 +34,11 @@ pub(crate) struct Pauses {
 impl Pauses {
     pub(crate) fn holds_out(&self) -> bool {
         self.holds_out
+    }
+
+    /// Whether a member can be left alone, given how long ago it was last lost.
+    pub(crate) fn is_steady(lost_ago: Option<Duration>) -> bool {
+        lost_ago.is_none_or(|it| it >= MEMORY)
     }
 
     /// Takes the time since the last tick, and returns whether the verdict has changed.

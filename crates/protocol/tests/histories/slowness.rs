@@ -630,3 +630,17 @@ fn starved_nodes_slow_down_and_do_not_split_but_still_outlive_each_other() {
     cluster.run_for(5000);
     assert_eq!(cluster.serving_members(), Some([A].into()));
 }
+
+/// A survivor that pauses fails its hosts' requests, which a second member spares them.
+#[test]
+fn a_pausing_node_is_not_kept_out_beside_a_survivor_that_pauses_too() {
+    let mut cluster = Cluster::in_sync();
+    for (pause, node) in [B, B, B, A, B, A, B, A, B, A].into_iter().enumerate() {
+        cluster.stop(node);
+        cluster.run_for(2000);
+        cluster.resume(node);
+        cluster.run_for(4000);
+        let members = if pause == 2 { [A].into() } else { [A, B].into() };
+        assert_eq!(cluster.serving_members(), Some(members), "after pause {pause}");
+    }
+}

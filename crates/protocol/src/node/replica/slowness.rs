@@ -14,6 +14,7 @@ use crate::membership::{HealthCheck, Report};
 use crate::node::durable_state::DurableReplica;
 use crate::node::peers::PeerReplica;
 use crate::node::shared::{Cx, Shared};
+use crate::pace::Pauses;
 use crate::types::scrub::Completeness;
 use crate::types::status::Slowness;
 use crate::types::time::Instant;
@@ -61,9 +62,13 @@ impl Replica {
     /// nobody. Nor does it leave beside a copy that lacks blocks, which only it may have.
     pub(super) fn disk_speed(&self, durable: &DurableReplica, shared: &Shared) -> DiskSpeed {
         let is_member = durable.acceptor.membership().is_some();
-        let holds_out = shared.disk.holds_out || shared.pauses.holds_out();
-        let is_unfit = if is_member { shared.disk.has_failed } else { holds_out };
-        match is_unfit && self.has_quick_members(durable) {
+        let has_unfit_disk = if is_member { shared.disk.has_failed } else { shared.disk.holds_out };
+        let is_unfit = has_unfit_disk || !is_member && shared.pauses.holds_out();
+        let is_better = |peer: &PeerReplica| {
+            peer.disk() == Some(DiskSpeed::Normal)
+                && (has_unfit_disk || Pauses::is_steady(shared.connections.lost_ago(peer.id())))
+        };
+        match is_unfit && self.has_members_that(durable, is_better) {
             true => DiskSpeed::TooSlow,
             false if shared.disk.is_slow => DiskSpeed::Slow,
             false if self.completeness(durable) != Completeness::Whole => DiskSpeed::Slow,
@@ -71,14 +76,18 @@ impl Replica {
         }
     }
 
-    /// Whether the other members, or those of the other site, all have quick disks.
-    fn has_quick_members(&self, durable: &DurableReplica) -> bool {
+    /// Whether the other members, or those of the other site, all pass the test.
+    fn has_members_that(
+        &self,
+        durable: &DurableReplica,
+        pass: impl Fn(&PeerReplica) -> bool,
+    ) -> bool {
         let Some(config) = &durable.acceptor.active_config else { return false };
-        let are_quick = |counts: &dyn Fn(&&PeerReplica) -> bool| {
+        let all_pass = |counts: &dyn Fn(&&PeerReplica) -> bool| {
             let mut members = self.peers.members(config).filter(counts).peekable();
-            members.peek().is_some() && members.all(|peer| peer.disk() == Some(DiskSpeed::Normal))
+            members.peek().is_some() && members.all(&pass)
         };
-        are_quick(&|_| true) || are_quick(&|peer| peer.placement.site != durable.placement.site)
+        all_pass(&|_| true) || all_pass(&|peer| peer.placement.site != durable.placement.site)
     }
 
     /// What makes this copy leave the shard, or keeps it out.
