@@ -67,8 +67,8 @@ pub struct Node {
     last_tick: Instant,
 }
 
-/// How long writes wait for snapshots or deleted volumes to give way. It is well within a request's deadline.
-const ROOM_WAIT: std::time::Duration = std::time::Duration::from_secs(5);
+/// How long writes wait for snapshots or deleted volumes to give way. It is within a request's deadline.
+const ROOM_WAIT: std::time::Duration = std::time::Duration::from_secs(7);
 
 impl Node {
     /// Starts from a recovered durable state, all of which is durable, and the last record in it.

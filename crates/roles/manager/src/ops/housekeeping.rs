@@ -28,8 +28,9 @@ const IDLE_FACTOR: u32 = 10;
 const GROUPS_AT_ONCE: usize = 8;
 
 /// No snapshot gives way for this long after anything has, so that the nodes can begin to free that
-/// space and say so. The pause ends once they have room.
+/// space and say so. The pause ends sooner, [`SETTLING`] after they have said that it is free.
 const GIVING_WAY_PAUSE: Duration = Duration::from_secs(10);
+const SETTLING: Duration = Duration::from_millis(750);
 
 #[derive(Default)]
 struct Done {
@@ -41,10 +42,15 @@ struct Done {
 
 pub(crate) async fn run(manager: Manager) {
     super::inspect::await_first_reports(&manager).await;
+    let mut freeing_at = manager.state().now;
     loop {
         {
             let mut state = manager.state();
-            state.made_room_at = state.made_room_at.filter(|_| !room::is_left_everywhere(&state));
+            if state.made_room_at.is_some() && room::is_being_made(&state) {
+                freeing_at = state.now;
+            }
+            state.made_room_at =
+                state.made_room_at.filter(|at| state.now < freeing_at.max(*at) + SETTLING);
         }
         let timed = |state: &State| {
             let began = std::time::Instant::now();

@@ -134,7 +134,10 @@ fn snapshots_giving_way(state: &State) -> HashMap<GroupId, BTreeMap<SnapshotOrde
     chosen
 }
 
-/// Whether no node has run out of space.
-pub(crate) fn is_left_everywhere(state: &State) -> bool {
-    state.fleet.present().all(|node| state.reports.disk(node.id).is_none_or(|it| it.free_bytes > 0))
+/// Whether a node that has run out of space has yet to free some of what has been deleted.
+pub(crate) fn is_being_made(state: &State) -> bool {
+    state.fleet.present().any(|node| {
+        state.reports.disk(node.id).is_some_and(|it| it.free_bytes == 0)
+            && (state.usage.is_freeing(node.id) || state.usage.has_unwanted(node.id, state))
+    })
 }

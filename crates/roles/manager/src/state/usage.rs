@@ -39,6 +39,20 @@ impl Usage {
         self.0.iter().any(|((node, _), sizes)| sizes.is_freeing && node.disk() == disk)
     }
 
+    /// Whether the disk last had a snapshot or a volume that the catalog has let go.
+    pub(crate) fn has_unwanted(&self, disk: NodeId, state: &State) -> bool {
+        let is_wanted = |group: &Group, sizes: &Sizes| {
+            let marks = || group.kept_snapshots().filter_map(|it| it.mark());
+            let kept = || group.volumes.iter().filter(|it| !it.is_being_deleted());
+            sizes.snapshots.keys().all(|id| marks().any(|it| it.id == *id))
+                && kept().filter(|it| sizes.volumes.contains_key(&it.spec.id)).count()
+                    == sizes.volumes.len()
+        };
+        self.0.iter().filter(|((node, _), _)| node.disk() == disk).any(|((_, group), sizes)| {
+            state.wanted.get(*group).is_some_and(|it| !is_wanted(it, sizes))
+        })
+    }
+
     pub(super) fn forget_node(&mut self, disk: NodeId) {
         self.0.retain(|(node, _), _| node.disk() != disk);
     }
