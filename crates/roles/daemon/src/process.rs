@@ -142,7 +142,11 @@ pub(crate) fn compression(setting: Option<bool>, here: Site, nodes: &[NodeEntry]
 
 /// Enables busy polling as `setting` says, or by default on machines with at least eight cores.
 pub(crate) fn busy_poll(setting: Option<bool>) -> BusyPoll {
-    BusyPoll::new(setting.unwrap_or_else(|| cores() >= 8))
+    BusyPoll::new(polls(setting))
+}
+
+pub(crate) fn polls(setting: Option<bool>) -> bool {
+    setting.unwrap_or_else(|| cores() >= 8)
 }
 
 pub(crate) fn cores() -> usize {

@@ -17,22 +17,24 @@ mod ballast;
 mod checkpointer;
 mod journal_writer;
 mod paced_writer;
+mod performer;
 mod readers;
 mod threads;
 mod watchdog;
 
 use std::hash::{BuildHasher, RandomState};
 use std::path::PathBuf;
-use std::sync::mpsc::{Sender, channel};
+use std::sync::mpsc::channel;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use twinsite_protocol::node::{DurableState, NodeInput, Record};
 use twinsite_protocol::types::ids::{Lsn, NodeId};
-use twinsite_protocol::types::store::{Change, StoreOp, Unencoded};
+use twinsite_protocol::types::store::StoreOp;
 
 use self::ballast::Ballast;
 use self::checkpointer::Checkpointer;
 use self::journal_writer::{JournalHandle, JournalJob};
+use self::performer::Performer;
 use self::readers::Readers;
 use self::threads::Threads;
 use crate::disk::{DiskError, FileId};
@@ -42,7 +44,7 @@ use crate::geometry::Geometry;
 use crate::journal::Journal;
 use crate::quarantine;
 use crate::recovery::{Recovered, recover};
-use crate::store::{FrozenStore, Store, Usage};
+use crate::store::Usage;
 
 /// The settings for [`Engine::open`].
 #[derive(Clone, Debug)]
@@ -59,10 +61,7 @@ pub struct EngineOptions {
 /// unlocks the folder.
 pub struct Engine {
     journal: JournalHandle,
-    /// Shared with the checkpointer, which never holds the lock during I/O.
-    store: Arc<Mutex<Store>>,
-    readers: Readers,
-    checkpointer: Sender<(FrozenStore, Unencoded)>,
+    performer: Arc<Performer>,
     /// Declared last, so that the channels are closed before its destructor waits for the threads.
     _threads: Threads,
 }
@@ -100,29 +99,19 @@ impl Engine {
     /// Applies changes to the store in memory, and starts queries and checkpoints. It never waits
     /// for the disk.
     pub fn perform(&self, ops: impl IntoIterator<Item = StoreOp>) {
-        let mut store = lock(&self.store);
-        for op in ops {
-            match op {
-                StoreOp::Change(change) => {
-                    if matches!(change, Change::Write { .. }) {
-                        self.readers.note_host();
-                    }
-                    store.apply(change);
-                }
-                StoreOp::Query(id, query, asker) => {
-                    self.readers.answer(id, store.read(query).asked_by(asker), asker)
-                }
-                StoreOp::Checkpoint { lsn, state } => {
-                    self.journal.jobs.send(JournalJob::BeginCheckpoint(lsn)).ok();
-                    self.checkpointer.send((store.begin_checkpoint(), state)).ok();
-                }
-            }
-        }
+        self.performer.perform(ops);
+    }
+
+    /// Returns a function by which any thread can take operations and [`perform`](Engine::perform) them,
+    /// while the engine is open. The callers must keep them in order.
+    pub fn performer(&self) -> impl Fn(&mut Vec<StoreOp>) + Send + Sync + use<> {
+        let performer = Arc::downgrade(&self.performer);
+        move |ops| performer.upgrade().expect("the engine is open").perform(ops.drain(..))
     }
 
     /// Returns a function by which any thread can get the store's current [`Usage`].
     pub fn usage_reader(&self) -> Arc<dyn Fn() -> Usage + Send + Sync> {
-        let store = self.store.clone();
+        let store = self.performer.store.clone();
         Arc::new(move || lock(&store).usage())
     }
 
@@ -169,7 +158,8 @@ impl Engine {
             saver.run(context)
         })?;
         let readers = Readers::start(&mut threads)?;
-        let engine = Engine { journal, store, readers, checkpointer: to_saver, _threads: threads };
+        let performer = Performer { store, readers, journal: journal.jobs.clone(), checkpointer: to_saver };
+        let engine = Engine { journal, performer: performer.into(), _threads: threads };
         Ok((engine, durable_state, last))
     }
 }

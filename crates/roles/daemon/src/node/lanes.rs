@@ -14,6 +14,7 @@ use twinsite_protocol::node::{Node, NodeInput, NodeOptions};
 use twinsite_protocol::types::ids::Lane;
 use twinsite_settings::{LANES_MAX, NodeSettings};
 
+use super::assistant::{Assistant, Delegation};
 use super::bids::{Bidder, Bids};
 use super::diverged::DivergedHandle;
 use super::engines::{Engines, Storage};
@@ -41,6 +42,7 @@ pub(super) struct Lanes {
     pub space: SpaceWatcher,
     pub handover: Handover,
     pub bids: Arc<Bids>,
+    pub assistant: Option<Assistant>,
     pub main_runtime: Handle,
     /// The first failure ends the process.
     pub fail: mpsc::Sender<anyhow::Error>,
@@ -63,6 +65,7 @@ impl Lanes {
             usage: UsageMeter::new(engine.usage_reader()),
         });
         let environment = NodeEnvironment {
+            store: Delegation::new(self.assistant.clone(), engine.performer()),
             engine: ManuallyDrop::new(engine),
             records: Vec::new(),
             ops: Vec::new(),

@@ -13,6 +13,7 @@
 //!
 //! The state machine decides when a write is committed and may be acknowledged.
 
+mod assistant;
 mod bids;
 mod disk_probe;
 mod diverged;
@@ -46,6 +47,7 @@ use twinsite_protocol::wire::message::Message;
 use twinsite_settings::{LANES_MAX, NodeSettings};
 use twinsite_storage::{DiskError, Engine, OwnFolder};
 
+use self::assistant::{Assistant, Delegation};
 use self::diverged::DivergedHandle;
 use self::engines::Engines;
 use self::lanes::Lanes;
@@ -104,6 +106,7 @@ async fn serve(
         main_runtime: tokio::runtime::Handle::current(),
         running: Vec::new(),
         bids: Default::default(),
+        assistant: process::polls(settings.poll).then(Assistant::start).transpose()?,
         settings,
         settings_file,
         engines,
@@ -160,6 +163,7 @@ struct NodeEnvironment {
     /// The journal records of this turn. They are handed over together so that they share one sync.
     records: Vec<(Lsn, Record)>,
     ops: Vec<StoreOp>,
+    store: Delegation<StoreOp>,
     completions: mpsc::UnboundedReceiver<Result<NodeInput, DiskError>>,
     monitor: Monitor,
     synced: Lsn,
@@ -250,7 +254,7 @@ impl Environment<Node> for NodeEnvironment {
 
     fn end_turn(&mut self) {
         if !self.ops.is_empty() {
-            self.engine.perform(self.ops.drain(..));
+            self.store.perform(std::time::Instant::now(), &mut self.ops);
         }
     }
 
