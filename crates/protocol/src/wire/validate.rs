@@ -12,6 +12,7 @@
 //! Every match and every pattern here names all variants and fields. Whoever adds one must decide
 //! what values it may have, and bind it to `_` only if every value is harmless.
 
+use crate::log::rollback::RollbackStep;
 use crate::log::{COVERS_MAX, Entry, FenceUpdate, Place, Tail, Write};
 use crate::membership::{Announcement, Omissions, Report};
 use crate::types::extent::{BLOCK, Content, Piece};
@@ -245,7 +246,14 @@ impl Validate for ResyncMessage {
             }
             ResyncMessage::Deleted(volumes) => at_most(volumes.len(), VOLUMES_MAX),
             ResyncMessage::Seal(_, state) => state.validate().and(encodable(&**state)),
-            ResyncMessage::Begun { reached: id, room: _, set_aside: _, gives_up: _, shared: _ }
+            ResyncMessage::Begun {
+                reached: id,
+                room: _,
+                set_aside: _,
+                gives_up: _,
+                shared: _,
+                new_clones: _,
+            }
             | ResyncMessage::Staged { id, room: _ } => id.validate(),
             ResyncMessage::Surveyed(digests) => digests.validate(),
             ResyncMessage::MapPart(part) => part.validate().and(encodable(part)),
@@ -283,7 +291,11 @@ impl Validate for Entry {
                 require(is_writable, "no host can write this")?;
                 extents([piece.extent()], SPAN_MAX)
             }
-            Entry::Resize { volume: _, size } => volume_size(*size),
+            Entry::Resize { volume: _, size } | Entry::Clone { volume: _, origin: _, size } => {
+                volume_size(*size)
+            }
+            Entry::Rollback(RollbackStep::Prepare(rollback)) => rollback.validate(),
+            Entry::Rollback(RollbackStep::Commit(_) | RollbackStep::Abort(_)) => Ok(()),
             Entry::Snapshot(_) | Entry::DeleteSnapshot(_) | Entry::LockSnapshot(..) => Ok(()),
             Entry::Compare { volume: _, from }
             | Entry::CompareLayer { image: _, parent: _, from } => block_or_end(*from),

@@ -293,7 +293,7 @@ impl Replica {
             None => Default::default(),
         };
         self.suspects_a_peer = cx.membership().is_some() && !suspects.is_empty();
-        let confers = cx.durable.layout.snapshots.take.is_some();
+        let confers = cx.durable.layout.snapshots.take.is_some() || cx.durable.may_be_polled;
         self.other_shards.connect(cx, confers, self.may_need_other_site(cx));
         let reaches_other_site = self.may_need_other_site(cx)
             && self

@@ -21,6 +21,8 @@ pub const ADDITIONS: &[Addition] = &[
     (Version::SNAPSHOTS, "Entry", "LockSnapshot"),
     (Version::SNAPSHOTS, "Entry", "DeleteSnapshot"),
     (Version::SNAPSHOTS, "Entry", "CompareLayer"),
+    (Version::SNAPSHOTS, "Entry", "Rollback"),
+    (Version::SNAPSHOTS, "Entry", "Clone"),
     (Version::SNAPSHOTS, "DirtyLogStep", "CompareLevel"),
     (Version::SNAPSHOTS, "StagingStep", "Follow"),
     (Version::SNAPSHOTS, "GroupMessage", "Snapshot"),

@@ -73,6 +73,7 @@ impl Fixture {
                 within_reach: Vec::new(),
                 locks: Default::default(),
                 snapshots: Vec::new(),
+                is_rolling_back: false,
                 unvouched: false,
                 repaired_bytes: 0,
                 completeness: Completeness::Whole,
