@@ -31,6 +31,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [slabs](slabs.md): why the data of small writes lies end to end.
 - [the-nodes-turn](the-nodes-turn.md): no hand-overs in memory, and no long step on a node's thread.
 - [who-goes-first](who-goes-first.md): with lanes, the tail was threads waiting for a core.
+- [full-lanes](full-lanes.md): skew, more lanes, prefetching and handing work over, of which only an assistant for the store paid.
 - [cuts-in-a-lane](cuts-in-a-lane.md): small savings in a node's lane, whose time goes to the kernel and to misses of the cache.
 - [a-lone-write](a-lone-write.md): waking just before a reply is due, and gathering quiet lanes on one core.
 - [the-order-of-a-turn](the-order-of-a-turn.md): where a write's time goes under load, and answering before reading.

@@ -1,7 +1,7 @@
 //! Gives a thread the small blocks that it has freed last, which are still in its cache.
 //!
 //! mimalloc first uses up all the other free blocks of a page. On a lane the data of writes has swept those
-//! from the cache, so nearly every allocation waited for memory. See `journal/cache-misses-in-a-lane.md`.
+//! from the cache, so nearly every allocation waited for memory. See `journal/full-lanes.md`.
 
 #![allow(unsafe_code)]
 
