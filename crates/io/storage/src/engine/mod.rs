@@ -158,7 +158,8 @@ impl Engine {
             saver.run(context)
         })?;
         let readers = Readers::start(&mut threads)?;
-        let performer = Performer { store, readers, journal: journal.jobs.clone(), checkpointer: to_saver };
+        let performer =
+            Performer { store, readers, journal: journal.jobs.clone(), checkpointer: to_saver };
         let engine = Engine { journal, performer: performer.into(), _threads: threads };
         Ok((engine, durable_state, last))
     }
