@@ -31,6 +31,7 @@ const IDLE_MAX: Duration = Duration::from_millis(2);
 const JOBS_MAX: usize = 1024;
 
 type Job = Box<dyn FnOnce() + Send>;
+type Perform<Op> = dyn Fn(&mut Vec<Op>) + Send + Sync;
 
 #[derive(Clone)]
 pub(super) struct Assistant {
@@ -74,7 +75,7 @@ fn assist(jobs: &Receiver<Job>, attends: &AtomicBool) {
 pub(super) struct Delegation<Op> {
     assistant: Option<Assistant>,
     /// Each job holds it until it is done.
-    perform: Arc<dyn Fn(&mut Vec<Op>) + Send + Sync>,
+    perform: Arc<Perform<Op>>,
     last_ops: usize,
     full_until: Instant,
     next_call: Instant,
