@@ -31,6 +31,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [slabs](slabs.md): why the data of small writes lies end to end.
 - [the-nodes-turn](the-nodes-turn.md): no hand-overs in memory, and no long step on a node's thread.
 - [who-goes-first](who-goes-first.md): with lanes, the tail was threads waiting for a core.
+- [full-lanes](full-lanes.md): skew, more lanes, prefetching and handing work over, of which only an assistant for the store paid.
 - [cuts-in-a-lane](cuts-in-a-lane.md): small savings in a node's lane, whose time goes to the kernel and to misses of the cache.
 - [a-lone-write](a-lone-write.md): waking just before a reply is due, and gathering quiet lanes on one core.
 - [the-order-of-a-turn](the-order-of-a-turn.md): where a write's time goes under load, and answering before reading.
@@ -41,6 +42,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [gateway-as-a-state-machine](gateway-as-a-state-machine.md): the simulator runs the whole gateway that ships.
 - [one-flow-control](one-flow-control.md): **An attempt that did not ship.** One flow control in place of 21 mechanisms.
 - [floods-and-limits](floods-and-limits.md): a flood waits in its own sockets, and an operator's limits fail nothing.
+- [short-queues](short-queues.md): one rule for what a flow has in flight, and how it tells noise from a queue.
 - [floods-and-storms](floods-and-storms.md): thousands of handshakes, overload, and a short window that did not ship.
 - [lanes-in-one-process](lanes-in-one-process.md): a node runs several whole state machines behind one port.
 - [gateway-lanes](gateway-lanes.md): a gateway's lanes own whole shards, and what a request costs there.
