@@ -48,13 +48,13 @@ fn an_invalid_checkpoint_is_refused() {
         ("a volume has no layer", &[30, 2, 1, 0]),
         ("a layer is used twice", &[37, 1, 1, 2]),
         ("the next layer exists already", &[39, 1, 1, 2]),
-        ("a leaf reaches beyond its zone", &[47, 1, 1, 8]),
-        ("a page is used twice", &[50, 1, 1, 2]),
-        ("a page is free", &[50, 1, 1, 100]),
-        ("segments have no blocks", &[84, 1, 1, 0]),
-        ("blocks lie beyond their segment", &[84, 1, 1, 1]),
-        ("files have no segments", &[85, 1, 1, 0]),
-        ("folding would never end", &[101, 1, 1, 0]),
+        ("a leaf reaches beyond its zone", &[49, 1, 1, 8]),
+        ("a page is used twice", &[52, 1, 1, 2]),
+        ("a page is free", &[52, 1, 1, 100]),
+        ("segments have no blocks", &[86, 1, 1, 0]),
+        ("blocks lie beyond their segment", &[86, 1, 1, 1]),
+        ("files have no segments", &[87, 1, 1, 0]),
+        ("folding would never end", &[103, 1, 1, 0]),
     ];
     for (why, input) in inputs {
         assert!(matches!(checkpoint::recover_from(input), Err(OpenError::NoCheckpoint)), "{why}");
