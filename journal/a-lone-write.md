@@ -23,10 +23,11 @@ Timing each turn showed that the wake-ups are the smaller part. A lone write's t
 
 | Option | Median, ms, without and with | |
 |---|---|---|
-| Sending an entry before the journal is written | 2.33, 2.32; 2.01, 2.01 | Kept where it [costs no call](the-order-of-a-turn.md). |
+| Sending an entry before the journal is written | 2.33, 2.32; 2.01, 2.01 |  |
 | Pinning each process's lanes to one core | 2.39, 2.20; 2.10, 1.97 | A pinned lane cannot escape a thread of higher priority, and a burst would find all lanes on one core. |
-| **Moving them to one core while the process is quiet, and leaving the kernel free to part them** | 2.26, 2.23; 2.28, 2.21 | |
+| Moving them to one core while the process is quiet, and leaving the kernel free to part them | 2.26, 2.23; 2.28, 2.21 | |
 | The same, on the idle machine | 1.88, 1.87; 1.93, 1.90 | On 0.4 to 0.5 cores. |
+| The same, on another, with three labs side by side | 2.00, 2.01 | Moving ten times as often gave 1.99. The floor had 1.59. |
 
-The first three rows are pairs of labs side by side on a busy machine. The floor's median on the idle one is 1.53 ms, so **the target is still missed,** at 1.23 times.
+The first three rows are pairs of labs side by side on a busy machine. The floor's median on the idle one is 1.53 ms, so **the target is still missed,** at 1.23 to 1.26 times. None of these was kept, and the code is on the branch `try-turn-order`.
 The kernel probably undoes many of the moves, since it likes to wake a thread on its waker's core.

@@ -34,11 +34,22 @@ since all messages left at the end. That makes four turns, which is most of the 
 None of these gains can be told from the noise, since the same lane's turns take half as long again in one run as in another.
 Shorter rounds did take 0.06 to 0.1 ms off the time outside the stages in every run. So a round now lasts 0.5 µs for each running request, from 50 to 250 µs. A gateway that does not poll wakes more often for that.
 
-## The new order
-A node reads what other nodes have sent, runs the state machine, and sends its replies to the gateways. Then it reads the gateways, runs the state machine again, writes the journal once for both, and sends to the nodes.
-That makes no more system calls. By the times above it should shorten four turns to about 3.2, which is 0.09 ms at the median and 0.4 at the p99. **That is a calculation.**
+## Another order, which was not kept
+It is on the branch `try-turn-order`. A node reads what other nodes have sent, runs the state machine, and sends its replies to the gateways. Then it reads the gateways, runs the state machine again, writes the journal once for both, and sends to the nodes.
+That makes no more system calls. By the times above it should shorten four turns to about 3.2, which is 0.09 ms at the median and 0.4 at the p99.
 
 If no node has been heard in a turn, there is no answer for the entries to share a call with. They are then sent before the journal is written. Doing that in every turn that began idle gained nothing measurable for a lone write, in two pairs of runs.
+
+**It gained nothing.** One build ran each variant in turn, for 3 s. These are p50 / p99 in ms, with the cores that the hypervisor took. Why the calculation failed was not found.
+
+| | First | Second | Third | Fourth |
+|---|---|---|---|---|
+| The old order, long rounds | 2.61 / 5.5; 0.3 | 2.92 / 10; 0.3 | 2.57 / 5.4; 0.7 | 2.54 / 4.4; 0.4 |
+| The new order, long rounds | 2.83 / 38; 1.1 | 2.66 / 5.9; 0.1 | 2.61 / 4.9; 0.4 | 2.67 / 6.2; 1.0 |
+| The new order, short rounds | 2.86 / 6.6; 1.4 | 2.61 / 6.3; 0.2 | 2.66 / 5.6; 1.3 | 2.51 / 5.5; 0.1 |
+| That, with 150 `pause` instructions between polls, and a gateway that polls at any depth | 2.90 / 7.2; 1.7 | 2.63 / 6.1; 1.2 | 2.68 / 6.6; 0.9 | 2.65 / 5.0; 0.4 |
+
+Short rounds again took about 0.06 ms off the time outside the stages. Offered 400,000, the first and third variants both carried 265,000.
 
 ## Not built
 - **A whole turn for each peer.** It would shorten the wait to 2.9 turns, but adds a journal write and a send to each, which makes them a third longer.
@@ -51,6 +62,7 @@ If no node has been heard in a turn, there is no answer for the entries to share
 |---|---|---|
 | TCP hosts at 150,000 | 2.12 / 3.12 | Before these changes. Earlier calm floors had a p99 of 2.0 to 2.5. |
 | `database` at a quarter scale, other than journals | 2.09 / 3.56; 2.03 / 3.51 | The second polls through stalls. The generator was 0.05 ms late at p99. |
+| Its journals, after 6 s of warm-up, with the other order | 2.01 / 3.18 | A disturbed floor had 1.69 / 4.88. Other writes had 2.05 / 3.25. |
 
-No floor ran beside those. The earlier figures of both came from a hypervisor that took cores, and not from the generator.
+No floor ran beside the first two. The earlier figures of both came from a hypervisor that took cores, and not from the generator.
 A p99 of 3.5 ms is two round trips, and one write in flight has the same. The likely cause is each connection's first write, which takes its volume over. After a warm-up of 1 s those are near 1% of `database`.

@@ -4,13 +4,11 @@
 //! core. A thread therefore polls only just after work or just before a reply is due, and only
 //! while the machine has cores to spare.
 
-mod gathering;
 mod replies;
 mod scheduling;
 
 use std::time::{Duration, Instant};
 
-use self::gathering::Gathering;
 use self::replies::Replies;
 pub use self::scheduling::{wake_patiently, wake_promptly};
 
@@ -63,7 +61,6 @@ pub struct BusyPoll {
     /// The earliest time at which polling may start.
     not_before: Instant,
     replies: Replies,
-    gathering: Gathering,
 }
 
 impl BusyPoll {
@@ -72,7 +69,6 @@ impl BusyPoll {
         BusyPoll {
             allowed,
             idle_since: None,
-            gathering: Gathering::new(not_before),
             credit: POLL_FOR,
             misses: MISSES_MAX,
             in_debt_until: not_before,
@@ -109,15 +105,12 @@ impl BusyPoll {
     /// Returns whether the caller should check for work again instead of sleeping. Before returning
     /// true, it yields the core to any other thread that wants it.
     pub fn should_poll(&mut self) -> bool {
-        let Some(now) = self.allowed.then(Instant::now) else { return false };
-        let polls = self.should_poll_at(now);
-        if polls {
+        let now = self.allowed.then(Instant::now).filter(|now| self.should_poll_at(*now));
+        if let Some(before) = now {
             std::thread::yield_now();
-            self.resumed(now, Instant::now());
-        } else if self.idle_since.is_some_and(|since| now - since < self.credit + POLL_FOR) {
-            self.gathering.settle(now);
+            self.resumed(before, Instant::now());
         }
-        polls
+        now.is_some()
     }
 
     fn worked_at(&mut self, now: Instant) {

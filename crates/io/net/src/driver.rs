@@ -1,12 +1,8 @@
 //! The event loop that runs a state machine.
 //!
 //! One pass of the loop is a **turn**. It collects a bounded batch of messages and local inputs,
-//! reads the clock, and passes the events to the state machine. It then gives the local
+//! reads the clock once, and passes the events to the state machine. It then gives the local
 //! outputs to the [`Environment`], and writes the outgoing messages with one flush for each peer.
-//!
-//! A write passes through three turns of nodes, so their order matters. A node first takes what other
-//! nodes have sent, and answers the gateways. Only then does it read their new requests. See
-//! `journal/the-order-of-a-turn.md`.
 
 use std::convert::Infallible;
 use std::future::poll_fn;
@@ -16,13 +12,11 @@ use std::time::Duration;
 use tokio::task::coop::unconstrained;
 use tokio::time::{Interval, MissedTickBehavior};
 use twinsite_busy_poll::Relayed;
-use twinsite_protocol::types::ids::Peer;
 use twinsite_protocol::types::time::{Instant, TICK};
 use twinsite_protocol::wire::message::{GroupMessage, Message};
 use twinsite_protocol::{Effect, Event, Machine};
 
 use crate::alarm::Alarm;
-use crate::network::is_gateway;
 use crate::{Arrival, Network, clock};
 
 /// How often invalid messages are logged, so that a peer cannot fill the log with them.
@@ -35,7 +29,7 @@ pub trait Environment<M: Machine> {
     type Error;
 
     /// Appends a bounded batch of inputs. If there are none, `cx` is woken when there may be.
-    /// `machine` has taken all earlier inputs, and all the turn's messages but gateways' have been read.
+    /// `machine` has taken all earlier inputs.
     fn poll_inputs(
         &mut self,
         machine: &mut M,
@@ -51,9 +45,9 @@ pub trait Environment<M: Machine> {
 
     fn output(&mut self, output: M::Output);
 
-    /// Called once for many outputs, to start the work that they ask for. Messages that came with them
-    /// may have been sent already.
-    fn start_work(&mut self) {}
+    /// Called after the turn's outputs and before its messages are sent. Work started here overlaps
+    /// the sending.
+    fn before_sending(&mut self) {}
 
     /// Appends the results of that work, if any are there already. The state machine takes them in
     /// the same turn, so what it then sends shares the turn's system calls.
@@ -129,7 +123,7 @@ struct Driver<M: Machine, H> {
 impl<M: Machine, H: Environment<M>> Driver<M, H> {
     /// Collects events, and returns whether there is work for a turn.
     fn poll_events(&mut self, cx: &mut Context<'_>) -> Poll<Result<bool, H::Error>> {
-        self.network.begin_receiving(cx, |arrival| self.events.push(event_of(arrival)));
+        self.network.receive(cx, |arrival| self.events.push(event_of(arrival)));
         self.environment.poll_inputs(&mut self.machine, cx, &mut self.inputs)?;
         let ticked = self.ticks.poll_tick(cx).is_ready();
         if ticked {
@@ -140,9 +134,6 @@ impl<M: Machine, H: Environment<M>> Driver<M, H> {
         self.events.extend(self.inputs.drain(..).map(Event::Local));
         // The tick comes last, so that no peer is judged silent while its heartbeat is in the batch.
         self.events.extend(ticked.then_some(Event::Tick));
-        if self.events.is_empty() {
-            self.receive_from_gateways();
-        }
         if self.events.is_empty() && !self.machine.has_backlog() {
             self.network.flush();
             if self.environment.should_busy_poll() {
@@ -157,32 +148,18 @@ impl<M: Machine, H: Environment<M>> Driver<M, H> {
         Poll::Ready(Ok(true))
     }
 
-    fn receive_from_gateways(&mut self) {
-        self.network.receive_from_gateways(|arrival| self.events.push(event_of(arrival)));
-    }
-
     fn take_turn(&mut self) -> Result<(), H::Error> {
         // Leases rely on the clock being read after the events arrived.
         let now = clock::now();
         self.environment.begin_turn(now, &self.machine, &mut self.network);
-        let has_heard_node =
-            self.events.iter().any(|it| matches!(it, Event::Message(Peer::Node(_), _)));
         self.run_machine(now);
-        self.network.flush_to(is_gateway);
-        self.receive_from_gateways();
-        if !self.events.is_empty() {
-            self.run_machine(clock::now());
-        }
-        // Otherwise the work may end at once, and the answer to that node shares a system call.
-        if !has_heard_node {
-            self.network.flush();
-        }
-        self.environment.start_work();
         self.environment.take_completions(&mut self.inputs)?;
         if !self.inputs.is_empty() {
             self.events.extend(self.inputs.drain(..).map(Event::Local));
             self.run_machine(clock::now());
-            self.environment.start_work();
+        }
+        if self.relayed != Relayed::default() {
+            self.environment.relayed(std::mem::take(&mut self.relayed));
         }
         self.network.flush();
         self.environment.end_turn();
@@ -198,12 +175,12 @@ impl<M: Machine, H: Environment<M>> Driver<M, H> {
             self.machine.handle(now, event);
         }
         self.machine.poll(now, &mut self.effects);
-        // A witness's leases rely on the outputs being given before any message is sent.
         for effect in self.effects.extract_if(.., |effect| matches!(effect, Effect::Local(_))) {
             if let Effect::Local(output) = effect {
                 self.environment.output(output);
             }
         }
+        self.environment.before_sending();
         for effect in self.effects.drain(..) {
             match effect {
                 Effect::Dial(peer) => self.network.dial(peer),
@@ -215,9 +192,6 @@ impl<M: Machine, H: Environment<M>> Driver<M, H> {
                 }
                 Effect::Local(_) => unreachable!("the outputs have been given"),
             }
-        }
-        if self.relayed != Relayed::default() {
-            self.environment.relayed(std::mem::take(&mut self.relayed));
         }
     }
 

@@ -105,8 +105,6 @@ pub struct Network<P> {
     ready: Ready,
     /// Scratch space for the peers that `ready` names.
     woken: Vec<Peer>,
-    /// The gateways among them whose data is still to be read, and the bytes that each may have.
-    unread_gateways: (Vec<Peer>, usize),
     unflushed: Vec<Peer>,
     payload: PhantomData<fn(P) -> P>,
 }
@@ -164,7 +162,6 @@ impl<P: Payload> Network<P> {
             unchecked: Vec::new(),
             ready: Ready::default(),
             woken: Vec::new(),
-            unread_gateways: Default::default(),
             unflushed: Vec::new(),
             payload: PhantomData,
         }
@@ -214,16 +211,6 @@ impl<P: Payload> Network<P> {
     /// Only the first of a batch can be [`Arrival::Connected`]. Whatever the owner decides during
     /// the batch therefore concerns the connection that it will be applied to.
     pub fn receive(&mut self, cx: &mut Context<'_>, mut deliver: impl FnMut(Arrival<P>)) {
-        self.begin_receiving(cx, &mut deliver);
-        self.receive_from_gateways(deliver);
-    }
-
-    /// Delivers all of a batch but the gateways' data. [`Network::receive_from_gateways`] must follow.
-    pub(crate) fn begin_receiving(
-        &mut self,
-        cx: &mut Context<'_>,
-        mut deliver: impl FnMut(Arrival<P>),
-    ) {
         self.ready.register(cx.waker());
         if let Poll::Ready(Some(mut opened)) = self.opened.poll_recv(cx) {
             // Its dialler may have been stopped since, or its peer revoked or left behind.
@@ -242,24 +229,8 @@ impl<P: Payload> Network<P> {
         while self.trust_checks.poll_tick(cx).is_ready() {
             self.close_untrusted(&mut deliver);
         }
-        let mut woken = take(&mut self.woken);
-        for channel in [Channel::Heartbeat, Channel::Data] {
-            self.ready.take(channel, &mut woken);
-            let share = (READ_BUDGET / woken.len().max(1)).max(READ_SHARE_MIN);
-            if channel == Channel::Data {
-                self.unread_gateways.0.extend(woken.extract_if(.., |peer| is_gateway(*peer)));
-                self.unread_gateways.1 = share;
-            }
-            self.receive_on(channel, &woken, share, &mut deliver);
-        }
-        self.woken = woken;
-    }
-
-    pub(crate) fn receive_from_gateways(&mut self, mut deliver: impl FnMut(Arrival<P>)) {
-        let (mut gateways, share) = take(&mut self.unread_gateways);
-        self.receive_on(Channel::Data, &gateways, share, &mut deliver);
-        gateways.clear();
-        self.unread_gateways.0 = gateways;
+        self.receive_on(Channel::Heartbeat, &mut deliver);
+        self.receive_on(Channel::Data, &mut deliver);
     }
 
     /// The peers of whom a long message has arrived in part, each with its bytes so far.
@@ -284,18 +255,14 @@ impl<P: Payload> Network<P> {
     /// Writes the queued messages. Those for a muted peer are written by the first call after the
     /// cut heals.
     pub fn flush(&mut self) {
-        self.flush_to(|_| true);
-    }
-
-    pub(crate) fn flush_to(&mut self, is_due: impl Fn(Peer) -> bool) {
         self.unflushed.sort_unstable();
         self.unflushed.dedup();
         self.unflushed.retain(|&peer| {
-            let waits = !is_due(peer) || self.endpoint.mutes.has(peer);
-            if !waits && let Some(connection) = self.connections.get_mut(&peer) {
+            let muted = self.endpoint.mutes.has(peer);
+            if !muted && let Some(connection) = self.connections.get_mut(&peer) {
                 connection.flush();
             }
-            waits
+            muted
         });
     }
 
@@ -374,15 +341,12 @@ impl<P: Payload> Network<P> {
         }
     }
 
-    fn receive_on(
-        &mut self,
-        channel: Channel,
-        peers: &[Peer],
-        share: usize,
-        deliver: &mut impl FnMut(Arrival<P>),
-    ) {
+    fn receive_on(&mut self, channel: Channel, deliver: &mut impl FnMut(Arrival<P>)) {
+        let mut woken = take(&mut self.woken);
+        self.ready.take(channel, &mut woken);
+        let share = (READ_BUDGET / woken.len().max(1)).max(READ_SHARE_MIN);
         let newest = self.endpoint.in_force.versions().newest;
-        for &peer in peers {
+        for &peer in &woken {
             let Some(connection) = self.connections.get_mut(&peer) else { continue };
             let (site, stream) = (connection.site, connection.stream(channel));
             match stream
@@ -397,6 +361,7 @@ impl<P: Payload> Network<P> {
                 }
             }
         }
+        self.woken = woken;
     }
 
     /// Removes the connection to `peer`, and returns whether there was one.
@@ -415,10 +380,6 @@ impl<P: Payload> Network<P> {
         }
         true
     }
-}
-
-pub(crate) fn is_gateway(peer: Peer) -> bool {
-    matches!(peer, Peer::Gateway(_))
 }
 
 fn log_loss(peer: Peer, error: &Error) {

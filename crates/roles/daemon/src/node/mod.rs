@@ -233,7 +233,7 @@ impl Environment<Node> for NodeEnvironment {
         }
     }
 
-    fn start_work(&mut self) {
+    fn before_sending(&mut self) {
         if self.version.awaits_mark() {
             return;
         }

@@ -207,7 +207,7 @@ impl Environment<Witness> for WitnessEnvironment {
         }
     }
 
-    fn start_work(&mut self) {
+    fn before_sending(&mut self) {
         self.saver.commit();
     }
 }
