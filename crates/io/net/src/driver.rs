@@ -175,6 +175,7 @@ impl<M: Machine, H: Environment<M>> Driver<M, H> {
             self.machine.handle(now, event);
         }
         self.machine.poll(now, &mut self.effects);
+        // A witness's leases rely on the outputs being given before any message is sent.
         for effect in self.effects.extract_if(.., |effect| matches!(effect, Effect::Local(_))) {
             if let Effect::Local(output) = effect {
                 self.environment.output(output);
