@@ -130,6 +130,42 @@ fn a_volume_is_copied_whole_if_its_base_is_gone_or_was_another_volume() {
 }
 
 #[test]
+fn volumes_that_swap_their_names_are_not_mixed() {
+    let lab = Lab::with_volume("1MiB");
+    lab.admin("volume create w --group g --size 4MiB").succeeds();
+    lab.connect("a", "v").write(0, &noise(1, MIB)).unwrap();
+    lab.connect("a", "w").write(0, &noise(2, 4 * MIB)).unwrap();
+    let swap = || {
+        for names in ["v spare", "w v", "spare w"] {
+            lab.admin(&format!("volume rename {names}")).succeeds();
+        }
+    };
+    let limited =
+        format!("--core=0 --fsize={} {TWINSITE} --lab lab {}", 2 * MIB, update_command(&lab));
+    assert!(!lab.run("prlimit", &limited).output().unwrap().status.success());
+    for point in [1, 2] {
+        swap();
+        update(&lab);
+        expect_same(&lab, &format!("{point}/v"), "v");
+        expect_same(&lab, &format!("{point}/w"), "w");
+    }
+}
+
+#[test]
+fn a_clone_of_its_snapshot_does_not_stop_a_backup() {
+    let lab = Lab::with_volume("1MiB");
+    lab.fill("a", "v", 0, MIB);
+    update(&lab);
+    let snapshots = || lab.report("snapshot list")["snapshots"].take();
+    lab.admin(&format!("volume clone v@{} c", snapshots()[0]["name"].as_str().unwrap())).succeeds();
+    update(&lab);
+    expect_same(&lab, "2/c", "v");
+    lab.admin("volume delete c --force").succeeds();
+    update(&lab);
+    assert_eq!(snapshots().as_array().unwrap().len(), 1);
+}
+
+#[test]
 fn damage_and_mistakes_are_explained_and_change_nothing() {
     let lab = Lab::with_volume("1MiB");
     lab.add_volume("w", "h", "a", "1MiB");

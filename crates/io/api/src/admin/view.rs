@@ -389,6 +389,9 @@ impl AtRisk {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct VolumeView {
     pub name: Name,
+    /// It stays the same when the volume is renamed or undeleted, and no other volume has it.
+    #[serde(default)]
+    pub id: String,
     pub group: Name,
     pub shard: u16,
     pub size_bytes: u64,

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use twinsite_api::Name;
+use twinsite_api::admin::VolumeView;
 use twinsite_extents::sync_folder;
 use twinsite_protocol::types::fence::Access;
 use twox_hash::XxHash3_64;
@@ -39,6 +40,9 @@ pub(super) struct Point {
     /// It is random, so that it never names any other state.
     pub snapshot: Name,
     pub volumes: BTreeMap<Name, Image>,
+    /// The volume that had each name, since a name can pass from one to another.
+    #[serde(default)]
+    pub ids: BTreeMap<Name, String>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -64,6 +68,13 @@ pub(super) fn image_name(point: usize, volume: &Name) -> String {
 
 pub(super) fn merged_name(point: usize, volume: &Name) -> String {
     format!("{point}/{volume}.merged")
+}
+
+impl Point {
+    /// Whether it has this very volume, under its present name.
+    pub(super) fn has(&self, volume: &VolumeView) -> bool {
+        self.ids.get(&volume.name) == Some(&volume.id)
+    }
 }
 
 impl Folder {

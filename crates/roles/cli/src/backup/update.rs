@@ -43,7 +43,7 @@ pub(super) fn run(
     let (mut folder, _lock) = lock(path, &group)?;
     let can_go_on = |point: &Point| {
         snapshots.iter().any(|it| it.name == point.snapshot && it.state == SnapshotState::Ready)
-            && point.volumes.keys().all(|name| volumes.iter().any(|it| it.name == *name))
+            && volumes.iter().filter(|it| point.has(it)).count() == point.volumes.len()
             && point.volumes.values().any(|image| image.extent.end > 0)
             && !point
                 .volumes
@@ -61,7 +61,7 @@ pub(super) fn run(
         let end = bar.position() + image.extent.size_bytes;
         if !image.is_finished {
             bar.set_message(format!("Copying {volume}"));
-            read_bytes += copy(gateway, &mut folder, &point, volume, &bar).with_context(|| {
+            read_bytes += copy(client, gateway, &mut folder, &point, volume, &bar).with_context(|| {
                 format!("cannot copy volume {volume} (run this again to go on)")
             })?;
         }
@@ -127,6 +127,7 @@ fn begin(
         created: humantime::format_rfc3339_millis(SystemTime::now()).to_string(),
         snapshot: format!("backup-{:016x}", rand::random::<u64>()).parse()?,
         volumes: volumes.iter().map(image).collect(),
+        ids: volumes.iter().map(|it| (it.name.clone(), it.id.clone())).collect(),
     };
     let (images, snapshot) = (folder.path.join(point.number.to_string()), point.snapshot.clone());
     folder.obsolete.extend(folder.unfinished.replace(point).map(|it| it.snapshot));
@@ -146,28 +147,30 @@ fn begin(
         if !point.volumes.contains_key(&volume.name) && !is_newer(gateway, &volume.name, &snapshot)
         {
             point.volumes.extend([image(&volume)]);
+            point.ids.insert(volume.name, volume.id);
         }
     }
     Ok(())
 }
 
-/// One that somebody has locked is left for a later run.
+/// One that somebody has locked or cloned is left for a later run.
 fn delete_obsolete(client: &Client, folder: &mut Folder) -> Result<()> {
-    let mut locked = Vec::new();
+    let mut held = Vec::new();
     for snapshot in client.snapshots(Some(&folder.group))? {
         if folder.obsolete.contains(&snapshot.name) {
-            match snapshot.locked_until {
-                Some(_) => locked.push(snapshot.name),
-                None => client.delete_snapshot(&folder.group, &snapshot.name)?,
+            match snapshot.locked_until.is_some() || !snapshot.clones.is_empty() {
+                true => held.push(snapshot.name),
+                false => client.delete_snapshot(&folder.group, &snapshot.name)?,
             }
         }
     }
-    folder.obsolete = locked;
+    folder.obsolete = held;
     Ok(())
 }
 
 /// Returns how many bytes it has read.
 fn copy(
+    client: &Client,
     gateway: &Gateway,
     folder: &mut Folder,
     point: &Point,
@@ -175,7 +178,8 @@ fn copy(
     bar: &ProgressBar,
 ) -> Result<u64> {
     let export = format!("{volume}@{}", point.snapshot);
-    let (source, mut changes) = (gateway.open(&export)?, changes(gateway, folder, volume, &export));
+    let (source, mut changes) = (gateway.open(&export)?, changes(gateway, folder, point, volume));
+    ensure!(point.has(&client.volume(volume)?), "another volume has taken its name");
     let (path, mut image) =
         (folder.path.join(image_name(point.number, volume)), point.volumes[volume]);
     if (image.is_increment, image.extent.size_bytes) != (changes.is_some(), source.size)
@@ -233,13 +237,14 @@ fn is_there(path: &Path, extent: Extent) -> bool {
 }
 
 /// What has changed since the last point, if the folder and that point's snapshot both still have the
-/// volume. The snapshot lacks one that has only inherited the name.
-fn changes(gateway: &Gateway, folder: &Folder, volume: &Name, export: &str) -> Option<Export> {
-    let Point { number, snapshot, volumes, .. } = folder.points.last()?;
-    let has_base = volumes.contains_key(volume)
+/// volume, and it had the same name then.
+fn changes(gateway: &Gateway, folder: &Folder, point: &Point, volume: &Name) -> Option<Export> {
+    let export = format!("{volume}@{}", point.snapshot);
+    let Point { number, snapshot, ids, .. } = folder.points.last()?;
+    let has_base = ids.get(volume) == point.ids.get(volume)
         && folder.chain(*number, volume).iter().all(|(path, extent)| is_there(path, *extent))
         && gateway.open(&format!("{volume}@{snapshot}")).is_ok();
-    has_base.then(|| gateway.open_changes(export, snapshot.as_str()).ok())?
+    has_base.then(|| gateway.open_changes(&export, snapshot.as_str()).ok())?
 }
 
 struct Copier<F> {

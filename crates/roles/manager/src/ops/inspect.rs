@@ -260,6 +260,7 @@ fn volume_view(
     });
     VolumeView {
         name: volume.name.clone(),
+        id: format!("{:016x}", volume.spec.id.0),
         group: group.name.clone(),
         shard: bundles.of(volume.spec.shard),
         size_bytes: volume.spec.size,

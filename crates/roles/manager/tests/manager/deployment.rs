@@ -237,12 +237,12 @@ impl Deployment {
         self.client.create_group(&request).map(drop)
     }
 
-    /// In group `g`.
     pub(crate) fn purge_volume(&self, volume: &str) -> Result<(), twinsite_api::admin::Error> {
         let options = twinsite_api::admin::DeleteVolume { force: false, purge: true };
         self.client.delete_volume_with(&name(volume), options)
     }
 
+    /// In group `g`.
     pub(crate) fn create_volume(&self, volume: &str, size_bytes: u64) -> Result<(), Error> {
         let request = CreateVolume {
             name: name(volume),
