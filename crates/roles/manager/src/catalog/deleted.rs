@@ -78,14 +78,13 @@ impl Volume {
         self.fence.presence.named == Some(NameHash::of(self.name.as_str()))
     }
 
+    /// This also undeletes it.
     pub(crate) fn rename(&mut self, name: Name) {
         self.fence.presence = self.next_presence(Some(NameHash::of(name.as_str())));
         (self.name, self.deleted, self.fence_pending) = (name, None, true);
-    }
-
-    pub(crate) fn undelete(&mut self, name: Name) {
-        self.rename(name);
-        // A gateway that has missed the deletion still has the old attachments.
-        self.fence.revoked.merge(&Revocations::below(self.next_epoch(), std::iter::empty()));
+        // A gateway that misses this must not serve it under a name that may pass to another volume.
+        let epoch = self.next_epoch();
+        self.fence.revoked.merge(&Revocations::below(epoch, std::iter::empty()));
+        self.hosts.values_mut().for_each(|it| *it = epoch);
     }
 }

@@ -70,7 +70,7 @@ pub(crate) async fn undelete(
                 other => other,
             })?;
             names::require_unused(state, [&planned].into_iter())?;
-            volume.undelete(planned.clone());
+            volume.rename(planned.clone());
             Inheritance::of(state).pass_to(group.id, volume);
             Ok(())
         })

@@ -41,6 +41,17 @@ fn detach_succeeds_only_once_the_shard_has_committed_it() {
 }
 
 #[test]
+fn a_gateway_that_misses_a_rename_is_shut_out_and_the_others_stay_attached() {
+    let lab = Deployment::with_volume(GroupOptions::default());
+    lab.client.attach(&name("v"), &name("h")).unwrap();
+    eventually(true, || epoch_of(&lab, "h").is_some());
+    let old = epoch_of(&lab, "h").unwrap();
+    lab.client.rename_volume(&name("v"), name("w")).unwrap();
+    let new = lab.world().directory.volumes["w"].hosts["h"];
+    assert_eq!([old, new].map(|it| committed(&lab).revoked.contains(it)), [true, false]);
+}
+
+#[test]
 fn an_old_catalog_takes_back_no_fence_and_attaches_with_a_live_epoch() {
     let mut lab = Deployment::with_volume(GroupOptions::default());
     let (volume, host) = (name("v"), name("h"));
