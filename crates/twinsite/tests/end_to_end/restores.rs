@@ -14,6 +14,7 @@ fn a_rollback_ends_every_connection_keeps_what_it_replaces_and_is_backed_up_as_a
     lab.admin("volume create gone --group g --size 1MiB").succeeds();
     let mut good = rewrite(&lab, &vec![0; 4 << 20], 1, 0, 3 * MIB);
     take(&lab, "good");
+    let gone = lab.fill("a", "gone", 0, MIB);
     lab.admin("volume delete gone --force").succeeds();
     lab.admin("volume create new --group g --size 1MiB").succeeds();
     lab.admin("volume grow v --size 5MiB").succeeds();
@@ -37,6 +38,8 @@ fn a_rollback_ends_every_connection_keeps_what_it_replaces_and_is_backed_up_as_a
 
     lab.admin("group rollback g --to before-rollback-1 --keep-as undone").succeeds();
     lab.expect_contents("b", "v", &bad);
+    lab.admin("volume undelete gone").succeeds();
+    lab.expect_contents("b", "gone", &gone);
     lab.admin("group rollback g --to other").fails_saying("has no snapshot other");
     lab.admin("group rollback g --to good --keep-as undone").fails_saying("already has a snapshot");
 }

@@ -12,6 +12,9 @@ pub(crate) struct Rollback {
     pub order: RollbackOrder,
     /// The revision from which no shard begins it. One that has begun may still finish it.
     pub withdrawn_in: Option<u64>,
+    /// Whether this manager ordered it. If not, its command has failed, and the guests may be running again.
+    #[serde(skip)]
+    pub is_awaited: bool,
 }
 
 /// What a clone was made from.
@@ -52,5 +55,37 @@ impl Group {
                 && !it.is_being_deleted()
                 && self.origin_of(it).is_some()
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{from_value, json};
+    use twinsite_protocol::types::ids::Site;
+    use twinsite_protocol::types::snapshot::SnapshotId;
+
+    use super::*;
+
+    #[test]
+    fn the_next_manager_does_not_send_the_order_for_a_rollback() {
+        let mut group = Group::new("g".parse().unwrap(), Site::A, Default::default(), Vec::new());
+        let kept = json!({
+            "name": "kept", "order": 2, "ordered_at": 0, "ordered_in": 0, "shards": [], "phase": "ordered"
+        });
+        group.snapshots.push(from_value(kept).unwrap());
+        let order = RollbackOrder {
+            keeps: SnapshotOrder(2),
+            to: SnapshotMark { order: SnapshotOrder(1), id: SnapshotId(1) },
+            shards: Default::default(),
+            holders: Default::default(),
+            spared: Default::default(),
+            revision: group.revision,
+            config: Default::default(),
+        };
+        group.last_rollback =
+            Some(Box::new(Rollback { order, withdrawn_in: None, is_awaited: true }));
+        assert_eq!(group.layout().snapshots.take, Some(SnapshotOrder(2)));
+        let loaded: Group = serde_json::from_slice(&serde_json::to_vec(&group).unwrap()).unwrap();
+        assert_eq!(loaded.layout().snapshots.take, None);
     }
 }

@@ -59,8 +59,13 @@ impl Snapshot {
         matches!(self.phase, Phase::DeletedIn(_))
     }
 
-    pub(crate) fn has(&self, volume: &Volume) -> bool {
+    /// If so, the shard has an image of the volume, even of one that was deleted at the time.
+    pub(crate) fn is_newer_than(&self, volume: &Volume) -> bool {
         volume.created_in < self.ordered_in
+    }
+
+    pub(crate) fn has(&self, volume: &Volume) -> bool {
+        self.is_newer_than(volume)
             && volume.deleted.as_ref().is_none_or(|it| self.ordered_in <= it.revision)
     }
 
@@ -89,7 +94,7 @@ impl Group {
 
     pub(super) fn snapshot_orders(&self) -> SnapshotOrders {
         let deleted = self.snapshots.iter().filter(|it| it.is_deleted()).map(|it| it.order);
-        let is_withdrawn = self.rollback_under_way().is_some_and(|it| it.withdrawn_in.is_some());
+        let is_withdrawn = self.rollback_under_way().is_some_and(|it| it.withdrawn_in.is_some() || !it.is_awaited);
         let clones = self.volumes.iter().filter_map(|it| Some((it.spec.id, it.origin?.image())));
         let taken = self.snapshots.iter().filter(|it| it.phase != Phase::Ordered);
         SnapshotOrders {

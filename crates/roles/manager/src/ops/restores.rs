@@ -109,11 +109,11 @@ fn order(state: &State, name: &Name, request: &RollBack) -> Result<(Group, Rolle
         to,
         shards,
         holders: target.shards.clone(),
-        spared: group.volumes.iter().filter(|it| !target.has(it)).map(|it| it.spec.id).collect(),
+        spared: group.volumes.iter().filter(|it| !target.is_newer_than(it)).map(|it| it.spec.id).collect(),
         revision: group.revision,
         config,
     };
-    group.last_rollback = Some(Box::new(Rollback { order, withdrawn_in: None }));
+    group.last_rollback = Some(Box::new(Rollback { order, withdrawn_in: None, is_awaited: true }));
     Ok((group, RolledBack { group: name.clone(), snapshot, kept_as, volumes, unchanged }))
 }
 

@@ -8,7 +8,7 @@ use crate::state::State;
 
 /// Returns the group's next record, if the reports call for one.
 pub(super) fn follow(state: &State, group: &Group) -> Option<Group> {
-    let (Rollback { order, withdrawn_in }, kept) =
+    let (Rollback { order, withdrawn_in, is_awaited }, kept) =
         (group.rollback_under_way()?, group.ordered_snapshot()?);
     let config = state.config(group.id).filter(|_| revisions::is_current(state, group))?;
     let mut next = revisions::raised(group);
@@ -28,7 +28,7 @@ pub(super) fn follow(state: &State, group: &Group) -> Option<Group> {
             // It is not deleted, so that it is found if a promotion should finish the rollback after all.
             None => _ = next.snapshots.remove(at),
         }
-    } else if snapshots::is_overdue(kept) || config.id.timeline != order.config.timeline {
+    } else if !is_awaited || snapshots::is_overdue(kept) || config.id.timeline != order.config.timeline {
         next.withdraw_rollback();
     } else if config.id != order.config {
         next.last_rollback.as_mut()?.order.config = config.id;
