@@ -61,9 +61,10 @@ pub(super) fn run(
         let end = bar.position() + image.extent.size_bytes;
         if !image.is_finished {
             bar.set_message(format!("Copying {volume}"));
-            read_bytes += copy(client, gateway, &mut folder, &point, volume, &bar).with_context(|| {
-                format!("cannot copy volume {volume} (run this again to go on)")
-            })?;
+            read_bytes +=
+                copy(client, gateway, &mut folder, &point, volume, &bar).with_context(|| {
+                    format!("cannot copy volume {volume} (run this again to go on)")
+                })?;
         }
         bar.set_position(end);
     }

@@ -94,7 +94,8 @@ impl Group {
 
     pub(super) fn snapshot_orders(&self) -> SnapshotOrders {
         let deleted = self.snapshots.iter().filter(|it| it.is_deleted()).map(|it| it.order);
-        let is_withdrawn = self.rollback_under_way().is_some_and(|it| it.withdrawn_in.is_some() || !it.is_awaited);
+        let is_withdrawn =
+            self.rollback_under_way().is_some_and(|it| it.withdrawn_in.is_some() || !it.is_awaited);
         let clones = self.volumes.iter().filter_map(|it| Some((it.spec.id, it.origin?.image())));
         let taken = self.snapshots.iter().filter(|it| it.phase != Phase::Ordered);
         SnapshotOrders {

@@ -109,7 +109,12 @@ fn order(state: &State, name: &Name, request: &RollBack) -> Result<(Group, Rolle
         to,
         shards,
         holders: target.shards.clone(),
-        spared: group.volumes.iter().filter(|it| !target.is_newer_than(it)).map(|it| it.spec.id).collect(),
+        spared: group
+            .volumes
+            .iter()
+            .filter(|it| !target.is_newer_than(it))
+            .map(|it| it.spec.id)
+            .collect(),
         revision: group.revision,
         config,
     };

@@ -28,7 +28,10 @@ pub(super) fn follow(state: &State, group: &Group) -> Option<Group> {
             // It is not deleted, so that it is found if a promotion should finish the rollback after all.
             None => _ = next.snapshots.remove(at),
         }
-    } else if !is_awaited || snapshots::is_overdue(kept) || config.id.timeline != order.config.timeline {
+    } else if !is_awaited
+        || snapshots::is_overdue(kept)
+        || config.id.timeline != order.config.timeline
+    {
         next.withdraw_rollback();
     } else if config.id != order.config {
         next.last_rollback.as_mut()?.order.config = config.id;
