@@ -4,10 +4,11 @@
 use std::collections::BTreeMap;
 
 use twinsite_protocol::types::extent::{BLOCK, SECTOR};
-use twinsite_protocol::types::ids::{GroupId, NodeId};
+use twinsite_protocol::types::ids::{GroupId, NodeId, VolumeId};
 use twinsite_protocol::types::snapshot::SnapshotMark;
 
 use super::{Verdict, require, unless};
+use crate::agenda::Time;
 use crate::evidence::sector::Value;
 use crate::evidence::{Evidence, Image, SnapshotImage};
 use crate::topology::Name;
@@ -168,6 +169,15 @@ fn lists_what_differs(salvage: &mut Salvage, node: NodeId, images: &[SnapshotIma
     Ok(())
 }
 
+/// The earliest time whose writes the volume's rollbacks from `since` on may have undone or brought back.
+fn reach_of_rollbacks(evidence: &Evidence, volume: VolumeId, since: Time) -> Time {
+    let own = evidence.snapshots.rollbacks.values().filter(|it| it.volumes.contains(&volume));
+    let later = own.filter(|it| it.ended.is_none_or(|at| at >= since));
+    let targets = later.map(|it| evidence.snapshots.ordered[&it.order.to.order].at);
+    let earliest = targets.filter(|at| *at < since).min();
+    earliest.map_or(since, |at| reach_of_rollbacks(evidence, volume, at))
+}
+
 /// An image has blocks of its own only where hosts have written since the snapshot before it.
 fn shares_blocks(
     evidence: &Evidence,
@@ -179,12 +189,8 @@ fn shares_blocks(
     for parent in images.iter().rev() {
         let address = evidence.history.volume(parent.volume).address;
         let child = children.insert(parent.volume, parent.id).unwrap_or(address.image());
-        // A rollback changes what has been written since its target, which may follow another.
-        let at = |order| evidence.snapshots.ordered[order].at;
-        let rollbacks =
-            evidence.snapshots.rollbacks.values().filter(|it| it.group == address.group);
-        let since =
-            rollbacks.map(|it| at(&it.order.to.order)).fold(at(&parent.mark.order), Ord::min);
+        let taken = evidence.snapshots.ordered[&parent.mark.order].at;
+        let since = reach_of_rollbacks(evidence, parent.volume, taken);
         let is_written = |block: &u64| {
             let ends_in_it =
                 (parent.volume, block * BLOCK + SECTOR)..(parent.volume, (block + 1) * BLOCK);

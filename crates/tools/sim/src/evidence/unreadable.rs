@@ -8,7 +8,7 @@ use twinsite_protocol::types::ids::{GroupId, NodeId, Peer, VolumeId};
 use super::image::Image;
 use super::sector::{Value, sectors};
 use super::{Evidence, SnapshotImage};
-use crate::agenda::Time;
+use crate::agenda::{NEVER, Time};
 use crate::world::World;
 
 const SECTORS_IN_BLOCK: usize = (BLOCK / SECTOR) as usize;
@@ -117,10 +117,11 @@ impl Evidence {
 
     /// Whether the members have all lacked the sector, and no host had written it again by `time`.
     pub(crate) fn may_be_lost(&self, volume: VolumeId, sector: usize, time: Time) -> bool {
-        if self.may_inherit_loss(volume, sector) {
-            return true;
-        }
-        let Some(since) = self.unreadable.0.get(&(volume, sector)) else { return false };
+        let rollbacks = self.snapshots.rollbacks.values().filter(|it| it.volumes.contains(&volume));
+        let restored = rollbacks.map(|it| it.ended.unwrap_or(NEVER)).max().unwrap_or_default();
+        let inherited = self.may_inherit_loss(volume, sector).then_some(&restored);
+        let own = self.unreadable.0.get(&(volume, sector));
+        let Some(since) = own.max(inherited) else { return false };
         let group = self.history.volume(volume).address.group;
         // A promotion may have lost the write that had mended it.
         let since = self.membership(group).timeline_began().max(*since);
