@@ -11,8 +11,8 @@ use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 use twinsite_protocol::types::store::ImageId;
 
 use super::{Verdict, unless};
-use crate::agenda::NEVER;
-use crate::evidence::sector::{Value, values};
+use crate::agenda::{NEVER, Time};
+use crate::evidence::sector::{Value, sectors, values};
 use crate::evidence::{Evidence, History, Image};
 use crate::world::World;
 
@@ -67,6 +67,7 @@ impl DivergedData {
                 if write.acknowledged_before(left)
                     && write.issued > membership.timeline_began()
                     && register.is_current(Value::Written(held.write), NEVER).is_ok()
+                    && !is_stale(evidence, held, left)
                 {
                     self.owed.insert(held);
                     let is_replaced = written.get(&(held.volume, held.sector)).is_some_and(|it| {
@@ -188,6 +189,21 @@ impl DivergedData {
         let held = unsaved.find(|held| !evidence.history.volume(held.volume).deleted);
         unless("P2 diverged data was not saved", held.map(|held| format!("{held:?}")))
     }
+}
+
+/// Whether a host has replaced the write, and the node `left` before any rollback could bring it back.
+fn is_stale(evidence: &Evidence, held: Held, left: Time) -> bool {
+    let Evidence { history, snapshots, .. } = evidence;
+    let rollbacks = snapshots.rollbacks.iter().filter(|(_, it)| it.volumes.contains(&held.volume));
+    let write = history.request(held.write);
+    let ordered = rollbacks.map(|(order, _)| snapshots.ordered[order].at);
+    ordered.filter(|at| *at > write.issued).min().is_some_and(|first| first > left)
+        && history.writes(held.group).any(|later| {
+            later.address.volume == held.volume
+                && sectors(later.extent).contains(&held.sector)
+                && write.acknowledged_before(later.issued)
+                && later.acknowledged_before(NEVER)
+        })
 }
 
 fn is_sound(evidence: &Evidence, group: GroupId, node: NodeId) -> bool {
