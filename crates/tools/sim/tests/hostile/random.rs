@@ -186,7 +186,7 @@ fn make_rare(message: &mut GroupMessage, now: Instant, rng: &mut StdRng) {
         GroupMessage::InView(_, it @ ViewMessage::Reached(_)) => {
             *it = ViewMessage::Answer(ticket, rng.random())
         }
-        GroupMessage::Progress(_) if number % 2 == 0 => *message = GroupMessage::Repeat,
+        GroupMessage::Progress(_) if number.is_multiple_of(2) => *message = GroupMessage::Repeat,
         GroupMessage::Progress(_) => *message = GroupMessage::Withdraw,
         GroupMessage::Report(_, report, _) => report.cleared_by.push(WitnessId(rng.random())),
         GroupMessage::Announcement(it, _) if rng.random() => it.is_abandoned = true,
