@@ -80,3 +80,7 @@ The gaps that the load will fill are now written beforehand, and a store of 500 
 | Cores taken by the hypervisor | 0.2 | 0 | 18 |
 
 The last column is void, so **the target is still not shown.** The middle one is unexplained. It may be the scattered gaps, or the host writing back the aged run.
+
+## Holes between checkpoints
+Holes are punched only between checkpoints, so letting each follow the last at once stopped that. Beside 60 MiB/s of writes, none of 400 MiB that had been trimmed came back in 20 s.
+The next checkpoint now waits for the punching, for up to a ninth of the time that the last one took, and at most 250 ms.

@@ -133,7 +133,7 @@ impl Checkpointer {
             }
             std::thread::sleep(Duration::from_millis(1));
         }
-        let mut checkpoint = Checkpoint::new(point, frozen, encoded);
+        let (mut checkpoint, began) = (Checkpoint::new(point, frozen, encoded), Instant::now());
         checkpoint.save(&mut PacedWriter::new(&mut context.disk, &context.backpressure))?;
         let written = context.backpressure.written() as f64 / data_bytes.max(1.0);
         *overhead = (written - 1.0).clamp(0.0, OVERHEAD_MAX);
@@ -141,7 +141,25 @@ impl Checkpointer {
         context.report_losses(checkpoint.losses());
         // Update the store first, because the journal may request the next checkpoint at once.
         checkpoint.finish_store(&mut lock(&self.store));
+        drop(checkpoint);
+        self.punch_for(context, (began.elapsed() / REST_BESIDE_WRITES).min(POLL_INTERVAL))?;
         self.journal.send(JournalJob::FinishCheckpoint).ok();
+        Ok(())
+    }
+
+    /// Holes are punched only between checkpoints, and under load the next would begin at once.
+    fn punch_for(&self, context: &mut Context, time: Duration) -> Result<(), DiskError> {
+        let end = Instant::now() + time;
+        while lock(&self.store).will_have_holes() {
+            let hole = lock(&self.store).take_hole();
+            match hole {
+                Some(hole) => hole.punch(&mut context.disk)?,
+                None => std::thread::sleep(Duration::from_millis(1)),
+            }
+            if Instant::now() >= end {
+                break;
+            }
+        }
         Ok(())
     }
 }
@@ -158,6 +176,29 @@ mod tests {
     use super::super::threads::Threads;
     use super::*;
     use crate::{Folder, Geometry};
+
+    #[test]
+    fn space_is_given_back_although_checkpoints_follow_one_another_at_once() {
+        let dir = tempfile::tempdir().unwrap();
+        let threads = Threads::new(Folder::lock(dir.path()).unwrap(), Arc::new(drop));
+        let store = Arc::new(Mutex::new(Store::empty(Geometry::TINY.store)));
+        let ((to_points, points), ballast) = (channel(), Ballast::new(dir.path(), 0));
+        let saver =
+            Checkpointer { store, frozen: channel().1, points, journal: channel().0, ballast };
+        let save = || {
+            to_points.send(ReplayPoint::first(Geometry::TINY, NodeId(0), 0)).unwrap();
+            let frozen = lock(&saver.store).begin_checkpoint();
+            let state = Unencoded::new(Default::default);
+            saver.save(&mut threads.context(), frozen, state, &mut 0.0).unwrap();
+        };
+        let volume = ImageId { group: GroupId(0), volume: VolumeId(0) };
+        let piece = Piece { offset: 0, content: Content::Data(vec![1; 8 << 10].into()) }.into();
+        lock(&saver.store).apply(Change::Write { volume, piece });
+        save();
+        lock(&saver.store).apply(Change::DropVolume { volume });
+        (0..10).for_each(|_| save());
+        assert!(!lock(&saver.store).will_have_holes());
+    }
 
     #[test]
     fn a_slow_read_delays_the_checkpoint_that_would_reuse_its_blocks() {

@@ -231,7 +231,12 @@ impl Store {
     }
 
     pub fn has_holes(&self) -> bool {
-        self.space.as_ref().is_some_and(Space::has_holes) && !self.has_stale_reads()
+        self.will_have_holes() && !self.has_stale_reads()
+    }
+
+    /// Whether it has any once the stale reads have ended.
+    pub(crate) fn will_have_holes(&self) -> bool {
+        self.space.as_ref().is_some_and(Space::has_holes)
     }
 
     /// Returns one segment's free space, to be given back to the file system. The hole must be
