@@ -89,7 +89,12 @@ impl Space {
     }
 
     pub(super) fn has_holes(&self) -> bool {
-        !self.data.to_punch.is_empty() || !self.index.to_punch.is_empty()
+        self.holes() > 0
+    }
+
+    /// How many segments have space to return to the file system.
+    pub(super) fn holes(&self) -> usize {
+        self.data.to_punch.len() + self.index.to_punch.len()
     }
 
     pub(super) fn take_hole(&mut self, root: &Root) -> Option<Hole> {

@@ -94,12 +94,16 @@ impl Root {
         self.layers.values().flat_map(|layer| layer.all_leaves()).chain(&self.to_free)
     }
 
-    pub(super) fn has_cleanup_work(&self) -> bool {
+    pub(super) fn is_freeing(&self) -> bool {
         let kept = LazyCell::new(|| self.kept.pages());
         self.to_free.iter().any(|leaf| !kept.contains(&leaf.page))
+            || self.stacks.folding().any(|it| it.layers.len() > 1)
+    }
+
+    pub(super) fn has_cleanup_work(&self) -> bool {
+        self.is_freeing()
             || self.has_ripe_zone
             || !self.index.worn.is_empty()
             || self.leaks.is_search_due()
-            || self.stacks.folding().any(|it| it.layers.len() > 1)
     }
 }

@@ -18,13 +18,16 @@ const SAMPLE: usize = 16;
 /// A layer with at most this many leaves, or about 4 GiB, is counted in full.
 const COUNTED_LEAVES_MAX: usize = 4096;
 
-/// The store's contents at its last checkpoint. Like a pending read, it delays a later checkpoint
-/// for as long as it is kept.
-pub struct Usage(Arc<Root>);
+/// So many holes are punched in a moment, and a few trims always leave some.
+const FEW_HOLES: usize = 64;
+
+/// The store's contents at its last checkpoint, and how many holes it has yet to punch. Like a pending
+/// read, it delays a later checkpoint for as long as it is kept.
+pub struct Usage(Arc<Root>, usize);
 
 impl Store {
     pub fn usage(&self) -> Usage {
-        Usage(self.root.clone())
+        Usage(self.root.clone(), self.space.as_ref().map_or(0, |space| space.holes()))
     }
 }
 
@@ -65,9 +68,9 @@ impl Usage {
         })
     }
 
-    /// Whether checkpoints have yet to free some of what has been deleted or replaced.
+    /// Whether some of what has been deleted or replaced has yet to return to the file system.
     pub fn is_freeing(&self) -> bool {
-        self.0.stacks.folding().any(|it| it.layers.len() > 1)
+        self.0.is_freeing() || self.1 > FEW_HOLES
     }
 
     /// It reads no page, and takes a layer to have replaced whatever lay in the same ranges.

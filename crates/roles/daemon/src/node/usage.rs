@@ -1,6 +1,5 @@
 //! Measures the data in a lane's volumes, for the manager.
 
-use std::cell::LazyCell;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -33,7 +32,8 @@ impl UsageMeter {
             is_freeing: false,
         });
         let mut copies = Vec::from_iter(copies);
-        let is_freeing = LazyCell::new(|| usage.is_freeing());
+        // One copy says it for the lane, so that the others' reports do not change with it.
+        copies.iter_mut().take(1).for_each(|first| first.is_freeing = usage.is_freeing());
         for (snapshot, volume, bytes) in usage.snapshots() {
             let Ok(at) = copies.binary_search_by_key(&volume.group, |it| it.group) else {
                 continue;
@@ -41,7 +41,6 @@ impl UsageMeter {
             let (copy, id) = (&mut copies[at], SnapshotId::of(snapshot.volume, volume.volume));
             copy.volumes.entry(volume.volume).and_modify(|it| *it = it.saturating_sub(bytes));
             *copy.snapshots.entry(id).or_default() += bytes;
-            copy.is_freeing = *is_freeing;
         }
         self.due = began + PERIOD_MIN.max(began.elapsed() * IDLE_FACTOR);
         Some(copies)
