@@ -88,10 +88,6 @@ impl Space {
         self.index.commit();
     }
 
-    pub(super) fn has_holes(&self) -> bool {
-        self.holes() > 0
-    }
-
     /// How many segments have space to return to the file system.
     pub(super) fn holes(&self) -> usize {
         self.data.to_punch.len() + self.index.to_punch.len()

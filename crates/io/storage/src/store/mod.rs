@@ -113,6 +113,8 @@ pub struct Store {
     former: Weak<Root>,
     /// A checkpoint has it from its beginning to its end.
     space: Option<Space>,
+    /// How many holes that had when the last checkpoint took it.
+    frozen_holes: usize,
 }
 
 type Generation = Map<LayerId, Patches>;
@@ -148,6 +150,7 @@ impl Store {
             flushed: FlushedGeneration::default(),
             former: Weak::new(),
             space: Some(space),
+            frozen_holes: 0,
             root: Arc::new(root),
             chain,
             has_damaged_file: false,
@@ -236,7 +239,11 @@ impl Store {
 
     /// Whether it has any once the stale reads have ended.
     pub(crate) fn will_have_holes(&self) -> bool {
-        self.space.as_ref().is_some_and(Space::has_holes)
+        self.holes() > 0
+    }
+
+    fn holes(&self) -> usize {
+        self.space.as_ref().map_or(self.frozen_holes, Space::holes)
     }
 
     /// Returns one segment's free space, to be given back to the file system. The hole must be
@@ -254,6 +261,7 @@ impl Store {
     pub(crate) fn begin_checkpoint(&mut self) -> FrozenStore {
         let generation = Arc::new(std::mem::take(&mut self.active));
         assert!(self.frozen.replace(generation.clone()).is_none(), "one checkpoint at a time");
+        self.frozen_holes = self.holes();
         (self.unsaved, self.unsaved_drop, self.has_damaged_file) = (0, false, false);
         self.frozen_keeping = Arc::new(std::mem::take(&mut self.keeping));
         let (stacks, root) = (self.stacks.clone(), self.root.clone());

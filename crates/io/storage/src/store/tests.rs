@@ -195,6 +195,32 @@ fn folding_into_a_large_volume_and_dropping_it_write_little_of_the_map() {
     assert_eq!(disk.0.bytes_used(FileKind::Index), 0);
 }
 
+#[test]
+fn a_dropped_volume_is_being_freed_until_its_holes_are_punched() {
+    let disk = &mut SimDisk::default();
+    let mut node = recover(disk, Geometry::TINY, NodeId(0), 0).unwrap();
+    let (volume, content) = (image(0), Content::Data(vec![1; 2 << 20].into()));
+    node.store.apply(Change::Write { volume, piece: Piece { offset: 0, content }.into() });
+    save(&mut node, disk);
+    node.store.apply(Change::DropVolume { volume });
+    let mut is_first = true;
+    while is_first || node.store.has_cleanup_work() {
+        let Recovered { journal, store, durable_state, last, .. } = &mut node;
+        let mut checkpoint = Checkpoint::begin(journal, store, *last, durable_state.encode());
+        checkpoint.save(disk).unwrap();
+        checkpoint.finish(journal, store, disk).unwrap();
+        assert!(store.usage().is_freeing());
+        is_first = false;
+    }
+    let Recovered { journal, store, durable_state, last, .. } = &mut node;
+    let mut checkpoint = Checkpoint::begin(journal, store, *last, durable_state.encode());
+    assert!(store.usage().is_freeing(), "a checkpoint hides the holes");
+    checkpoint.save(disk).unwrap();
+    checkpoint.finish(journal, store, disk).unwrap();
+    while store.take_hole().is_some() {}
+    assert!(!store.usage().is_freeing());
+}
+
 const BLOCKS: u64 = 160;
 
 /// Reads a volume, with zeros as 0 and what is lost as `None`.

@@ -27,7 +27,7 @@ pub struct Usage(Arc<Root>, usize);
 
 impl Store {
     pub fn usage(&self) -> Usage {
-        Usage(self.root.clone(), self.space.as_ref().map_or(0, |space| space.holes()))
+        Usage(self.root.clone(), self.holes())
     }
 }
 
