@@ -29,3 +29,26 @@ Times are p50/p99 in ms.
 - **The gateway held back a journal that was no flood.** With one lane at 100,000, reads and other writes had the floor's p99. One journal of about 2,800 writes a second got 1,800, and waited in `gateway_queue` while the nodes' queues were empty.
   A lab with `--rtt 2ms --jitter 10ms` did not show that.
 - **One machine that kept freezing spoiled a whole series,** which is left out above. It was removed and admitted again for minutes, and hosts on sound machines got errors. We replaced it.
+
+## With the new admission
+This is the tree of `52bd1425`, on another 24 machines, from which 9 to 18 cores were withheld. No delay was added between the sites.
+
+| Offered | Carried | The mirror | Its groups but the busiest 1% | The floor |
+|---|---|---|---|---|
+| 100,000 | 99,000 | 9.6/212 | 8.4/101 | 2.8/151 |
+| 200,000 | 188,000 | 29/6,275 | 19/292 | 3.3/25 |
+| 200,000, after 40 s of balancing | 199,000 | 19/9,639 | 14/111 | Not run |
+| 400,000 | 287,000, and 9,613 errors | 272/10,008 | 37/9,362 | 9.0/4,349 |
+
+At 200,000 the stages' p99 were 1,343 ms in the gateway's queue, 43 in the network, 24 in the node's queue, 2.9 in the journal and 204 for the peer.
+
+**The question stays open, since the floor itself had a p99 of seconds at 400,000.** But at 200,000 it kept up, and the mirror did not. The floor spreads each group's connections over all machines. The mirror keeps a group on one
+pair of nodes, whose load ran from 4,600 to over 25,000. We believe that the tunnels of the hottest pairs were full, but did not show it. Nine moves in 40 s raised what was carried, and had not cleared the busiest groups' backlog.
+
+What to try next: the threshold of 25,000 assumes a node that can carry that much. A node whose requests wait could count as hot at any rate.
+
+## Losses of power
+The same 24 machines then kept their data on disks, where a loss of power drops what was not synced, but keeps direct writes and tears no block. `twinsite-audit record` ran on the witness's machine for 80 s, on 18 volumes in six groups.
+Site a lost power once, beside `peak` at 50,000, and then all 24 machines twice. Each machine's part of `peak` ended with its first loss of power.
+
+The record of 257,569 requests broke no promise, though it had no notes and so judged no stall. 1,267 requests failed. All 614 groups were in sync afterwards, and no process had logged an error.
