@@ -454,4 +454,5 @@ The [known issues](../docs/known-issues.md) say which are open.
 - [New](bugs/new-simulated-operator-gives-up.md): The simulated operator did not promote a group whose survivor had a rotten journal.
 - [New](bugs/new-simulated-operator-withholds-a-recorder.md): The simulated operator kept off the node that a survivor waited for.
 - [New](bugs/new-brief-omissions-part-lanes.md): Brief omissions part a disk's lanes.
+- [New](bugs/new-unsaved-admission-hides-when-a-copy-left.md): An admission that was never saved hides when a copy left.
 - [New](bugs/new-simulator-harms-the-last-image.md): The simulator emptied the only copy that its operator could promote.
