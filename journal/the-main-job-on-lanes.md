@@ -76,3 +76,68 @@ A death with two nodes a site, and a surge of five times the limit, were not run
 - The three runs of `peak` up to 200,000 with no cores taken from the mirror had a p99 of 2.4 to 3.9 ms. With four taken, 200,000 is over the limit. These runs cannot tell a miss of the product from one of the machine.
 - `database` had over three cores taken in every run, and `mixed`, straight after it, almost none. So the taking may depend on the load, and not only on chance.
 - TCP's median ratio is 1.67 to its own disturbed floor, and 3.3 to a floor of 3 ms.
+
+## The third series
+Release builds on 32 cores of an AMD EPYC, with a fresh machine for each of the three parts, on which 27 to 35 GiB had been touched. The notation is as above, and no cores were taken unless a figure follows.
+Seconds are warm-up + measured. Stages are the p99 of the gateway's queue, network, journal, peer and save. No run had an error or a wrong answer. `peak` in `bench-overload`, and the stampede, kept their default seeds.
+
+### `b0eb315a`, with the seeds 501 to 503
+This is before `70087fc4`, which went back to one step a turn.
+
+| Case | First | Second | Third |
+|---|---|---|---|
+| Disk, 75,000, 2+4 s | 4.92/7.59/9.03 [2.27/3.19/4.24] | 5.55/9.64/13.0 [2.31/3.32/4.22] | 5.45/8.23/9.84 [2.36/3.49/4.78] |
+| Stages | 0.06 0.38 2.92 3.12 3.38 | 0.06 0.72 3.83 3.86 3.96 | 0.06 0.50 3.26 3.44 3.49 |
+| `flood 50000 2048` | 6.8 2.1 2.2 2.2 3.8 4.0 3.7 4.8 2.6 2.1 | 7.5 2.1 2.3 2.4 4.3 4.4 4.5 4.8 2.5 2.1; 0.1 | 7.6 2.1 2.2 2.1 3.7 3.7 4.1 4.4 2.6 2.2; 0.1 |
+| The flood itself | 172,641 at 23/40 | 155,995 at 26/38 | 138,658 at 29/43 |
+| Shared journal, 3+4 s | 1.76/2.16/2.37 | 1.78/2.16/2.42 | 1.80/2.12/2.27 |
+| Other writes, and link bytes | 1.87/2.24/3.01, 1.060 | 1.91/2.40/3.19, 1.058 | 1.87/2.25/4.47, 1.059 |
+| Local reads, and those of the journal | 0.20/0.45/0.96, 0.28/1.85/2.01 | 0.22/0.59/1.56, 0.27/1.89/2.09 | 0.21/0.47/1.35, 0.27/1.90/2.02 |
+| One in flight, 200 volumes, 2+4 s; its cores were not kept | 1.93/2.34/3.96 [1.55/1.73/1.88] | 1.95/2.27/3.89 [1.59/1.78/2.00] | 1.88/2.30/3.79 [1.54/1.73/2.06] |
+| 1 MiB writes, 3+3 s: MiB/s of 596, and of 2,384 | 555, 1,681 | 550, 1,468 | 555, 1,742; 0, 1.3 |
+| `mixed`, 2+10 s: journals | 2.29/5.23/6.73 [2.06/17.8/20.3] | 2.36/5.19/7.09 [2.15/18.2/20.2] | 2.37/5.64/8.91 [2.17/18.0/22.0] |
+| Other writes | 2.39/8.92/371 [2.15/22.2/294] | 2.48/9.13/381 [2.27/20.2/291] | 2.47/10.3/479 [2.26/21.0/326] |
+
+### `bd810301` in turn with `d2b987b3`, with the seeds 504 to 506
+| Case | First | Second | Third |
+|---|---|---|---|
+| Old, 200,000, 2+6 s | 2.44/4.17/5.78 [1.58/1.96/2.53] | 2.57/6.07/9.54 [1.59/2.04/2.93] | 2.54/4.81/7.75 [1.58/2.02/3.10] |
+| Stages | 0.06 1.00 0.26 2.85 0.07 | 0.06 1.72 0.38 3.97 0.10 | 0.06 1.03 0.32 3.16 0.06 |
+| p99 of the busiest groups and the others, and µs a write | 4.40, 3.98, 91.4 | 6.42, 5.78, 90.5 | 5.08, 4.62, 90.4 |
+| New, 200,000 | 2.42/4.07/5.22 [1.58/2.04/2.91] | 2.41/4.32/6.03 [1.56/1.94/2.36] | 2.35/3.75/5.10 [1.57/2.09/5.07] |
+| Stages | 0.06 0.97 0.32 2.89 0.07 | 0.06 1.00 0.35 3.10 0.06 | 0.06 0.75 0.25 2.68 0.06 |
+| p99 of the busiest groups and the others, and µs a write | 4.19, 3.97, 96.4 | 4.58, 4.11, 96.3 | 3.78, 3.73, 96.8 |
+| Old, 400,000, 1+3 s | 287,465 at 62.0 µs | 269,568 at 65.1 µs | 265,746 at 65.8 µs |
+| New, 400,000 | 310,091 at 64.0 µs | 304,465 at 65.2 µs | 296,671 at 66.0 µs |
+| Cores of gateways, nodes and the machine | 7.3, 12.5, 29.5 | 7.3, 12.6, 29.4 | 7.1, 12.5, 29.4 |
+| Median of the quieter groups there, old and new | 9.6, 32 | 13, 57 | 11, 67 |
+
+### `8699f708`, with the seeds 507 to 509
+| Case | First | Second | Third |
+|---|---|---|---|
+| 100,000, 2+6 s | 1.81/2.35/3.42 [1.51/1.84/2.26] | 1.86/2.50/9.35 [1.52/1.84/2.12] | 1.97/2.60/3.73 [1.54/1.91/2.46] |
+| TCP, 150,000 | 2.08/2.97/4.85 [1.56/1.92/2.38] | 2.01/2.71/3.70 [1.54/1.88/2.21] | 2.31/3.80/6.42 [1.57/2.04/3.61]; 0.1, 0.3 |
+| µs a write in those two | 173, 120 | 173, 119 | 173, 121 |
+| `database`, 8+4 s: journals | 1.88/2.57/3.14 [1.58/2.04/2.71] | 1.97/2.75/3.25 [1.60/2.20/3.05] | 2.06/3.43/5.68 [1.61/2.84/4.25]; 0.3, 0.4 |
+| Other writes | 1.91/2.53/3.47 [1.59/1.97/2.63] | 2.03/2.85/3.51 [1.62/2.21/3.61] | 2.14/3.74/5.72 [1.64/2.92/4.43] |
+| `survivor`, 250,000, 3,000 volumes, 1+3 s | 180,686 at 48/4756/4962 | 184,811 at 69/5574/5851 | 182,175 at 90/4672/4761 |
+| Stampede, 12,000 groups of 4: p99 and longest | 1,592, 1,764 | 1,840, 2,028 | 1,787, 1,984 |
+| `kill 150000`, two nodes a site | 58 2.6 2.6 2.7 1267 642, then 13.6 to 14.4 | 53 2.6 2.8 2.8 1208 499, then 13.6 to 14.4 | 39 3.0 2.9 3.2 1250 717, then 13.5 to 13.9 |
+| Its stall | 1,167 | 1,169 | 1,148 |
+| Spared groups | 39 3.5 3.3 3.5 3.7 4.1 3.7 4.2 3.6 3.5 3.5 3.3 | 19 3.5 3.5 3.4 3.1 4.7 4.0 3.9 3.4 3.1 3.4 3.0 | 22 3.5 3.7 3.5 3.2 6.1 3.7 3.9 4.8 3.6 3.8 3.7 |
+| `surge 40000 1460000`: carried beside 39,954, and unsent | 184,897, 1,027,686 | 211,521, 1,061,608; 0.1 | 195,189, 1,033,627; 0.2 |
+| The steady load's worst second, and its last three | 5268, 113 2.1 2.0 | 5570, 240 2.1 2.3 | 5335, 138 2.0 2.0 |
+| Cold resync on 2.5 Gb/s, MB/s idle and beside `peak` | 297, 200 | 296, 197 | Not run |
+| p99 beside it, and paused | 8.4, 5.5 | 8.8, 5.6 | Not run |
+| Cold resync on 10 Gb/s, and fio | 814, 701 | 823, 829 | Not run |
+| Upgraded from `7fd818fd`: the 30 s at 25,000 | 1.74/6.44/21.9 | 1.73/6.68/27.7 | Not run |
+| Then 100,000, 2+4 s | 5.06/19.3/25.9 on 13.4 cores | 5.84/418/601 on 9.9 cores | Not run |
+| Then carried of 200,000 | 115,878 at 139 µs | 106,968 at 111 µs | Not run |
+
+The series' time limit left out the last runs. A limit of 100 s ended both resyncs on 2.5 Gb/s after their copies had compared as identical, and before fio's result.
+
+### What it shows
+- The most that is carried rose by 13%, beyond the old range. The p99 at 200,000 fell from 4.8 to 4.1 ms, but the ranges overlap.
+- Above the limit, the quieter groups now wait longer than they did.
+- A survivor carries 182,000, where the second series had 223,000. The two were not run in turn.
+- An upgraded lab carries little over a third of what a fresh one does. It uses fewer cores, so its load may still lie on few lanes. That was not checked.
