@@ -141,3 +141,6 @@ The series' time limit left out the last runs. A limit of 100 s ended both resyn
 - Above the limit, the quieter groups now wait longer than they did.
 - A survivor carries 182,000, where the second series had 223,000. The two were not run in turn.
 - An upgraded lab carries little over a third of what a fresh one does. It uses fewer cores, so its load may still lie on few lanes. That was not checked.
+
+**A guess about the upgraded lab, not tested.** Balancing moves only the groups that are busy. The script balances with the first seed, and the measured runs had others, so their busy groups were probably still on the first lane.
+Heat moves in real use too. The remedy would be to spread all old groups over the lanes, busy or not.
