@@ -2,15 +2,14 @@
 //! gateway, so that the build needs no protobuf compiler.
 //!
 //! Each call goes to one member and is not retried. A call that fails may still take effect, and
-//! the next call goes to the next member.
+//! the next call goes to the member that answered last, or else to the next one.
 
 mod kv;
 mod lease;
 mod members;
 mod wire;
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 pub use kv::{Entry, Op};
@@ -43,14 +42,28 @@ impl Error {
 pub struct Client {
     agent: ureq::Agent,
     urls: Arc<[String]>,
-    failures: Arc<AtomicUsize>,
+    choice: Arc<Mutex<Choice>>,
+    /// The member that this client always calls, whatever the choice is.
+    only: Option<usize>,
     timeout: Duration,
+}
+
+#[derive(Default)]
+struct Choice {
+    member: usize,
+    /// The latest to answer of the other members, since this one was chosen.
+    spare: Option<usize>,
 }
 
 impl Client {
     /// There must be at least one URL, and `agent` must leave error statuses to its caller.
     pub fn new(agent: ureq::Agent, urls: Vec<String>, timeout: Duration) -> Client {
-        Client { agent, urls: urls.into(), failures: Arc::default(), timeout }
+        Client { agent, urls: urls.into(), choice: Arc::default(), only: None, timeout }
+    }
+
+    /// A client of each member. Their answers tell this one where to turn after a failure.
+    pub fn each_member(&self) -> impl Iterator<Item = Client> {
+        (0..self.urls.len()).map(|member| Client { only: Some(member), ..self.clone() })
     }
 
     pub fn with_timeout(&self, timeout: Duration) -> Client {
@@ -59,15 +72,26 @@ impl Client {
 
     /// Sends the next call to the next member.
     pub fn try_another_member(&self) {
-        self.failures.fetch_add(1, Ordering::Relaxed);
+        let mut choice = self.choice();
+        *choice = Choice { member: (choice.member + 1) % self.urls.len(), spare: None };
     }
 
     fn call<Reply: DeserializeOwned>(&self, path: &str, request: &Value) -> Result<Reply, Error> {
-        let failures = self.failures.load(Ordering::Relaxed);
-        let url = &self.urls[failures % self.urls.len()];
-        // Concurrent calls that fail at the same member advance to the next member only once.
-        let move_on = |_: &Error| _ = self.failures.fetch_max(failures + 1, Ordering::Relaxed);
-        self.call_at(url, path, request).inspect_err(move_on)
+        let member = self.only.unwrap_or_else(|| self.choice().member);
+        let reply = self.call_at(&self.urls[member], path, request);
+        let mut choice = self.choice();
+        match (&reply, member == choice.member) {
+            (Ok(_), false) => choice.spare = Some(member),
+            (Err(_), true) => {
+                choice.member = choice.spare.take().unwrap_or((member + 1) % self.urls.len());
+            }
+            _ => {}
+        }
+        reply
+    }
+
+    fn choice(&self) -> MutexGuard<'_, Choice> {
+        self.choice.lock().expect("nothing panics while it holds the choice")
     }
 
     fn call_at<Reply: DeserializeOwned>(
@@ -91,3 +115,6 @@ impl Client {
             .map_err(|reason| Error::InvalidResponse { url: url.into(), reason })
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -52,7 +52,7 @@ type StartLeader = Box<dyn Fn(Box<dyn Catalog>) -> Result<Leader, CatalogError> 
 
 /// Keeps the election's threads running. Dropping it stops them, and the lease then expires.
 pub(crate) struct ElectionHandle {
-    _threads: [SyncSender<()>; 2],
+    _threads: Vec<SyncSender<()>>,
 }
 
 /// This manager's side of the election.
@@ -116,10 +116,15 @@ pub(crate) fn start(
         last_answer: Instant::now(),
         warned: false,
     };
-    // The lease is renewed on its own thread, because loading a large catalog may take longer than
-    // the lease. Errors are dropped here, since the election thread logs the same outage.
-    let renewing = repeat("lease", TICK, move || drop(etcd.hold(lease, LEASE)))?;
-    Ok(ElectionHandle { _threads: [renewing, repeat("election", TICK, move || candidate.tick())?] })
+    // The lease is renewed through every member at once, because trying them in turn may take longer
+    // than the lease, and so may loading a large catalog. Errors are dropped here, since the election
+    // thread logs the same outage.
+    let renew = |member: Client| {
+        repeat("lease", TICK, move || drop(member.hold(lease, LEASE)))
+    };
+    let electing = repeat("election", TICK, move || candidate.tick());
+    let threads = etcd.each_member().map(renew).chain([electing]);
+    Ok(ElectionHandle { _threads: threads.collect::<Result<_, _>>()? })
 }
 
 fn connect(settings: &EtcdSettings, credential: &Credential) -> Client {
