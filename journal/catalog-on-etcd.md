@@ -49,3 +49,8 @@ with the tests' build, on a machine that was heavily loaded.
   with no timeout, before it serves. The lab now refuses calls to a member that has no log yet.
 - etcd has one URL for each member, but the lab's link tells callers apart by the address that they dial.
   Each member therefore gets a proxy of its own, which picks the route.
+
+## The lease is renewed through every member
+A test cut site a from the witness's site, and its next command failed with "this manager is no longer the active one". The logs do not say where etcd's leader was, but if it was in site a, the manager's own member had lost it and a's two were out of reach.
+Trying those three in turn takes 3.75 s of a lease of 4 s. One thread for each member now renews the lease, and after a failure the other calls go to a member that has just answered.
+A command that meets a real change of manager still fails, and says to try again.

@@ -11,3 +11,13 @@ A fixed pause after every start would instead have lengthened each failover that
 **Test.** `a_witness_that_has_just_started_removes_no_member_that_is_about_to_connect` keeps 7 members, and 4 without the fix. In the seed the write now takes 1.59 s.
 
 **Cost.** A removal takes 0.7 s longer if a further member, which its peers hear, has not reached the witness since that started.
+
+## Again, at a split
+The runbook's drill that restarts the witness during a cut hung once in about fifty runs, waiting for site a. Site b had won.
+With one shard, a new term needs both sites' promises. With lanes, one lane of a's node completes the quorum, and its other lane was 30 to 100 ms from connecting. Site b suspected that lane, as at any split, so nothing waited for it.
+
+We first suspected the right cause, and dropped it because delaying a's whole node, or one of its two, did no harm.
+
+Suspicion now ends the wait only if no member of the same site is both present and suspected. The test is `the_preferred_site_wins_a_split_whichever_lane_reaches_a_restarted_witness_last`.
+
+Another of about 90 runs of the page failed in the drill that vouches. It vouched and read before any node had dialled the new witness, and the gateway rightly refused at once. The drill now waits until no node is unheard, as the text tells an operator to.

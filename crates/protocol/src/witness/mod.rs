@@ -21,7 +21,7 @@ mod quota;
 mod saves;
 mod state;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -255,8 +255,8 @@ impl Witness {
             let copies = config.into_iter().flat_map(Config::placements).map(|it| it.node);
             UnsureGroup {
                 group,
-                members: config.iter().flat_map(|it| &it.members).map(|it| it.node).collect(),
-                unheard: copies.filter(|it| !self.nodes.is_up(*it)).collect(),
+                members: disks_of(config.iter().flat_map(|it| &it.members).map(|it| it.node)),
+                unheard: disks_of(copies.filter(|it| !self.nodes.is_up(*it))),
             }
         };
         unsure.map(|(group, state)| describe(*group, state.proposer.active_config())).collect()
@@ -695,6 +695,10 @@ impl Witness {
         state.shown.get_or_insert(replaced);
         Some(())
     }
+}
+
+fn disks_of(lanes: impl Iterator<Item = NodeId>) -> Vec<NodeId> {
+    BTreeSet::from_iter(lanes.map(NodeId::disk)).into_iter().collect()
 }
 
 impl Machine for Witness {

@@ -1,8 +1,8 @@
 //! Several faults, after which one site still has a current copy of everything and reaches the witness.
 
 use twinsite_protocol::node::NodeInput;
-use twinsite_protocol::types::ids::{GroupId, NodeId, Peer, ShardIndex, Site, VolumeId};
-use twinsite_protocol::types::layout::{Layout, VolumeSpec};
+use twinsite_protocol::types::ids::{GroupId, Lane, NodeId, Peer, ShardIndex, Site, VolumeId};
+use twinsite_protocol::types::layout::{Layout, Placement, VolumeSpec};
 use twinsite_protocol::witness::{Promotion, WitnessInput};
 
 use crate::cluster::{A0, A1, B0, B1, Cluster, NODES, STANDBY, WITNESS};
@@ -191,4 +191,28 @@ fn a_witness_that_has_just_started_removes_no_member_that_is_about_to_connect() 
     cluster.heal(&[late], &[WITNESS]);
     cluster.run_until("a node is removed", |it| it.newest_config().members.len() < 8);
     assert_eq!(cluster.newest_config().members.len(), 7);
+}
+
+#[test]
+fn the_preferred_site_wins_a_split_whichever_lane_reaches_a_restarted_witness_last() {
+    let placement = |at: u8| Placement {
+        shard: ShardIndex((at / 4).into()),
+        site: Site::BOTH[usize::from(at % 4 / 2)],
+        node: NodeId::new((at % 4).into(), Lane(at / 4)),
+    };
+    let layout = Layout { placements: (0..8).map(placement).collect(), ..layout() };
+    let lanes = |all: &[u8]| Vec::from_iter(all.iter().map(|at| Peer::Node(placement(*at).node)));
+    for late in [[0, 1], [2, 3], [4, 5], [6, 7]].map(|it| lanes(&it)) {
+        let mut cluster = Cluster::new(&layout, 1);
+        cluster.run_until("the group serves", |it| it.serving_nodes() == NODES);
+        cluster.stop(WITNESS);
+        cluster.cut(&lanes(&[0, 1, 4, 5]), &lanes(&[2, 3, 6, 7]));
+        cluster.run_for(2000);
+        cluster.cut(&late, &[WITNESS]);
+        cluster.restart_witness(WITNESS, cluster.witness_disk(WITNESS));
+        cluster.run_for(200);
+        cluster.heal(&late, &[WITNESS]);
+        cluster.run_until("a site has won", |it| it.winners() != [None]);
+        assert_eq!(cluster.winners(), [Some(Site::A)], "{late:?} were late");
+    }
 }

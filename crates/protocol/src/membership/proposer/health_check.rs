@@ -4,7 +4,7 @@
 //! whose disk has hung. The witness waits for every member that is connected, but only briefly for
 //! one whose disk has a suspect. After a split, that short wait is the time that the preferred
 //! site has to answer before the other site wins. A witness that has just started waits as briefly for a
-//! member that has yet to connect, if no other suspects it.
+//! member that has yet to connect, unless it is suspected and no split explains that.
 
 use super::choice::{self, Choice};
 use super::{Phase, Proposer, StepContext, Timeout};
@@ -62,15 +62,18 @@ impl Proposer {
             Timeout::Grace => suspected(node),
             Timeout::Expired => true,
         };
-        let mut members =
-            self.active_config.iter().flat_map(|config| &config.members).map(|s| s.node);
-        let is_on_its_way = |node| {
+        let mut members = self.active_config.iter().flat_map(|config| &config.members);
+        let is_cut_off = |site| {
+            self.members_present().any(|(node, it)| it.placement.site == site && suspected(node))
+        };
+        let is_on_its_way = |&Placement { node, site, .. }: &Placement| {
             context.timeout == Timeout::None
                 && self.replicas.get(node).is_none()
-                && !suspected(node)
+                && (!suspected(node) || is_cut_off(site))
         };
-        let awaited = |node| (context.connected)(node) && !excused(node) || is_on_its_way(node);
-        if members.any(|node| !self.present(node).is_some_and(answered) && awaited(node)) {
+        let awaited =
+            |it: &Placement| (context.connected)(it.node) && !excused(it.node) || is_on_its_way(it);
+        if members.any(|it| !self.present(it.node).is_some_and(answered) && awaited(it)) {
             return;
         }
         let choice = self.choose(answered).filter(|choice| {

@@ -119,9 +119,7 @@ pub(crate) fn start(
     // The lease is renewed through every member at once, because trying them in turn may take longer
     // than the lease, and so may loading a large catalog. Errors are dropped here, since the election
     // thread logs the same outage.
-    let renew = |member: Client| {
-        repeat("lease", TICK, move || drop(member.hold(lease, LEASE)))
-    };
+    let renew = |member: Client| repeat("lease", TICK, move || drop(member.hold(lease, LEASE)));
     let electing = repeat("election", TICK, move || candidate.tick());
     let threads = etcd.each_member().map(renew).chain([electing]);
     Ok(ElectionHandle { _threads: threads.collect::<Result<_, _>>()? })
