@@ -41,6 +41,11 @@ pub trait Machine {
         false
     }
 
+    /// A driver need not wake for a tick before this time. Any event may change it.
+    fn rests_until(&self) -> Instant {
+        Instant(0)
+    }
+
     /// The last invalid message from or for each peer since the last call. It is only for the log.
     fn take_rejections(&mut self) -> BTreeMap<Peer, Rejection> {
         BTreeMap::new()
@@ -60,7 +65,7 @@ pub enum Event<Input> {
     Message(Peer, Message),
     /// So many bytes of a long message have arrived, and the rest has not. A driver says so before a tick.
     Receiving(Peer, u64),
-    /// About [`crate::types::time::TICK`] has passed.
+    /// About [`crate::types::time::TICK`] has passed, or the machine's [rest](Machine::rests_until).
     Tick,
     Local(Input),
 }

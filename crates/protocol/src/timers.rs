@@ -45,6 +45,11 @@ impl Timers {
         }
     }
 
+    /// When the first timer fires.
+    pub(crate) fn next_due(&self) -> Instant {
+        self.by_time.first_key_value().map_or(Instant(u64::MAX), |(slot, _)| slot.at)
+    }
+
     pub(crate) fn pop_due(&mut self, now: Instant) -> Option<GroupId> {
         let group = self.by_time.first_entry().filter(|first| first.key().at <= now)?.remove();
         self.by_group.remove(&group);

@@ -4,11 +4,13 @@
 //! core. A thread therefore polls only just after work or just before a reply is due, and only
 //! while the machine has cores to spare.
 
+mod chores;
 mod replies;
 mod scheduling;
 
 use std::time::{Duration, Instant};
 
+pub use self::chores::{await_chore, note_work};
 use self::replies::Replies;
 pub use self::scheduling::{wake_patiently, wake_promptly};
 

@@ -1,5 +1,11 @@
 //! The files by which a lab stages faults in a running process.
 
+use std::io::ErrorKind;
+use std::path::PathBuf;
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::ids::Peer;
 
@@ -12,7 +18,7 @@ pub struct Cuts {
 }
 
 /// What a `disk_faults_file` holds, as JSON. Tests use it to break a running node's disk without
-/// root. It is read 20 times a second, and a missing file means no faults.
+/// root. A missing file means no faults.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct DiskFaults {
@@ -28,4 +34,79 @@ pub struct DiskFaults {
     pub free_bytes: Option<u64>,
     /// The node takes its folder for a file system of this size.
     pub capacity_bytes: Option<u64>,
+}
+
+/// How old the contents of a [`FaultFile`] may be when they are used.
+const AGE_MAX: Duration = Duration::from_millis(20);
+
+/// A file of faults. It is read when it is consulted, so that an idle process does not wake for it. Each
+/// clone reads for itself, and so never waits for another's thread.
+#[derive(Default)]
+pub struct FaultFile<T> {
+    path: Option<PathBuf>,
+    latest: Mutex<Reading<T>>,
+}
+
+#[derive(Default)]
+struct Reading<T> {
+    at: Option<Instant>,
+    json: Vec<u8>,
+    faults: T,
+}
+
+impl<T: Default> FaultFile<T> {
+    pub fn new(path: Option<PathBuf>) -> FaultFile<T> {
+        FaultFile { path, latest: Mutex::default() }
+    }
+}
+
+impl<T: Default> Clone for FaultFile<T> {
+    fn clone(&self) -> FaultFile<T> {
+        FaultFile::new(self.path.clone())
+    }
+}
+
+impl<T: Default + DeserializeOwned> FaultFile<T> {
+    /// A file that is unreadable or half written leaves the faults as they were.
+    pub fn consult<R>(&self, ask: impl FnOnce(&T) -> R) -> R {
+        let Some(path) = &self.path else { return ask(&T::default()) };
+        let (mut latest, now) = (self.latest.lock().expect("no holder panics"), Instant::now());
+        if latest.at.is_none_or(|at| now - at >= AGE_MAX) {
+            latest.at = Some(now);
+            match std::fs::read(path) {
+                Ok(json) if json != latest.json => {
+                    if let Ok(faults) = serde_json::from_slice(&json) {
+                        (latest.json, latest.faults) = (json, faults);
+                    }
+                }
+                Err(error) if error.kind() == ErrorKind::NotFound => {
+                    (latest.json, latest.faults) = Default::default();
+                }
+                _ => {}
+            }
+        }
+        ask(&latest.faults)
+    }
+
+    pub fn get(&self) -> T
+    where
+        T: Copy,
+    {
+        self.consult(|faults| *faults)
+    }
+}
+
+#[test]
+fn a_file_is_in_force_once_it_is_whole_and_until_it_is_gone() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("faults");
+    let file = FaultFile::<DiskFaults>::new(Some(path.clone()));
+    let hangs_after = |json: Option<&str>| {
+        json.map_or_else(|| std::fs::remove_file(&path), |it| std::fs::write(&path, it)).unwrap();
+        std::thread::sleep(AGE_MAX);
+        file.get().hang
+    };
+    let hang = Some(r#"{"hang": true}"#);
+    let steps = [hang, Some("{"), Some("{}"), hang, None, hang];
+    assert_eq!(steps.map(hangs_after), [true, true, false, true, false, true]);
 }

@@ -15,7 +15,7 @@ use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
 pub use check::{Check, Problem};
-pub use faults::{Cuts, DiskFaults};
+pub use faults::{Cuts, DiskFaults, FaultFile};
 pub use peers::Peers;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};

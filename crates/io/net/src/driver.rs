@@ -10,13 +10,13 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use tokio::task::coop::unconstrained;
-use tokio::time::{Interval, MissedTickBehavior};
 use twinsite_busy_poll::Relayed;
-use twinsite_protocol::types::time::{Instant, TICK};
+use twinsite_protocol::types::time::Instant;
 use twinsite_protocol::wire::message::{GroupMessage, Message};
 use twinsite_protocol::{Effect, Event, Machine};
 
 use crate::alarm::Alarm;
+use crate::ticks::Ticks;
 use crate::{Arrival, Network, clock};
 
 /// How often invalid messages are logged, so that a peer cannot fill the log with them.
@@ -78,14 +78,12 @@ pub async fn drive<M: Machine, H: Environment<M>>(
     network: Network<Message>,
     environment: H,
 ) -> Result<Infallible, H::Error> {
-    let mut ticks = tokio::time::interval(TICK);
-    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (inputs, events, effects) = Default::default();
     let mut driver = Driver {
         machine,
         network,
         environment,
-        ticks,
+        ticks: Ticks::default(),
         alarm: Alarm::default(),
         relayed: Relayed::default(),
         next_rejection_log: Instant(0),
@@ -111,7 +109,7 @@ struct Driver<M: Machine, H> {
     machine: M,
     network: Network<Message>,
     environment: H,
-    ticks: Interval,
+    ticks: Ticks,
     alarm: Alarm,
     relayed: Relayed,
     next_rejection_log: Instant,
@@ -125,8 +123,9 @@ impl<M: Machine, H: Environment<M>> Driver<M, H> {
     fn poll_events(&mut self, cx: &mut Context<'_>) -> Poll<Result<bool, H::Error>> {
         self.network.receive(cx, |arrival| self.events.push(event_of(arrival)));
         self.environment.poll_inputs(&mut self.machine, cx, &mut self.inputs)?;
-        let ticked = self.ticks.poll_tick(cx).is_ready();
+        let ticked = self.ticks.take_if_due();
         if ticked {
+            self.network.close_untrusted(|arrival| self.events.push(event_of(arrival)));
             self.environment.tick(&mut self.inputs);
             let receiving = self.network.receiving();
             self.events.extend(receiving.map(|(peer, bytes)| Event::Receiving(peer, bytes)));
@@ -136,7 +135,9 @@ impl<M: Machine, H: Environment<M>> Driver<M, H> {
         self.events.extend(ticked.then_some(Event::Tick));
         if self.events.is_empty() && !self.machine.has_backlog() {
             self.network.flush();
-            if self.environment.should_busy_poll() {
+            if self.environment.should_busy_poll()
+                || self.ticks.wake(cx, self.machine.rests_until()).is_err()
+            {
                 return Poll::Ready(Ok(false));
             }
             if let Some(delay) = self.environment.alarm() {

@@ -26,6 +26,7 @@ mod port;
 mod ready;
 mod revocations;
 mod stream;
+mod ticks;
 mod tls;
 pub mod wire;
 

@@ -8,12 +8,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::{AbortHandle, JoinSet};
-use tokio::time::{Interval, MissedTickBehavior};
 use twinsite_formats::InForce;
 use twinsite_identity::Credential;
 use twinsite_names::Names;
@@ -97,7 +96,7 @@ pub struct Network<P> {
     opened: mpsc::Receiver<Opened>,
     connections: BTreeMap<Peer, Connection>,
     revoked: watch::Receiver<BTreeSet<Peer>>,
-    trust_checks: Interval,
+    next_trust_check: Instant,
     /// No connection has an older version.
     oldest: Version,
     /// The peers that the current round of those checks has yet to reach.
@@ -146,8 +145,6 @@ impl<P: Payload> Network<P> {
     pub fn on(Port { endpoint, opened, process }: Port) -> Network<P> {
         endpoint.runs.store(true, Relaxed);
         let revoked = endpoint.revocations.subscribe();
-        let mut trust_checks = tokio::time::interval(TRUST_CHECK_PERIOD);
-        trust_checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Network {
             endpoint,
             process,
@@ -157,7 +154,7 @@ impl<P: Payload> Network<P> {
             opened,
             connections: BTreeMap::new(),
             revoked,
-            trust_checks,
+            next_trust_check: Instant::now(),
             oldest: Version::FIRST,
             unchecked: Vec::new(),
             ready: Ready::default(),
@@ -226,9 +223,6 @@ impl<P: Payload> Network<P> {
         }
         self.close_revoked(&mut deliver);
         self.close_left_behind(&mut deliver);
-        while self.trust_checks.poll_tick(cx).is_ready() {
-            self.close_untrusted(&mut deliver);
-        }
         self.receive_on(Channel::Heartbeat, &mut deliver);
         self.receive_on(Channel::Data, &mut deliver);
     }
@@ -327,7 +321,13 @@ impl<P: Payload> Network<P> {
         }
     }
 
-    fn close_untrusted(&mut self, deliver: &mut impl FnMut(Arrival<P>)) {
+    /// Checks some of the peers' certificates, if that is due.
+    pub(crate) fn close_untrusted(&mut self, mut deliver: impl FnMut(Arrival<P>)) {
+        let now = Instant::now();
+        if now < self.next_trust_check {
+            return;
+        }
+        self.next_trust_check = now + TRUST_CHECK_PERIOD;
         if self.unchecked.is_empty() {
             self.unchecked.extend(self.connections.keys());
         }

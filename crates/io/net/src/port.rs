@@ -51,13 +51,13 @@ impl Port {
             in_force,
         } = options;
         let me = credential.identity().role().peer().expect("only peers have a network");
-        let (tls, mutes) = (Configs::new(&credential), Mutes::follow(cuts_file)?);
+        let tls = Configs::new(&credential);
         let lane = |lane| {
             let (sender, opened) = mpsc::channel(OPENED_QUEUE_LEN);
             let endpoint = Endpoint {
                 me: me.with_lane(Lane(lane)),
                 tls: tls.clone(),
-                mutes: mutes.clone(),
+                mutes: Mutes::follow(cuts_file.clone()),
                 revocations: revocations.clone(),
                 in_force: in_force.clone(),
                 names: names.clone(),

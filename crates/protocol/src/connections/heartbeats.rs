@@ -24,7 +24,7 @@ use crate::types::time::{Instant, LEASE, with_drift};
 use crate::wire::heartbeat::Heartbeat;
 use crate::wire::message::{Channel, Message};
 
-const HEARTBEAT_PERIOD: Duration = Duration::from_millis(100);
+pub(super) const HEARTBEAT_PERIOD: Duration = Duration::from_millis(100);
 
 /// How early a round may start. With less than half a period, two sets of processes could stay out
 /// of phase.

@@ -8,6 +8,7 @@
 //! - `local_reads` says the same by a gateway's clock.
 //! - `path_test` finds paths that carry heartbeats but no data.
 //! - `peer` is the state that all these keep of one peer.
+//! - `rest` spares an idle process its ticks.
 //! - `starvation` gives peers longer while this process is short of CPU time.
 
 mod backlog;
@@ -18,6 +19,7 @@ mod local_reads;
 mod path_test;
 mod peer;
 pub(crate) mod queueing;
+mod rest;
 mod starvation;
 #[cfg(test)]
 mod tests;
@@ -29,6 +31,7 @@ use self::dialling::LINGER;
 use self::heartbeats::ECHO_LATE;
 use self::path_test::{PADDING_LEN, PING_VALID, bytes_of, own_verdict};
 use self::peer::{Connection, PeerState};
+use self::rest::Rest;
 use self::starvation::Starvation;
 use crate::machine::Rejection;
 use crate::types::ids::{GroupId, Peer};
@@ -69,6 +72,7 @@ pub(crate) struct Connections {
     peers: BTreeMap<Peer, PeerState>,
     last_tick: Instant,
     next_round: Instant,
+    rest: Rest,
     last_check: LeaseCheck,
     /// The groups that wait for a check. An echo wakes only those whose check it answers.
     awaiting_echo: BTreeMap<LeaseCheck, GroupId>,
@@ -93,6 +97,7 @@ impl Connections {
             peers: BTreeMap::new(),
             last_tick: now,
             next_round: now,
+            rest: Rest::default(),
             last_check: LeaseCheck(0),
             awaiting_echo: BTreeMap::new(),
             woken: VecDeque::new(),
@@ -168,8 +173,9 @@ impl Connections {
     }
 
     pub(crate) fn notice_pause(&mut self, now: Instant) {
+        self.rest.end(now);
         if now.since(self.last_tick) > PAUSE_THRESHOLD {
-            self.starvation.note_gap(now, now.since(self.last_tick));
+            self.starvation.note_gap(now, self.unplanned_gap(now));
             self.awake_since = now;
             self.last_tick = now;
         }
@@ -305,8 +311,8 @@ impl Connections {
     }
 
     fn tick(&mut self, now: Instant) {
+        self.starvation.note_gap(now, self.unplanned_gap(now));
         let span = now.since(std::mem::replace(&mut self.last_tick, now));
-        self.starvation.note_gap(now, span);
         self.new_verdicts.clear();
         self.woken.extend(std::mem::take(&mut self.awaiting_echo).into_values());
         let plea = self.starvation.plea();

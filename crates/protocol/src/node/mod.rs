@@ -10,6 +10,7 @@
 
 mod damage;
 mod durable_state;
+mod idleness;
 mod interface;
 mod lacking;
 mod other_shards;
@@ -27,6 +28,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub use self::durable_state::{DurableState, Record, Step};
+use self::idleness::Idleness;
 pub use self::interface::{GiveUpId, NodeInput, NodeOptions, NodeOutput, OrderRefused};
 use self::replica::Replica;
 pub use self::resync::{Diverged, KeptStep, ResyncBid, StagedSnapshots, StagingStep};
@@ -65,6 +67,7 @@ pub struct Node {
     /// Set once the node is shutting down.
     shutdown: Option<Shutdown>,
     last_tick: Instant,
+    idleness: Idleness,
 }
 
 /// How long writes wait for snapshots or deleted volumes to give way. It is within a request's deadline.
@@ -84,6 +87,7 @@ impl Node {
             report: None,
             shutdown: None,
             last_tick: now,
+            idleness: Idleness::default(),
         };
         node.wake_all(now);
         node
@@ -290,9 +294,9 @@ impl Node {
     fn mind_pace(&mut self, now: Instant) {
         let has_new_hold = self.shared.pauses.tick(now, now.since(self.last_tick));
         let Shared { connections, journal, disk, queries, .. } = &mut self.shared;
-        // Time for which this process was paused is not the disk's.
+        // Time for which this process was paused or at rest is not the disk's.
         let since = std::mem::replace(&mut self.last_tick, now).max(connections.awake_since());
-        journal.pace.tick(now, now.since(since));
+        journal.pace.tick(now, now.since(since.max(connections.last_skipped_tick())));
         if connections.is_withdrawn() {
             journal.pace.excuse();
         }
@@ -332,6 +336,7 @@ impl Node {
         }
         // One step in each tick limits a node's background scrubs to 40 MiB/s in all.
         if let Some(group) = self.shared.scrubs.pop_due(now) {
+            self.idleness.note_work(now);
             self.with(now, group, Replica::scrub);
         }
     }
@@ -497,6 +502,7 @@ impl Machine for Node {
     type Output = NodeOutput;
 
     fn handle(&mut self, now: Instant, event: Event<NodeInput>) {
+        self.idleness.note_event(now, &event);
         let heard = self.shared.connections.handle(now, event);
         self.handle_changes(now);
         match heard {
@@ -519,6 +525,9 @@ impl Machine for Node {
         while let Some(group) = self.shutdown.as_mut().and_then(|it| it.begin_next(now)) {
             self.touch(now, group, |replica, _| replica.begin_shutdown());
         }
+        if !self.shared.touched.is_empty() || self.shutdown.is_some() {
+            self.idleness.note_work(now);
+        }
         for _ in 0..GROUPS_PER_POLL {
             let Some(group) = self.shared.touched.pop() else { break };
             self.advance(now, group);
@@ -534,6 +543,11 @@ impl Machine for Node {
         self.shared.connections.flush(effects);
         self.shared.journal.flush(effects);
         effects.extend(self.shared.outputs.drain(..).map(Effect::Local));
+        self.idleness.rest_if_idle(now, &mut self.shared);
+    }
+
+    fn rests_until(&self) -> Instant {
+        self.shared.connections.rests_until()
     }
 
     fn has_backlog(&self) -> bool {

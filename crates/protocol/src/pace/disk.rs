@@ -94,6 +94,11 @@ impl DiskPace {
             && self.awaited <= self.synced
     }
 
+    /// Whether the passing of time changes nothing but the verdict.
+    pub(crate) fn is_idle(&self, now: Instant) -> bool {
+        self.awaited <= self.synced && self.pace.deficit.is_zero() && !self.wants_probe(now)
+    }
+
     /// Tests the disk for some seconds, because another has been judged too slow beside it. An idle
     /// disk has no deficit, however slow it is.
     pub(crate) fn compare(&mut self, now: Instant) {

@@ -30,7 +30,8 @@ const SURPLUS_PERIOD: Duration = Duration::from_secs(5);
 const TOUCHED_AHEAD: usize = 128 << 20;
 const TOUCH_STEP: usize = 2 << 20;
 const TOUCH_PERIOD: Duration = Duration::from_millis(50);
-const IDLE_TOUCH_PERIOD: Duration = Duration::from_millis(250);
+const CALM_TOUCH_PERIOD: Duration = Duration::from_millis(250);
+const IDLE_TOUCH_PERIOD: Duration = Duration::from_secs(3600);
 
 /// A node is busy while it writes to its files this often in a second. An idle one stays small.
 const BUSY_WRITES: f64 = 2000.0;
@@ -50,12 +51,12 @@ pub(crate) fn tend_node() -> io::Result<()> {
 }
 
 fn keep_ahead() {
-    let (mut period, mut writes, mut touched) = (IDLE_TOUCH_PERIOD, 0, BTreeSet::new());
+    let (mut period, mut writes, mut touched) = (CALM_TOUCH_PERIOD, 0, BTreeSet::new());
     loop {
-        thread::sleep(period);
+        twinsite_busy_poll::await_chore(period, IDLE_TOUCH_PERIOD);
         let before = std::mem::replace(&mut writes, own_count("io", "syscw:").unwrap_or(0));
         let is_busy = writes.saturating_sub(before) as f64 >= BUSY_WRITES * period.as_secs_f64();
-        period = if is_busy { TOUCH_PERIOD } else { IDLE_TOUCH_PERIOD };
+        period = if is_busy { TOUCH_PERIOD } else { CALM_TOUCH_PERIOD };
         if is_busy {
             [1, TOUCHED_AHEAD].into_iter().for_each(|len| touch_from_next(len, &mut touched));
         }

@@ -53,7 +53,7 @@ pub struct FileDisk {
 
 impl FileDisk {
     pub fn new(dir: &Path) -> FileDisk {
-        FileDisk::watched(dir, Arc::new(Health::new(|_| ())))
+        FileDisk::watched(dir, Arc::new(Health::new(Default::default(), |_| ())))
     }
 
     pub(crate) fn watched(dir: &Path, health: Arc<Health>) -> FileDisk {

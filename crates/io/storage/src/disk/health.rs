@@ -1,18 +1,21 @@
 //! Notices a real disk that is full or has hung, and injects such faults for tests.
 
 use std::io;
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::sync::{Condvar, Mutex};
+use std::time::{Duration, Instant};
 
 use rustix::io::Errno;
 use twinsite_protocol::types::time::DISK_TIMEOUT;
-use twinsite_settings::DiskFaults;
+use twinsite_settings::{DiskFaults, FaultFile};
 
 /// Tracks whether a disk is stalled. Every operation on a [`super::FileDisk`] runs through
 /// [`Health::watch`].
 pub(crate) struct Health {
     state: Mutex<State>,
+    /// Ends a tick early.
+    urgency: Condvar,
+    pub(crate) faults: FaultFile<DiskFaults>,
     /// Follows from `state`. The node reads it without the lock.
     is_troubled: AtomicBool,
     /// Told whenever the disk becomes stalled or stops being so.
@@ -21,14 +24,22 @@ pub(crate) struct Health {
 
 #[derive(Default)]
 struct State {
-    /// Time is counted in ticks, so that a process that was paused does not blame its disk.
-    ticks: u64,
-    /// The tick at which each outstanding operation began.
-    outstanding: Vec<u64>,
+    /// The length of the ticks that have ended. None counts for longer than it was meant to take, so that
+    /// a process that was paused does not blame its disk.
+    ticked: Duration,
+    /// When the present tick began, and how long it is meant to take.
+    tick: Option<(Instant, Duration)>,
+    /// The [`State::clock`] at which each outstanding operation began.
+    outstanding: Vec<Duration>,
     waiting_for_space: usize,
     stalled: bool,
     closed: bool,
-    faults: DiskFaults,
+}
+
+impl State {
+    fn clock(&self) -> Duration {
+        self.ticked + self.tick.map_or(Duration::ZERO, |(began, length)| began.elapsed().min(length))
+    }
 }
 
 /// The kind of an operation, which decides which injected faults affect it and whether it may be
@@ -43,26 +54,36 @@ pub(super) enum Access {
 }
 
 impl Health {
-    pub(crate) const TICK: Duration = Duration::from_millis(50);
-    const TIMEOUT_TICKS: u64 = (DISK_TIMEOUT.as_millis() / Health::TICK.as_millis()) as u64;
+    const TICK: Duration = Duration::from_millis(50);
+    /// The length of a tick that begins with no operation outstanding. None can time out within it, so none
+    /// has to wake the watchdog.
+    const IDLE_TICK: Duration = DISK_TIMEOUT.checked_div(4).unwrap();
 
-    pub(crate) fn new(report: impl Fn(bool) + Send + Sync + 'static) -> Health {
-        Health { state: Mutex::default(), is_troubled: false.into(), report: Box::new(report) }
+    pub(crate) fn new(
+        faults: FaultFile<DiskFaults>,
+        report: impl Fn(bool) + Send + Sync + 'static,
+    ) -> Health {
+        let (state, urgency, is_troubled) = Default::default();
+        Health { state, urgency, faults, is_troubled, report: Box::new(report) }
     }
 
-    /// To be called every [`Health::TICK`], with the faults to inject from now on.
-    pub(crate) fn tick(&self, faults: DiskFaults) {
-        self.update(|state| {
-            state.ticks += 1;
-            state.faults = faults;
-        });
+    /// Sleeps for a tick. A hung disk is noticed only while a thread keeps calling this.
+    pub(crate) fn tick(&self) {
+        let mut state = self.state.lock().expect("no holder of the lock panics");
+        let had_space = state.waiting_for_space == 0;
+        let is_idle = had_space && state.outstanding.is_empty();
+        let length = if is_idle { Health::IDLE_TICK } else { Health::TICK };
+        state.tick = Some((Instant::now(), length));
+        let goes_on = |it: &mut State| !(it.closed || had_space && it.waiting_for_space > 0);
+        drop(self.urgency.wait_timeout_while(state, length, goes_on));
+        self.update(|state| (state.ticked, state.tick) = (state.clock(), None));
     }
 
     pub(crate) fn is_waiting_for_space(&self) -> bool {
         self.update(|state| state.waiting_for_space > 0)
     }
 
-    /// Whether the disk is open, has not stalled, and has no injected fault.
+    /// Whether the disk is open, and has not stalled.
     pub(crate) fn is_untroubled(&self) -> bool {
         !self.is_troubled.load(Relaxed)
     }
@@ -70,6 +91,7 @@ impl Health {
     /// Fails every operation from now on, and those that are waiting.
     pub(crate) fn close(&self) {
         self.update(|state| state.closed = true);
+        self.urgency.notify_all();
     }
 
     /// Runs `operation`, and retries it for as long as the disk is full. A sync is never retried,
@@ -87,6 +109,7 @@ impl Health {
         let mut result = self.attempt(access, &mut operation);
         if lacks_space(&result) {
             self.update(|state| state.waiting_for_space += 1);
+            self.urgency.notify_all();
             while lacks_space(&result) {
                 std::thread::sleep(Health::TICK);
                 result = self.attempt(access, &mut operation);
@@ -104,8 +127,9 @@ impl Health {
         operation: &mut impl FnMut() -> io::Result<T>,
     ) -> io::Result<T> {
         let began = self.update(|state| {
-            state.outstanding.push(state.ticks);
-            state.ticks
+            let began = state.clock();
+            state.outstanding.push(began);
+            began
         });
         let mut run = || self.inject(access).and_then(|()| operation());
         let mut result = run();
@@ -117,7 +141,7 @@ impl Health {
             result = run();
         }
         self.update(|state| {
-            let index = state.outstanding.iter().position(|tick| *tick == began);
+            let index = state.outstanding.iter().position(|it| *it == began);
             state.outstanding.swap_remove(index.expect("the operation was outstanding"));
         });
         result
@@ -125,7 +149,7 @@ impl Health {
 
     fn inject(&self, access: Access) -> io::Result<()> {
         loop {
-            let (closed, faults) = self.update(|state| (state.closed, state.faults));
+            let (closed, faults) = (self.update(|state| state.closed), self.faults.get());
             match access {
                 _ if closed => return Err(io::Error::other("the disk has been closed")),
                 _ if faults.hang => std::thread::sleep(Health::TICK),
@@ -145,7 +169,7 @@ impl Health {
     fn update<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.state.lock().expect("no holder of the lock panics");
         let result = change(&mut state);
-        let hung = state.outstanding.iter().any(|began| state.ticks - began > Self::TIMEOUT_TICKS);
+        let hung = state.outstanding.iter().any(|began| *began + DISK_TIMEOUT < state.ticked);
         let full = state.waiting_for_space > 0;
         if state.stalled != (hung || full) && !state.closed {
             state.stalled = hung || full;
@@ -155,8 +179,7 @@ impl Health {
             }
             (self.report)(state.stalled);
         }
-        let has_faults = state.faults != DiskFaults::default();
-        self.is_troubled.store(state.stalled || state.closed || has_faults, Relaxed);
+        self.is_troubled.store(state.stalled || state.closed, Relaxed);
         result
     }
 }
@@ -170,9 +193,15 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_pause_counts_for_no_more_than_the_tick_that_it_has_stretched() {
+        let tick = Some((Instant::now() - DISK_TIMEOUT, Health::IDLE_TICK));
+        assert_eq!(State { tick, ..State::default() }.clock(), Health::IDLE_TICK);
+    }
+
+    #[test]
     fn an_operation_waits_for_a_free_descriptor() {
         let mut results = [Err(Errno::MFILE), Err(Errno::NFILE), Ok(7)].into_iter();
-        let result = Health::new(drop).watch(Access::Sync, || Ok(results.next().unwrap()?));
+        let result = Health::new(FaultFile::default(), drop).watch(Access::Sync, || Ok(results.next().unwrap()?));
         assert_eq!(result.unwrap(), 7);
     }
 }

@@ -21,6 +21,10 @@ use crate::store::{FrozenStore, Store};
 /// How often the thread checks whether a checkpoint or a hole punch is due.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
+/// The same once nothing has changed or been saved for [`IDLE_AFTER`].
+const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(1);
+const IDLE_AFTER: Duration = Duration::from_secs(5);
+
 /// A checkpoint is requested once there has been no change for this long, or if there are changes
 /// and the last checkpoint is [`UNSAVED_AGE_MAX`] old.
 const QUIET: Duration = Duration::from_secs(2);
@@ -73,7 +77,9 @@ impl Checkpointer {
             }
             let (now, mut store) = (Instant::now(), lock(&self.store));
             if std::mem::replace(&mut unsaved, store.unsaved()) != unsaved {
-                changed_at = now;
+                // A longer rest must not delay the checkpoint.
+                let was_idle = rest == IDLE_POLL_INTERVAL;
+                changed_at = if was_idle { now - (rest - POLL_INTERVAL) } else { now };
             }
             let quiet = now - changed_at >= QUIET;
             let overdue = unsaved > 0 && (quiet || now - saved_at >= UNSAVED_AGE_MAX);
@@ -86,6 +92,9 @@ impl Checkpointer {
             let flushed = quiet.then(|| store.take_flushed());
             drop((store, flushed));
             rest = match hole.map(|hole| hole.punch(&mut context.disk)).transpose()? {
+                None if now - changed_at.max(saved_at) >= IDLE_AFTER => {
+                    IDLE_POLL_INTERVAL.min(scrub_at.saturating_duration_since(now))
+                }
                 None => POLL_INTERVAL,
                 Some(()) if now - changed_at >= POLL_INTERVAL => Duration::ZERO,
                 Some(()) => now.elapsed() * REST_BESIDE_WRITES,
@@ -180,7 +189,7 @@ mod tests {
     #[test]
     fn space_is_given_back_although_checkpoints_follow_one_another_at_once() {
         let dir = tempfile::tempdir().unwrap();
-        let threads = Threads::new(Folder::lock(dir.path()).unwrap(), Arc::new(drop));
+        let threads = Threads::new(Folder::lock(dir.path()).unwrap(), None, Arc::new(drop));
         let store = Arc::new(Mutex::new(Store::empty(Geometry::TINY.store)));
         let ((to_points, points), ballast) = (channel(), Ballast::new(dir.path(), 0));
         let saver =
@@ -203,7 +212,7 @@ mod tests {
     #[test]
     fn a_slow_read_delays_the_checkpoint_that_would_reuse_its_blocks() {
         let dir = tempfile::tempdir().unwrap();
-        let mut threads = Threads::new(Folder::lock(dir.path()).unwrap(), Arc::new(drop));
+        let mut threads = Threads::new(Folder::lock(dir.path()).unwrap(), None, Arc::new(drop));
         let empty = Store::empty(Geometry::TINY.store);
         let store = Arc::new(Mutex::new(empty));
         let ((to_saver, frozen), (to_points, points)) = (channel(), channel());

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use twinsite_protocol::node::{NodeInput, Record};
 use twinsite_protocol::types::ids::Lsn;
+use twinsite_settings::{DiskFaults, FaultFile};
 
 use super::backpressure::Pressure;
 use super::lock;
@@ -51,6 +52,10 @@ pub(super) struct JournalHandle {
     sent: u64,
     writer: Arc<Mutex<JournalWriter>>,
     in_memory: Option<Context>,
+    faults: FaultFile<DiskFaults>,
+    /// When the node wrote a batch while the thread rested. It is woken a little later, so that no write
+    /// waits for that.
+    unwatched_since: Option<Instant>,
 }
 
 /// Whoever holds its lock writes the journal.
@@ -62,6 +67,8 @@ struct JournalWriter {
     unwritten: Option<Batch>,
     reported: Lsn,
     seal_at: Instant,
+    /// Whether the journal is sealed, so that the thread wakes only for a job.
+    rests: bool,
 }
 
 impl JournalHandle {
@@ -73,15 +80,18 @@ impl JournalHandle {
         let ((jobs, queued_jobs), (to_thread, records)) = (channel(), channel());
         let (reported, seal_at) = (Lsn(0), Instant::now() + IDLE);
         let writer =
-            JournalWriter { journal, records, received: 0, unwritten: None, reported, seal_at };
+            JournalWriter { journal, records, received: 0, unwritten: None, reported, seal_at, rests: false };
         let writer = Arc::new(Mutex::new(writer));
         let shared = writer.clone();
         threads.spawn("journal", move |context| run(&shared, &queued_jobs, &points, context))?;
         let (records, in_memory) = (Vec::new(), threads.context().in_memory());
-        Ok(JournalHandle { jobs, records, lazy_since: None, to_thread, sent: 0, writer, in_memory })
+        Ok(JournalHandle { jobs, records, lazy_since: None, to_thread, sent: 0, writer, in_memory, faults: threads.context().health.faults.clone(), unwatched_since: None })
     }
 
     pub(super) fn append(&mut self, records: impl IntoIterator<Item = (Lsn, Record)>) {
+        if self.unwatched_since.take_if(|since| since.elapsed() > LAZY_FLUSH_DELAY).is_some() {
+            self.jobs.send(JournalJob::Write).ok();
+        }
         let kept = self.records.len();
         self.records.extend(records);
         let is_due = self.records[kept..].iter().any(|(_, record)| !record.is_lazy())
@@ -103,6 +113,7 @@ impl JournalHandle {
     fn write_at_once(&mut self) -> bool {
         if let Some(context) = &mut self.in_memory
             && context.health.is_untroubled()
+            && self.faults.get() == DiskFaults::default()
             && self.records.iter().map(|(_, record)| record.payload()).sum::<u64>() <= AT_ONCE_MAX
             && let Ok(mut writer) = self.writer.try_lock()
             && writer.received == self.sent
@@ -110,6 +121,9 @@ impl JournalHandle {
         {
             writer.append(&self.records);
             self.records.clear();
+            if std::mem::take(&mut writer.rests) {
+                self.unwatched_since = Some(Instant::now());
+            }
             return writer.may_write(context)
                 && writer.journal.has_batch_for_ring()
                 && writer.write_batch(context).is_ok()
@@ -144,13 +158,14 @@ fn run(
             writer.received += 1;
             writer.append(&records);
         }
-        writer.seal_if_idle();
+        writer.rests = writer.seal_if_idle();
         match writer.may_write(&context) {
             true => writer.write_batch(&mut context)?,
             false => std::thread::sleep(HOLD_BACK),
         }
         wait = match writer.has_batch() {
             true => Duration::ZERO,
+            false if writer.rests => Duration::MAX,
             false => writer.seal_at.saturating_duration_since(Instant::now()),
         };
     }
@@ -167,12 +182,14 @@ impl JournalWriter {
         self.unwritten.is_some() || self.journal.has_batch()
     }
 
-    fn seal_if_idle(&mut self) {
+    /// Returns whether the journal was idle and sealed already.
+    fn seal_if_idle(&mut self) -> bool {
         let now = Instant::now();
-        if now >= self.seal_at && !self.has_batch() {
-            self.journal.seal();
-            self.seal_at = now + IDLE;
+        if now < self.seal_at || self.has_batch() {
+            return false;
         }
+        self.seal_at = now + IDLE;
+        !self.journal.seal()
     }
 
     /// Asks for a checkpoint if one is due, and returns whether the one under way is far enough.

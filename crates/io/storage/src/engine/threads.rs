@@ -1,11 +1,13 @@
 //! The engine's threads, which stop together.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread::JoinHandle;
 
 use twinsite_protocol::node::NodeInput;
 use twinsite_protocol::types::ids::GroupId;
+use twinsite_settings::FaultFile;
 
 use super::backpressure::CheckpointBackpressure;
 use crate::disk::{DiskError, FileDisk, Health};
@@ -31,10 +33,10 @@ pub(super) struct Context {
 }
 
 impl Threads {
-    pub(super) fn new(folder: Folder, deliver: Deliver) -> Threads {
+    pub(super) fn new(folder: Folder, faults_file: Option<PathBuf>, deliver: Deliver) -> Threads {
         let report = deliver.clone();
-        let health =
-            Arc::new(Health::new(move |stalled| report(Ok(NodeInput::DiskStalled(stalled)))));
+        let report = move |stalled| report(Ok(NodeInput::DiskStalled(stalled)));
+        let health = Arc::new(Health::new(FaultFile::new(faults_file), report));
         let disk = FileDisk::watched(folder.path(), health.clone());
         let backpressure = Arc::default();
         let context = Context { disk, backpressure, health, deliver, stopped: Arc::default() };
@@ -45,21 +47,14 @@ impl Threads {
         self.context.clone()
     }
 
-    /// Starts a thread. The first error of any thread is delivered, and no disk operation starts
-    /// after it.
+    /// Starts a thread, whose outcome goes to [`Context::end`].
     pub(super) fn spawn(
         &mut self,
         name: &str,
         work: impl FnOnce(Context) -> Result<(), DiskError> + Send + 'static,
     ) -> Result<(), DiskError> {
         let context = self.context();
-        let thread = std::thread::Builder::new().name(name.into()).spawn(move || {
-            if let Err(error) = work(context.clone())
-                && context.stop()
-            {
-                (context.deliver)(Err(error));
-            }
-        });
+        let thread = std::thread::Builder::new().name(name.into()).spawn(move || context.end(work(context.clone())));
         let failed =
             |reason| DiskError::Failed { action: "start", name: "a thread".into(), reason };
         self.handles.push(thread.map_err(failed)?);
@@ -71,7 +66,6 @@ impl Drop for Threads {
     fn drop(&mut self) {
         self.context.stop();
         for handle in self.handles.drain(..) {
-            handle.thread().unpark();
             // A panic has been printed already.
             handle.join().ok();
         }
@@ -97,6 +91,15 @@ impl Context {
                 "a checkpoint found damaged blocks; their copies will be scrubbed at full speed"
             );
             self.deliver(NodeInput::BlocksLost(groups));
+        }
+    }
+
+    /// The first error of any thread is delivered, and no disk operation starts after it.
+    pub(super) fn end(&self, outcome: Result<(), DiskError>) {
+        if let Err(error) = outcome
+            && self.stop()
+        {
+            (self.deliver)(Err(error));
         }
     }
 

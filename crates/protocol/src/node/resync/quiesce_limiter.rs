@@ -31,6 +31,10 @@ impl QuiesceLimiter {
         acquired
     }
 
+    pub(super) fn is_idle(&self) -> bool {
+        self.frozen.is_empty() && self.waiting.is_empty()
+    }
+
     pub(super) fn release(&mut self, group: GroupId) {
         self.frozen.remove(&group);
     }

@@ -113,6 +113,10 @@ impl Scheduler {
         })
     }
 
+    pub(in crate::node) fn is_idle(&self) -> bool {
+        self.queue.is_empty() && self.window.in_flight() == 0 && self.quiesce_limiter.is_idle()
+    }
+
     pub(in crate::node) fn set_rival(&mut self, rival: Option<ResyncBid>) {
         (self.has_other_lanes, self.rival) = (true, rival);
     }

@@ -209,6 +209,10 @@ impl Environment<Node> for NodeEnvironment {
         Ok(())
     }
 
+    fn tick(&mut self, _: &mut Vec<NodeInput>) {
+        self.written.tick();
+    }
+
     fn begin_turn(&mut self, now: Instant, node: &Node, network: &mut Network<Message>) {
         self.monitor.begin_turn(now, node, network);
         self.monitor.synced(self.synced);

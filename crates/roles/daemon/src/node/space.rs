@@ -12,7 +12,7 @@ use std::time::Duration;
 use twinsite_api::sync::DiskUse;
 use twinsite_protocol::node::NodeInput;
 use twinsite_protocol::types::ids::Lane;
-use twinsite_settings::{DiskFaults, LANES_MAX, NodeSettings};
+use twinsite_settings::{DiskFaults, FaultFile, LANES_MAX, NodeSettings};
 use twinsite_storage::lane_folder;
 
 use super::disk_probe::DiskProbe;
@@ -22,6 +22,9 @@ use super::disk_probe::DiskProbe;
 /// What is written between two measurements comes out of the reserve.
 const PERIOD: Duration = Duration::from_millis(100);
 const JOURNAL_PARTS: u64 = 32;
+
+/// The period of a node that writes nothing, and has room.
+const IDLE_PERIOD: Duration = Duration::from_secs(1);
 
 /// Staging leaves one part in this many of the file system to the groups that are in service.
 const IN_SERVICE_PARTS: u64 = 50;
@@ -45,6 +48,7 @@ pub(super) struct SpaceWatcher {
     thread: Thread,
     limit: u64,
     join: mpsc::Sender<Listener>,
+    faults: FaultFile<DiskFaults>,
 }
 
 impl SpaceWatcher {
@@ -54,7 +58,7 @@ impl SpaceWatcher {
             Listener { report: Box::new(report), reserved: reserved.clone(), room: None };
         self.join.send(listener).expect("the thread never ends");
         self.thread.unpark();
-        SpaceUse { watcher: self.thread.clone(), bytes: 0, limit: self.limit, reserved }
+        SpaceUse { watcher: self.thread.clone(), bytes: 0, limit: self.limit, reserved, has_written: false, faults: self.faults.clone(), last_faults: DiskFaults::default() }
     }
 }
 
@@ -64,6 +68,9 @@ pub(super) struct SpaceUse {
     bytes: u64,
     limit: u64,
     reserved: Arc<AtomicU64>,
+    has_written: bool,
+    faults: FaultFile<DiskFaults>,
+    last_faults: DiskFaults,
 }
 
 impl SpaceUse {
@@ -72,8 +79,17 @@ impl SpaceUse {
         self.reserved.store(bytes, Relaxed);
     }
 
+    /// Ends the node's idleness if the lane has written since the last tick, or a test has changed the faults.
+    pub(super) fn tick(&mut self) {
+        self.has_written = self.has_written && !twinsite_busy_poll::note_work();
+        if std::mem::replace(&mut self.last_faults, self.faults.get()) != self.last_faults {
+            self.watcher.unpark();
+        }
+    }
+
     /// Wakes the thread when much has been written.
     pub(super) fn add(&mut self, bytes: u64) {
+        self.has_written = true;
         self.bytes += bytes;
         if self.bytes >= self.limit {
             self.bytes = 0;
@@ -87,7 +103,7 @@ impl SpaceUse {
 pub(super) struct Space {
     dir: PathBuf,
     journal_bytes: u64,
-    faults_file: Option<PathBuf>,
+    faults: FaultFile<DiskFaults>,
     last_seen: Arc<Mutex<Option<DiskUse>>>,
     probe: DiskProbe,
 }
@@ -97,7 +113,7 @@ impl Space {
         Space {
             dir: settings.dir.clone(),
             journal_bytes: super::engines::journal_bytes(settings),
-            faults_file: settings.disk_faults_file.clone(),
+            faults: FaultFile::new(settings.disk_faults_file.clone()),
             last_seen: Arc::default(),
             probe: DiskProbe::default(),
         }
@@ -106,8 +122,8 @@ impl Space {
     /// Starts a thread that measures the free space periodically and reports changes to each lane.
     /// It needs a thread because `statvfs` may block on a hung disk.
     pub(super) fn watch(self) -> io::Result<SpaceWatcher> {
-        let for_probe = self.clone();
-        self.probe.start(&self.dir, move || for_probe.faults())?;
+        let (faults, for_probe) = (self.faults.clone(), self.faults.clone());
+        self.probe.start(&self.dir, move || for_probe.get())?;
         let (limit, (join, joined)) = (self.journal_bytes / JOURNAL_PARTS, mpsc::channel());
         let mut told = Told::default();
         let watch = move || {
@@ -121,11 +137,12 @@ impl Space {
                     }
                     Err(error) => tracing::warn!(%error, "cannot tell how much space is free"),
                 }
-                std::thread::park_timeout(PERIOD);
+                let has_room = told.lanes.iter().all(|lane| lane.room > Some(0));
+                twinsite_busy_poll::await_chore(PERIOD, if has_room { IDLE_PERIOD } else { PERIOD });
             }
         };
         let watcher = std::thread::Builder::new().name("space".into()).spawn(watch)?;
-        Ok(SpaceWatcher { thread: watcher.thread().clone(), limit, join })
+        Ok(SpaceWatcher { thread: watcher.thread().clone(), limit, join, faults })
     }
 
     /// The latest measurement. This never waits for the disk.
@@ -137,14 +154,14 @@ impl Space {
     /// Fails as a write would if `bytes` more would not leave the reserves free, or if a test has asked
     /// for a full disk. It measures afresh, so it may wait for the disk.
     pub(super) fn check_room_for(&self, bytes: u64) -> io::Result<()> {
-        let full = self.faults().full || self.measure()?.0.free_bytes < bytes;
+        let full = self.faults.get().full || self.measure()?.0.free_bytes < bytes;
         if full { Err(rustix::io::Errno::NOSPC.into()) } else { Ok(()) }
     }
 
     /// Returns the disk's usage, and whether it is full, which means that less than the reserve is
     /// left.
     fn measure(&self) -> io::Result<(DiskUse, bool)> {
-        let (stats, faults) = (rustix::fs::statvfs(&self.dir)?, self.faults());
+        let (stats, faults) = (rustix::fs::statvfs(&self.dir)?, self.faults.get());
         let (capacity_bytes, mut available) = match faults.capacity_bytes {
             Some(capacity) => (capacity, capacity.saturating_sub(self.used_bytes()?)),
             None => (stats.f_blocks * stats.f_frsize, stats.f_bavail * stats.f_frsize),
@@ -172,11 +189,6 @@ impl Space {
         let entries = list(0)?.chain((1..LANES_MAX).map_while(|lane| list(lane).ok()).flatten());
         let files = entries.filter_map(|file| file.ok()?.metadata().ok());
         Ok(files.map(|file| file.blocks() * 512).sum())
-    }
-
-    fn faults(&self) -> DiskFaults {
-        let json = self.faults_file.as_ref().and_then(|path| std::fs::read(path).ok());
-        json.and_then(|json| serde_json::from_slice(&json).ok()).unwrap_or_default()
     }
 }
 
@@ -261,11 +273,11 @@ mod tests {
         let faults_file = folder.path().join("faults.json");
         let faults = DiskFaults { capacity_bytes: Some(16 << 20), ..DiskFaults::default() };
         std::fs::write(&faults_file, serde_json::to_vec(&faults).unwrap()).unwrap();
-        let (dir, faults_file) = (folder.path().to_owned(), Some(faults_file));
+        let (dir, faults) = (folder.path().to_owned(), FaultFile::new(Some(faults_file)));
         let space = Space {
             dir,
             journal_bytes: 1 << 20,
-            faults_file,
+            faults,
             last_seen: Arc::default(),
             probe: DiskProbe::default(),
         };

@@ -35,7 +35,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
 }
 
-/// Processes look at their files of cuts and disk faults at least every 50 ms, and do not answer.
+/// Processes notice their files of cuts and disk faults within about 100 ms, and do not answer.
 fn let_processes_notice() {
     std::thread::sleep(std::time::Duration::from_millis(120));
 }

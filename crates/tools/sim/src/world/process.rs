@@ -256,6 +256,13 @@ impl World {
             }
             Peer::Gateway(_) => {}
         }
+        let now = self.now;
+        let process = self.process(peer);
+        if let Some(Program::Node(node)) = &process.program
+            && process.clock.read(now) < node.rests_until()
+        {
+            return;
+        }
         self.report_long_messages(peer);
         self.deliver(peer, Event::Tick);
     }

@@ -10,6 +10,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Mutex};
+use std::thread::Builder;
 use std::time::{Duration, Instant};
 
 use twinsite_protocol::node::NodeInput;
@@ -78,19 +79,45 @@ impl Deference {
 
 fn start_pool(
     threads: &mut Threads,
-    name: &str,
+    name: &'static str,
     size: usize,
     habits: Habits,
     depth: impl FnMut() -> usize + Clone + Send + 'static,
 ) -> Result<Sender<Job>, DiskError> {
     let (sender, jobs) = channel();
-    for (jobs, depth) in vec![(Arc::new(Mutex::new(jobs)), depth); size] {
-        threads.spawn(name, move |context| {
-            let deliver = |id, answer| context.deliver(NodeInput::Answer(id, answer));
-            run(&mut context.disk.clone(), &jobs, habits, depth, deliver)
-        })?;
-    }
+    threads.spawn(name, move |context| {
+        Pool { name, context, jobs: Mutex::new(jobs), habits }.serve(size, depth);
+        Ok(())
+    })?;
     Ok(sender)
+}
+
+struct Pool {
+    name: &'static str,
+    context: Context,
+    jobs: Mutex<Receiver<Job>>,
+    habits: Habits,
+}
+
+impl Pool {
+    /// Serves as the first of `size` threads. Each starts the next when it gets its first query, so a
+    /// store that nobody reads has only one.
+    fn serve(&self, size: usize, mut depth: impl FnMut() -> usize + Clone + Send) {
+        std::thread::scope(|scope| {
+            let mut owes_thread = size > 1;
+            let begin_batch = || {
+                if owes_thread {
+                    let (next, depth) = (Builder::new().name(self.name.into()), depth.clone());
+                    owes_thread =
+                        next.spawn_scoped(scope, move || self.serve(size - 1, depth)).is_err();
+                }
+                depth()
+            };
+            let Pool { context, jobs, habits, .. } = self;
+            let deliver = |id, answer| context.deliver(NodeInput::Answer(id, answer));
+            context.end(run(&mut context.disk.clone(), jobs, *habits, begin_batch, deliver));
+        });
+    }
 }
 
 impl Readers {
