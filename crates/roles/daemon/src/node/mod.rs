@@ -65,9 +65,15 @@ const COMPLETIONS_PER_TURN: usize = 64;
 /// The most that a turn takes before it sends, which is enough to find its own journal write.
 const EARLY_COMPLETIONS: usize = 4;
 
+/// A node whose journal is no larger cannot be fast, and its huge pages would be mostly empty.
+const SMALL_JOURNAL: u64 = 16 << 20;
+
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let handover = Handover::default();
     let settings: NodeSettings = twinsite_settings::load(&args.config)?;
+    if engines::journal_bytes(&settings) <= SMALL_JOURNAL {
+        _ = rustix::thread::disable_transparent_huge_pages(true);
+    }
     let in_force = InForce::read(&settings.dir)?;
     process::run_with_handover(
         &in_force,

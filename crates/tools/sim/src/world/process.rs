@@ -258,9 +258,7 @@ impl World {
         }
         let now = self.now;
         let process = self.process(peer);
-        if let Some(Program::Node(node)) = &process.program
-            && process.clock.read(now) < node.rests_until()
-        {
+        if process.program.as_ref().is_some_and(|it| it.rests(process.clock.read(now))) {
             return;
         }
         self.report_long_messages(peer);

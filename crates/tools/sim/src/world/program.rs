@@ -30,6 +30,10 @@ pub(super) enum Output {
 }
 
 impl Program {
+    pub(super) fn rests(&self, now: Instant) -> bool {
+        matches!(self, Program::Node(node) if now < node.rests_until())
+    }
+
     pub(super) fn handle(&mut self, now: Instant, event: Event<Input>) {
         match (self, event) {
             (Program::Node(node), Event::Local(Input::Node(input))) => {
