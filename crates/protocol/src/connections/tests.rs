@@ -164,3 +164,23 @@ fn a_distant_peer_may_have_more_checks_unanswered() {
     }
     assert_eq!(connections.outgoing.len(), 6 * peer::UNANSWERED_CHECKS_MAX);
 }
+
+#[test]
+fn a_rest_lasts_until_the_next_round_is_no_late_tick_and_is_refused_once_echoes_are_late() {
+    let (peer, mut connections) = (Peer::Node(NodeId(1)), Connections::new(Instant(0)));
+    let mut now = Instant(0);
+    connections.handle::<()>(now, Event::Connected(peer));
+    let mut gap_after = |is_heard: bool| {
+        if is_heard {
+            let heartbeat = Message::Heartbeat(heartbeat(now, 0));
+            connections.handle::<()>(now, Event::Message(peer, heartbeat));
+        }
+        connections.handle::<()>(now, Event::Tick);
+        assert!(connections.patience(peer).is_zero());
+        connections.rest(Instant(u64::MAX));
+        let next = connections.rests_until().max(now + TICK) + TICK / 5;
+        next.since(std::mem::replace(&mut now, next)).as_millis()
+    };
+    assert_eq!([true; 20].map(&mut gap_after), [105; 20]);
+    assert_eq!([false; 4].map(&mut gap_after), [105, 45, 30, 30]);
+}
