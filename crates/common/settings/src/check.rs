@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use crate::{
     EtcdSettings, GatewaySettings, LANES_MAX, ManagerSettings, NbdAddress, NodeEntry, NodeSettings,
@@ -12,6 +12,10 @@ use crate::{
 /// Settings that can be validated.
 pub trait Check {
     fn check(&self) -> Result<(), Problem>;
+
+    fn peers_file(&self) -> Option<&Path> {
+        None
+    }
 
     /// Adds the nodes that only the `peers_file` lists, if there is one.
     fn add_cached_nodes(&mut self) {}
@@ -45,6 +49,10 @@ pub enum Problem {
 }
 
 impl Check for NodeSettings {
+    fn peers_file(&self) -> Option<&Path> {
+        self.peers_file.as_deref()
+    }
+
     fn add_cached_nodes(&mut self) {
         self.peers_file.iter().for_each(|file| Peers::load(file).add_to(&mut self.nodes));
     }
@@ -60,6 +68,10 @@ impl Check for NodeSettings {
 }
 
 impl Check for GatewaySettings {
+    fn peers_file(&self) -> Option<&Path> {
+        self.peers_file.as_deref()
+    }
+
     fn add_cached_nodes(&mut self) {
         self.peers_file.iter().for_each(|file| Peers::load(file).add_to(&mut self.nodes));
     }

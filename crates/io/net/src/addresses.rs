@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::sync::Mutex;
 use twinsite_names::Names;
 use twinsite_protocol::types::ids::Peer;
 
@@ -28,7 +29,9 @@ pub struct Destination {
 }
 
 #[derive(Clone)]
-pub(crate) struct AddressBook(Arc<dyn Fn(Peer) -> Option<Destination> + Send + Sync>);
+pub(crate) struct AddressBook(Arc<Mutex<LookUp>>);
+
+type LookUp = dyn Fn(Peer) -> Option<Destination> + Send + Sync;
 
 impl Default for AddressBook {
     fn default() -> AddressBook {
@@ -40,7 +43,7 @@ impl AddressBook {
     pub(crate) fn new(
         look_up: impl Fn(Peer) -> Option<Destination> + Send + Sync + 'static,
     ) -> Self {
-        AddressBook(Arc::new(look_up))
+        AddressBook(Arc::new(Mutex::new(look_up)))
     }
 
     /// Looks up the peer's address, and retries until it has one.
@@ -58,8 +61,14 @@ impl AddressBook {
         }
     }
 
+    /// Look-ups take turns, so that they share a thread. Each waits in a task of its own, since a
+    /// caller that had stopped polling would keep its turn.
     pub(crate) async fn look_up(&self, peer: Peer) -> Option<Destination> {
-        let book = self.clone();
-        tokio::task::spawn_blocking(move || book.0(peer.process())).await.ok()?
+        let turn = self.0.clone().lock_owned();
+        let task = tokio::spawn(async move {
+            let look_up = turn.await;
+            tokio::task::spawn_blocking(move || look_up(peer.process())).await
+        });
+        task.await.ok()?.ok()?
     }
 }

@@ -7,6 +7,7 @@
 //! A write enters at [`gateway`], whose state machine sends it to a node. [`node`] describes its
 //! way from there to the disk.
 
+mod addresses;
 mod checksummed;
 mod format_12;
 pub mod gateway;

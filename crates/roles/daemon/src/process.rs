@@ -2,27 +2,20 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::path::PathBuf;
-use std::sync::Mutex;
-use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use serde::de::DeserializeOwned;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, LocalOptions, LocalRuntime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 use twinsite_busy_poll::BusyPoll;
 use twinsite_formats::InForce;
-use twinsite_net::{Compression, Destination};
+use twinsite_net::Compression;
 use twinsite_protocol::types::ids::{Lane, Peer, Site};
 use twinsite_settings::NodeEntry;
 
 /// The size of a lane's stack, which is that of a main thread's.
 const LANE_STACK: usize = 8 << 20;
-
-/// For how long the addresses that were read from the settings file are used.
-const REREAD_PAUSE: Duration = Duration::from_millis(500);
 
 /// Runs a role on this thread until it fails, is told to stop, or is too old for the version in force.
 ///
@@ -107,27 +100,6 @@ pub(crate) async fn listen(address: &str) -> anyhow::Result<TcpListener> {
     let listener = bound.with_context(|| format!("cannot listen on {address}"))?;
     tracing::info!("listening on {}", listener.local_addr()?);
     Ok(listener)
-}
-
-/// Returns an address lookup that rereads the settings file, so that a peer can be added or moved
-/// without a restart. Every dialler asks after every failure, so one reading serves them all for a while.
-pub(crate) fn address_book<Settings: twinsite_settings::Check + DeserializeOwned>(
-    file: PathBuf,
-    read: fn(Settings) -> (Compression, BTreeMap<Peer, String>),
-) -> impl Fn(Peer) -> Option<Destination> + Send + Sync {
-    let last = Mutex::new(None);
-    move |peer| {
-        let mut last = last.lock().expect("a panic ends the process");
-        last.take_if(|(at, _)| Instant::elapsed(at) >= REREAD_PAUSE);
-        let (_, known) = last.get_or_insert_with(|| {
-            let settings =
-                twinsite_settings::load(&file).inspect_err(|error| tracing::warn!("{error}"));
-            (Instant::now(), settings.ok().map(read))
-        });
-        let (compression, addresses) = known.as_ref()?;
-        let address = addresses.get(&peer)?.clone();
-        Some(Destination { address, compress: compression.applies_to(peer) })
-    }
 }
 
 pub(crate) fn node_addresses(nodes: &[NodeEntry]) -> BTreeMap<Peer, String> {

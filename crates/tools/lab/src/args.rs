@@ -11,7 +11,7 @@ use twinsite_link::Bandwidth;
 use twinsite_protocol::types::ids::Site;
 use twinsite_settings::{LANES_MAX, parse_size};
 
-use crate::plan::Catalog;
+use crate::plan::{Catalog, NODES_PER_SITE_MAX};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -142,7 +142,7 @@ pub(crate) struct Up {
     #[arg(long)]
     pub(crate) detach: bool,
     /// Storage nodes in each of the sites a and b [default: 1]
-    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=64))]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=i64::from(NODES_PER_SITE_MAX)))]
     pub(crate) nodes_per_site: Option<u16>,
     /// NBD gateways in each of the sites a and b [default: 1]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=64))]

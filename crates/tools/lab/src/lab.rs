@@ -14,7 +14,7 @@ use twinsite_protocol::types::ids::Site;
 use twinsite_settings::DiskFaults;
 
 use crate::folder::{Folder, replace, replace_json};
-use crate::manifest::{Floor, Manifest, ProcessEntry};
+use crate::manifest::{Manifest, ProcessEntry};
 use crate::plan::{Configs, CutList, Member, Plan, Role, Topology};
 use crate::process::{Process, Run};
 use crate::sockets::Sockets;
@@ -93,8 +93,13 @@ impl Lab {
 
     pub(crate) fn save(&mut self) -> anyhow::Result<()> {
         self.state.runs.retain(|_, run| run.process.is_alive());
-        replace_json(&self.folder.state(), &self.state)?;
+        self.save_state()?;
         replace_json(&self.folder.manifest(), &self.manifest())
+    }
+
+    /// The part of [`Lab::save`] that is cheap enough to do for each process started.
+    pub(crate) fn save_state(&self) -> anyhow::Result<()> {
+        replace_json(&self.folder.state(), &self.state)
     }
 
     /// Makes a lab whose processes are all stopped ready to start them, with no faults in force.
@@ -142,7 +147,7 @@ impl Lab {
                 replace_json(&self.folder.cuts(member), &muted)?;
             }
         }
-        replace_json(&self.folder.cuts(plan.link()), &cuts.for_link(&plan))
+        replace_json(&self.folder.cuts(&plan.links()[0]), &cuts.for_link(&plan))
     }
 
     pub(crate) fn manifest(&self) -> Manifest {
@@ -158,10 +163,6 @@ impl Lab {
             nbd_socket: self.sockets().of(member),
             metrics: member.metrics(),
         };
-        let floor = |site| {
-            let route = plan.floor_route(site);
-            (site, Floor { listen: route.target, via_link: route.listen })
-        };
         Manifest {
             api: format!("http://{}", plan.manager().local_api()),
             apis: plan.managers().map(|it| format!("http://{}", it.local_api())).collect(),
@@ -169,7 +170,7 @@ impl Lab {
             tls_api: format!("https://{}", plan.manager().address),
             credential: self.folder.credential(credentials::ADMIN),
             processes: plan.members().iter().map(entry).collect(),
-            floor: Site::BOTH.map(floor).into(),
+            floor: Site::BOTH.map(|site| (site, plan.floor(site))).into(),
         }
     }
 }
@@ -196,7 +197,16 @@ impl State {
         Ok(state)
     }
 
-    pub(crate) fn read(folder: &Folder) -> anyhow::Result<Option<State>> {
+    fn read(folder: &Folder) -> anyhow::Result<Option<State>> {
+        let Some(mut state) = State::as_saved(folder)? else { return Ok(None) };
+        // After `kill -9` from outside, a `start` must not take the process for still running.
+        wait::until(DYING_PATIENCE, || !state.runs.values().any(|run| run.process.is_dying()));
+        state.runs.retain(|_, run| run.process.is_alive());
+        Ok(Some(state))
+    }
+
+    /// Looks at no process, so `runs` may list some that have ended.
+    pub(crate) fn as_saved(folder: &Folder) -> anyhow::Result<Option<State>> {
         let bytes = match fs::read(folder.state()) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             outcome => outcome.with_context(|| format!("cannot read the lab in {folder}"))?,
@@ -209,9 +219,6 @@ impl State {
         if std::mem::replace(&mut state.folder_inode, inode) != inode {
             (state.session, state.runs) = Default::default();
         }
-        // After `kill -9` from outside, a `start` must not take the process for still running.
-        wait::until(DYING_PATIENCE, || !state.runs.values().any(|run| run.process.is_dying()));
-        state.runs.retain(|_, run| run.process.is_alive());
         Ok(Some(state))
     }
 }

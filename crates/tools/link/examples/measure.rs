@@ -3,10 +3,11 @@
 
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use twinsite_link::{End, Link, Place, Route, Shape};
+use twinsite_link::{End, Link, Place, Shape};
 
 fn main() -> io::Result<()> {
     let echo = echo_server()?;
@@ -14,7 +15,7 @@ fn main() -> io::Result<()> {
     for (bandwidth, streams) in [("10Gbit", 1), ("10Gbit", 8), ("100Gbit", 8), ("100Mbit", 64)] {
         let shape = Shape { bandwidth: bandwidth.parse().expect("a speed"), ..Shape::default() };
         let mut link = Link::start(shape)?;
-        let via = route(&mut link, echo)?;
+        let via = route(&mut link, echo);
         if streams == 1 {
             report("idle link of 1.5 ms", round_trips(via, 3000)?);
             report("the same, one way, to a receiver that never sleeps", one_way(&mut link)?);
@@ -32,15 +33,16 @@ fn main() -> io::Result<()> {
     Ok(())
 }
 
-fn route(link: &mut Link, target: SocketAddr) -> io::Result<SocketAddr> {
-    let end = |place: Place| End { name: place.name().into(), place };
-    let listen = SocketAddr::new(target.ip(), 0);
-    link.add_route(&Route { listen, target, from: end(Place::A), to: end(Place::B) })
+fn route(link: &mut Link, target: SocketAddr) -> SocketAddr {
+    static ROUTES: AtomicU16 = AtomicU16::new(0);
+    let number = ROUTES.fetch_add(1, Relaxed);
+    let end = |place: Place| End { number, name: place.name().into(), place };
+    link.add_pair(end(Place::A), end(Place::B), target)
 }
 
 fn one_way_pair(link: &mut Link) -> io::Result<(TcpStream, TcpStream)> {
     let listener = TcpListener::bind("127.0.0.1:0")?;
-    let near = TcpStream::connect(route(link, listener.local_addr()?)?)?;
+    let near = TcpStream::connect(route(link, listener.local_addr()?))?;
     let (far, _) = listener.accept()?;
     near.set_nodelay(true)?;
     far.set_nonblocking(true)?;

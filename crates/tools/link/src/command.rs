@@ -1,8 +1,7 @@
 //! `twinsite link --config FILE`.
 
-use std::collections::BTreeSet;
 use std::io::Write;
-use std::net::{SocketAddr, TcpListener};
+use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -17,36 +16,26 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let settings: LinkSettings = twinsite_settings::parse(&args.config)?;
-    let mut link = Link::start(settings.shape)?;
-    link.set_cuts(&read_cuts(&settings.cuts_file)?);
-    let mut open = BTreeSet::new();
-    open_routes(&mut link, &settings, &mut open)?;
-    let control = TcpListener::bind(settings.control)
-        .with_context(|| format!("cannot listen on {}", settings.control))?;
-    eprintln!("carrying {} routes, {:?}", settings.routes.len(), settings.shape);
+    let LinkSettings { control, port, parts, cuts_file, shape, callers, routes } =
+        twinsite_settings::parse(&args.config)?;
+    let mut link = Link::start_part(shape, port, parts)
+        .with_context(|| format!("cannot start a link on port {port}"))?;
+    eprintln!("carrying {} routes, {shape:?}", routes.len());
+    link.set_cuts(&read_cuts(&cuts_file)?);
+    link.add(callers, routes);
+    let control =
+        TcpListener::bind(control).with_context(|| format!("cannot listen on {control}"))?;
     loop {
         let (mut asker, _) = control.accept().context("cannot take a control request")?;
-        open_routes(&mut link, &twinsite_settings::parse(&args.config)?, &mut open)?;
-        link.set_cuts(&read_cuts(&settings.cuts_file)?);
+        link.set_cuts(&read_cuts(&cuts_file)?);
+        let LinkSettings { callers, routes, .. } = twinsite_settings::parse(&args.config)?;
+        link.add(callers, routes);
         // An asker that has left wanted no answer.
         let _ = asker.write_all(&serde_json::to_vec(&link.stats())?);
     }
 }
 
-/// Opens those that are not `open` yet.
-fn open_routes(
-    link: &mut Link,
-    settings: &LinkSettings,
-    open: &mut BTreeSet<SocketAddr>,
-) -> anyhow::Result<()> {
-    for route in settings.routes.iter().filter(|route| open.insert(route.listen)) {
-        link.add_route(route).with_context(|| format!("cannot listen on {}", route.listen))?;
-    }
-    Ok(())
-}
-
-fn read_cuts(path: &Path) -> anyhow::Result<BTreeSet<Cut>> {
+fn read_cuts(path: &Path) -> anyhow::Result<Vec<Cut>> {
     let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(path)?)?);
     read().with_context(|| format!("cannot read the cuts in {}", path.display()))
 }

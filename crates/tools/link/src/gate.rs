@@ -1,6 +1,6 @@
-//! Cuts, as one flag for each ordered pair of processes.
+//! Cuts, as one flag for each ordered pair of processes that has had a connection.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -16,23 +16,27 @@ impl Gate {
     pub(crate) fn is_open(&self) -> bool {
         !self.closed.load(Ordering::SeqCst)
     }
+
+    fn follow(&self, cuts: &[Cut], from: &str, to: &str) {
+        self.closed.store(cuts.iter().any(|cut| cut.drops(from, to)), Ordering::SeqCst);
+    }
 }
 
 #[derive(Default)]
-pub(crate) struct Gates(BTreeMap<Cut, Gate>);
+pub(crate) struct Gates {
+    by_pair: BTreeMap<(String, String), Gate>,
+    cuts: Vec<Cut>,
+}
 
 impl Gates {
     pub(crate) fn between(&mut self, from: &End, to: &End) -> Gate {
-        self.0.entry(Cut { from: from.name.clone(), to: to.name.clone() }).or_default().clone()
+        let gate = self.by_pair.entry((from.name.clone(), to.name.clone())).or_default();
+        gate.follow(&self.cuts, &from.name, &to.name);
+        gate.clone()
     }
 
-    pub(crate) fn close_only(&mut self, cuts: &BTreeSet<Cut>) {
-        // A cut also holds for a route that is added later.
-        for cut in cuts {
-            self.0.entry(cut.clone()).or_default();
-        }
-        for (pair, gate) in &self.0 {
-            gate.closed.store(cuts.contains(pair), Ordering::SeqCst);
-        }
+    pub(crate) fn close_only(&mut self, cuts: &[Cut]) {
+        self.cuts = cuts.to_vec();
+        self.by_pair.iter().for_each(|((from, to), gate)| gate.follow(cuts, from, to));
     }
 }

@@ -1,13 +1,15 @@
 //! The running link.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::io;
-use std::net::SocketAddr;
-use std::sync::Arc;
+use std::net::{IpAddr, SocketAddr};
+use std::num::NonZeroU16;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use serde::{Deserialize, Serialize};
 use tokio::runtime::{Builder, Runtime};
 
+use crate::address::{address, numbers};
 use crate::gate::Gates;
 use crate::relay::{Direction, Relay};
 use crate::settings::{Cut, End, Place, Route, Shape};
@@ -15,9 +17,17 @@ use crate::switchboard::{self, Line, Way};
 
 /// The links between all three sites. Dropping it closes every route and connection.
 pub struct Link {
+    port: u16,
+    _switchboard: Runtime,
+    table: Arc<Mutex<Table>>,
+}
+
+struct Table {
     shape: Shape,
-    switchboard: Runtime,
     relay: Arc<Relay>,
+    callers: HashMap<u16, End>,
+    /// By the callers' site and the target's number.
+    routes: HashMap<(Place, u16), Route>,
     directions: HashMap<(Place, Place), Arc<Direction>>,
     gates: Gates,
 }
@@ -30,42 +40,76 @@ pub struct Stats {
 }
 
 impl Link {
+    /// A whole link, on any port.
     pub fn start(shape: Shape) -> io::Result<Link> {
+        Link::start_part(shape, 0, NonZeroU16::MIN)
+    }
+
+    /// One of the `parts` that share the connections, and that have equal shares of the speed.
+    pub fn start_part(shape: Shape, port: u16, parts: NonZeroU16) -> io::Result<Link> {
+        let shape = Shape { bandwidth: shape.bandwidth.divided_by(parts), ..shape };
+        let relay = Arc::new(Relay::start(shape.bandwidth, parts.get().into())?);
+        let (callers, routes, directions, gates) = Default::default();
+        let table = Arc::new(Mutex::new(Table { shape, relay, callers, routes, directions, gates }));
         let switchboard = Builder::new_multi_thread()
             .worker_threads(1)
             .thread_name("switchboard")
             .enable_all()
             .build()?;
-        let relay = Arc::new(Relay::start(shape.bandwidth)?);
-        Ok(Link { shape, switchboard, relay, directions: HashMap::new(), gates: Gates::default() })
+        let (context, shared) = (switchboard.enter(), table.clone());
+        let port = switchboard::open(port, move |dialled| lock(&shared).line(dialled))?;
+        drop(context);
+        Ok(Link { port, _switchboard: switchboard, table })
     }
 
-    /// Returns the address to connect to, which matters if `route.listen` has port 0.
-    pub fn add_route(&mut self, route: &Route) -> io::Result<SocketAddr> {
-        let line = Line {
-            target: route.target,
-            round_trip: self.shape.round_trip(route.from.place, route.to.place),
-            relay: self.relay.clone(),
-            out: self.way(&route.from, &route.to),
-            back: self.way(&route.to, &route.from),
-        };
-        let _context = self.switchboard.enter();
-        switchboard::open(route.listen, line)
+    /// Each replaces any that has the same number.
+    pub fn add(&mut self, callers: Vec<End>, routes: Vec<Route>) {
+        let mut table = lock(&self.table);
+        table.callers.extend(callers.into_iter().map(|it| (it.number, it)));
+        table.routes.extend(routes.into_iter().map(|it| ((it.from_place, it.to.number), it)));
+    }
+
+    /// Adds one caller and its route, and returns the address that it must dial.
+    pub fn add_pair(&mut self, from: End, to: End, target: SocketAddr) -> SocketAddr {
+        let (via, from_place) = (address(self.port, from.number, to.number), from.place);
+        self.add(vec![from], vec![Route { target, from_place, to }]);
+        via
     }
 
     /// Puts these cuts in force and heals all others.
-    pub fn set_cuts(&mut self, cuts: &BTreeSet<Cut>) {
-        self.gates.close_only(cuts);
-        self.relay.review_gates();
+    pub fn set_cuts(&mut self, cuts: &[Cut]) {
+        let mut table = lock(&self.table);
+        table.gates.close_only(cuts);
+        table.relay.review_gates();
     }
 
     pub fn stats(&self) -> Stats {
+        let table = lock(&self.table);
         let delivered =
-            |ends| self.directions.get(&ends).map_or(0, |direction| direction.delivered_bytes());
+            |ends| table.directions.get(&ends).map_or(0, |direction| direction.delivered_bytes());
         Stats {
             a_to_b_bytes: delivered((Place::A, Place::B)),
             b_to_a_bytes: delivered((Place::B, Place::A)),
         }
+    }
+}
+
+fn lock(table: &Mutex<Table>) -> MutexGuard<'_, Table> {
+    table.lock().expect("nothing panics with the lock held")
+}
+
+impl Table {
+    fn line(&mut self, dialled: IpAddr) -> Option<Line> {
+        let (from, to) = numbers(dialled)?;
+        let from = self.callers.get(&from)?.clone();
+        let Route { target, to, .. } = self.routes.get(&(from.place, to))?.clone();
+        Some(Line {
+            target,
+            round_trip: self.shape.round_trip(from.place, to.place),
+            relay: self.relay.clone(),
+            out: self.way(&from, &to),
+            back: self.way(&to, &from),
+        })
     }
 
     fn way(&mut self, from: &End, to: &End) -> Way {

@@ -1,7 +1,8 @@
 //! What the link is told: its shape, its routes and its cuts.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
-use std::num::NonZeroU64;
+use std::num::{NonZeroU16, NonZeroU64};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -14,9 +15,14 @@ use twinsite_protocol::types::ids::Site;
 pub struct LinkSettings {
     /// Where [`crate::control`] requests are taken.
     pub control: SocketAddr,
+    /// Where callers are answered, at every loopback address.
+    pub port: u16,
+    /// How many processes share the link's connections and its speed.
+    pub parts: NonZeroU16,
     /// A JSON list of [`Cut`], read at the start and on request.
     pub cuts_file: PathBuf,
     pub shape: Shape,
+    pub callers: Vec<End>,
     pub routes: Vec<Route>,
 }
 
@@ -94,29 +100,37 @@ impl From<Site> for Place {
     }
 }
 
-/// A connection that `from` makes to `listen` reaches `to`, which listens on `target`.
+/// The callers in one site may reach `to`, which listens on `target`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Route {
-    pub listen: SocketAddr,
     pub target: SocketAddr,
-    pub from: End,
+    pub from_place: Place,
     pub to: End,
 }
 
-/// A process, by the name that cuts use for it.
+/// A process, or one of its listeners.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct End {
+    /// What stands for it in an [`address`](crate::address()).
+    pub number: u16,
+    /// What stands for it in a cut.
     pub name: String,
     pub place: Place,
 }
 
-/// Nothing that `from` sends reaches `to`.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// Nothing that one of `from` sends reaches one of `to`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Cut {
-    pub from: String,
-    pub to: String,
+    pub from: BTreeSet<String>,
+    pub to: BTreeSet<String>,
+}
+
+impl Cut {
+    pub fn drops(&self, from: &str, to: &str) -> bool {
+        self.from.contains(from) && self.to.contains(to)
+    }
 }
 
 /// Bits per second, written like `10Gbit`.
@@ -129,6 +143,10 @@ const UNITS: [(&str, f64); 5] =
 impl Bandwidth {
     pub(crate) fn time_for(self, bytes: usize) -> Duration {
         Duration::from_nanos((bytes as u64 * 8_000_000_000).div_ceil(self.0.get()))
+    }
+
+    pub(crate) fn divided_by(self, parts: NonZeroU16) -> Bandwidth {
+        Bandwidth(NonZeroU64::new(self.0.get() / u64::from(parts.get())).unwrap_or(NonZeroU64::MIN))
     }
 
     pub fn bytes_in(self, span: Duration) -> usize {

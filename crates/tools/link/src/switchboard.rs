@@ -1,7 +1,7 @@
 //! Answers connections, plays out their handshake and hands them to the relay.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,10 +17,13 @@ use crate::relay::{Direction, Flow, Relay};
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(127);
 const RETRY: Duration = Duration::from_millis(20);
 
+/// After a cut, everybody calls at once.
+const BACKLOG: u32 = 4096;
+
 /// Left to itself the kernel would hide tens of megabytes in front of the link's queue.
 const RECEIVE_BUFFER_BYTES: u32 = 512 << 10;
 
-/// All that is needed to put a route's callers through.
+/// All that is needed to put a caller through.
 pub(crate) struct Line {
     pub(crate) target: SocketAddr,
     pub(crate) round_trip: Duration,
@@ -40,14 +43,21 @@ impl Way {
     }
 }
 
-pub(crate) fn open(listen: SocketAddr, line: Line) -> io::Result<SocketAddr> {
-    let socket = new_socket(listen)?;
+/// Answers at every loopback address, and returns the port. `look_up` is given the address dialled.
+pub(crate) fn open(
+    port: u16,
+    look_up: impl Fn(IpAddr) -> Option<Line> + Send + 'static,
+) -> io::Result<u16> {
+    let everywhere = (Ipv4Addr::UNSPECIFIED, port).into();
+    let socket = new_socket(everywhere)?;
     socket.set_reuseaddr(true)?;
-    socket.bind(listen)?;
-    let listener = socket.listen(1024)?;
-    let address = listener.local_addr()?;
-    tokio::spawn(answer(listener, Arc::new(line)));
-    Ok(address)
+    // Before Linux 5.7 only root may do this. Other machines then connect, and are hung up on.
+    let _ = socket.bind_device(Some(b"lo"));
+    socket.bind(everywhere)?;
+    let listener = socket.listen(BACKLOG)?;
+    let port = listener.local_addr()?.port();
+    tokio::spawn(answer(listener, look_up));
+    Ok(port)
 }
 
 /// Accepted sockets inherit these options from their listener.
@@ -61,22 +71,24 @@ fn new_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     Ok(socket)
 }
 
-async fn answer(listener: TcpListener, line: Arc<Line>) {
+async fn answer(listener: TcpListener, look_up: impl Fn(IpAddr) -> Option<Line>) {
     loop {
         match listener.accept().await {
             Ok((caller, _)) => {
                 // A caller that cannot be put through is hung up on, which is all it can be told.
-                tokio::spawn(timeout(HANDSHAKE_PATIENCE, put_through(caller, line.clone())));
+                if let Some(line) = caller.local_addr().ok().and_then(|it| look_up(it.ip())) {
+                    tokio::spawn(timeout(HANDSHAKE_PATIENCE, put_through(caller, line)));
+                }
             }
             Err(error) => {
-                eprintln!("cannot accept a connection for {}: {error}", line.target);
+                eprintln!("cannot accept a connection: {error}");
                 sleep(RETRY).await;
             }
         }
     }
 }
 
-async fn put_through(caller: TcpStream, line: Arc<Line>) -> io::Result<()> {
+async fn put_through(caller: TcpStream, line: Line) -> io::Result<()> {
     if !line.round_trip.is_zero() {
         sleep(line.round_trip).await;
     }

@@ -1,12 +1,11 @@
 //! The link between real sockets. Only lower bounds on time are judged.
 
-use std::collections::BTreeSet;
 use std::io::{ErrorKind, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use twinsite_link::{Cut, End, Link, Place, Route, Shape};
+use twinsite_link::{Cut, End, Link, Place, Shape, address};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -22,13 +21,9 @@ struct Path {
 impl Path {
     fn new(link: &mut Link, from: &str, to: &str) -> Path {
         let server = TcpListener::bind("127.0.0.1:0").unwrap();
-        let route = Route {
-            listen: "127.0.0.1:0".parse().unwrap(),
-            target: server.local_addr().unwrap(),
-            from: End { name: from.into(), place: Place::A },
-            to: End { name: to.into(), place: Place::B },
-        };
-        Path { via: link.add_route(&route).unwrap(), server }
+        let end = |name: &str, place| End { number: name.as_bytes()[0].into(), name: name.into(), place };
+        let via = link.add_pair(end(from, Place::A), end(to, Place::B), server.local_addr().unwrap());
+        Path { via, server }
     }
 
     fn dial(&self) -> TcpStream {
@@ -44,8 +39,8 @@ fn link(bandwidth: &str) -> Link {
     Link::start(Shape { bandwidth: bandwidth.parse().unwrap(), ..Shape::default() }).unwrap()
 }
 
-fn cuts(pairs: &[(&str, &str)]) -> BTreeSet<Cut> {
-    pairs.iter().map(|&(from, to)| Cut { from: from.into(), to: to.into() }).collect()
+fn cuts(pairs: &[(&str, &str)]) -> Vec<Cut> {
+    pairs.iter().map(|&(from, to)| Cut { from: [from.into()].into(), to: [to.into()].into() }).collect()
 }
 
 fn pattern(bytes: usize) -> Vec<u8> {
@@ -182,4 +177,14 @@ fn a_caller_to_a_dead_target_is_hung_up_on() {
     let mut link = link("10Gbit");
     let via = Path::new(&mut link, "x", "y").via;
     assert_eq!(rest_of(&TcpStream::connect(via).unwrap()), b"");
+}
+
+#[test]
+fn a_call_to_an_address_that_stands_for_no_route_is_hung_up_on() {
+    let mut link = link("10Gbit");
+    let path = Path::new(&mut link, "x", "y");
+    let (port, [x, y]) = (path.via.port(), [b'x', b'y'].map(u16::from));
+    for wrong in [([127, 0, 0, 1], port).into(), address(port, y, x), address(port, x, x)] {
+        assert_eq!(rest_of(&TcpStream::connect(wrong).unwrap()), b"");
+    }
 }

@@ -53,7 +53,7 @@ pub(super) async fn run(
     Own { lane, saved, port, mut orders }: Own,
 ) -> anyhow::Result<Infallible> {
     let network = Network::on(port)
-        .with_address_book(process::address_book(settings_file, |now| {
+        .with_address_book(crate::addresses::book(settings_file, |now| {
             (compression(&now), process::node_addresses(&now.nodes))
         }));
     let (id, points) = (settings.id.with_lane(lane), saved.points.clone());

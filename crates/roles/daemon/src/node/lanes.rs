@@ -85,7 +85,7 @@ impl Lanes {
         let records_at_siblings = settings.record_at_sibling.unwrap_or(false);
         let port = self.ports.next().expect("every possible lane has a port");
         let file = self.settings_file.clone();
-        let book = process::address_book(file, |now| (compression(&now), addresses(&now)));
+        let book = crate::addresses::book(file, |now| (compression(&now), addresses(&now)));
         let failed = format!("the disk under {} has failed", settings.dir.display());
         let failure = process::spawn_lane(lane, async move || {
             let network = Network::on(port).with_address_book(book);

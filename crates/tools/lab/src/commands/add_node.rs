@@ -34,7 +34,7 @@ pub(super) fn add_node(dir: &Path, site: Site) -> anyhow::Result<()> {
     lab.write_cuts()?;
     tell_link(&lab)?;
     manager.add_node(&AddNode { name: node.name.parse()?, id, site, rack: None, host: None })?;
-    let launch = Launch::begin(&mut lab, &[node])?;
+    let mut launch = Launch::begin(&mut lab, &[node])?;
     drop(lab);
 
     let is_up = |all: Nodes| all.nodes.iter().any(|it| it.id == id && it.presence == Liveness::Up);

@@ -4,10 +4,10 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
-use twinsite_link::control;
+use twinsite_link::{Stats, control};
 
 use crate::lab::Lab;
-use crate::plan::{CutList, Party};
+use crate::plan::{CutList, Member, Party};
 
 pub(super) fn cut(dir: &Path, x: &str, y: &str, one_way: bool) -> anyhow::Result<()> {
     let mut lab = Lab::open(dir)?;
@@ -58,22 +58,30 @@ fn enforce(lab: &mut Lab, cuts: CutList) -> anyhow::Result<()> {
 
 /// A link that is stopped reads its routes and cuts when it starts, and a paused one when it resumes.
 pub(super) fn tell_link(lab: &Lab) -> anyhow::Result<()> {
-    let plan = lab.plan();
-    let Some(link) = lab.process(plan.link()) else { return Ok(()) };
-    let told = if link.is_paused() {
-        control::notify(plan.link().address)
-    } else {
-        control::synchronize(plan.link().address).map(drop)
+    let tell = |link: &Member| match lab.process(link) {
+        None => Ok(()),
+        Some(process) if process.is_paused() => control::notify(link.address),
+        Some(_) => control::synchronize(link.address).map(drop),
     };
+    let plan = lab.plan();
+    // All at once, so that a cut falls at one moment.
+    let told = std::thread::scope(|scope| {
+        let threads = Vec::from_iter(plan.links().iter().map(|link| scope.spawn(|| tell(link))));
+        threads.into_iter().try_for_each(|thread| thread.join().expect("it does not panic"))
+    });
     told.context("the link did not confirm the change")
 }
 
 pub(super) fn link_stats(dir: &Path, json: bool) -> anyhow::Result<()> {
     let lab = Lab::open(dir)?;
-    let plan = lab.plan();
-    let link = lab.process(plan.link()).context("the link is not running")?;
-    ensure!(!link.is_paused(), "the link is paused");
-    let stats = control::synchronize(plan.link().address).context("the link did not answer")?;
+    let mut stats = Stats { a_to_b_bytes: 0, b_to_a_bytes: 0 };
+    for link in lab.plan().links() {
+        let process = lab.process(link).context("the link is not running")?;
+        ensure!(!process.is_paused(), "the link is paused");
+        let part = control::synchronize(link.address).context("the link did not answer")?;
+        stats.a_to_b_bytes += part.a_to_b_bytes;
+        stats.b_to_a_bytes += part.b_to_a_bytes;
+    }
     if json {
         println!("{}", serde_json::to_string(&stats)?);
     } else {

@@ -30,8 +30,8 @@ pub(super) fn start(Start { target, binary }: &Start) -> anyhow::Result<()> {
     let plan = lab.plan();
     let mut members = plan.select(&target.name)?;
     // Without the link, processes that are started one by one after a `down` could never meet.
-    members.extend(was_down.then(|| plan.link()));
-    let launch = Launch::begin_from(&mut lab, &members, binary.as_deref())?;
+    members.extend(plan.links().iter().filter(|_| was_down));
+    let mut launch = Launch::begin_from(&mut lab, &members, binary.as_deref())?;
     drop(lab);
     if launch.started.is_empty() {
         println!("{} is running already.", target.name);
@@ -106,6 +106,8 @@ pub(super) fn end(lab: &mut Lab, members: &[&Member], manner: Manner) -> anyhow:
 pub(super) struct Launch {
     folder: Folder,
     started: Vec<(Member, Process)>,
+    /// Those that have yet to be found listening.
+    silent: Vec<Member>,
 }
 
 impl Launch {
@@ -123,30 +125,28 @@ impl Launch {
             catalog::require_installed()?;
         }
         let mut started = Vec::new();
-        for &member in members {
+        let outcome = members.iter().try_for_each(|&member| {
             if lab.process(member).is_none() {
                 let run = keeper::spawn(&lab.folder, member, binary);
                 let run = run.with_context(|| format!("cannot start {}", member.name))?;
                 lab.state.runs.insert(member.name.clone(), run);
-                lab.save().or_else(|error| run.process.signal(Signal::KILL).and(Err(error)))?;
+                lab.save_state().or_else(|error| run.process.signal(Signal::KILL).and(Err(error)))?;
                 started.push((member.clone(), run.process));
             }
-        }
-        Ok(Launch { folder: lab.folder.clone(), started })
+            anyhow::Ok(())
+        });
+        outcome.and(lab.save())?;
+        let silent = started.iter().map(|(member, _)| member.clone()).collect();
+        Ok(Launch { folder: lab.folder.clone(), started, silent })
     }
 
     /// Fails if one has died.
-    pub(super) fn not_listening(&self) -> anyhow::Result<Vec<&Member>> {
+    pub(super) fn not_listening(&mut self) -> anyhow::Result<&[Member]> {
         self.require_alive()?;
-        let answers = |member: &Member| {
-            TcpStream::connect_timeout(&member.address, Duration::from_millis(100)).is_ok()
-        };
-        Ok(self
-            .started
-            .iter()
-            .map(|(member, _)| member)
-            .filter(|member| !answers(member))
-            .collect())
+        self.silent.retain(|member| {
+            TcpStream::connect_timeout(&member.address, Duration::from_millis(100)).is_err()
+        });
+        Ok(&self.silent)
     }
 
     fn require_alive(&self) -> anyhow::Result<()> {

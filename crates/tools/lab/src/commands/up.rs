@@ -39,7 +39,7 @@ pub(super) fn up(flags: &Up) -> anyhow::Result<()> {
     if outcome.is_ok() {
         say("Ctrl-C takes it down.\n");
         let taken_down =
-            || State::read(&folder).ok().flatten().is_none_or(|now| now.session != session);
+            || State::as_saved(&folder).ok().flatten().is_none_or(|now| now.session != session);
         while !interrupt.has_come() && !taken_down() {
             std::thread::sleep(Duration::from_millis(100));
         }
@@ -93,7 +93,7 @@ fn prepare(lab: &mut Lab, flags: &Up) -> anyhow::Result<()> {
     require_idle(lab)?;
     require_same_topology(lab, flags)?;
     let plan = lab.plan();
-    processes::end(lab, &[plan.link()], Manner::Abrupt)?;
+    processes::end(lab, &Vec::from_iter(plan.links()), Manner::Abrupt)?;
     lab.state.shape = shape(flags, lab.state.shape);
     lab.state.compress = flags.compress.or(lab.state.compress);
     lab.state.lanes = flags.lanes.or(lab.state.lanes);
@@ -139,14 +139,14 @@ fn require_same_topology(lab: &mut Lab, flags: &Up) -> anyhow::Result<()> {
 
 fn bring_up(mut lab: Lab, interrupt: &Interrupt) -> anyhow::Result<()> {
     let plan = lab.plan();
-    let launch = Launch::begin(&mut lab, &Vec::from_iter(plan.members()))?;
+    let mut launch = Launch::begin(&mut lab, &Vec::from_iter(plan.members()))?;
     let (folder, manifest) = (lab.folder.clone(), lab.manifest());
     // Other commands may run while this one waits.
     drop(lab);
     let manager = Client::open(&manifest.apis.join(","), &manifest.token_file)?;
     let mut awaited = Ok(None);
     wait::until(READY_PATIENCE, || {
-        awaited = interrupt.check().and_then(|()| awaited_by(&launch, &manager, plan.members()));
+        awaited = interrupt.check().and_then(|()| awaited_by(&mut launch, &manager, plan.members()));
         !matches!(awaited, Ok(Some(_)))
     });
     if let Some(awaited) = awaited? {
@@ -157,7 +157,7 @@ fn bring_up(mut lab: Lab, interrupt: &Interrupt) -> anyhow::Result<()> {
 }
 
 /// What still stands in the way of creating volumes.
-fn awaited_by(launch: &Launch, manager: &Client, all: &[Member]) -> anyhow::Result<Option<String>> {
+fn awaited_by(launch: &mut Launch, manager: &Client, all: &[Member]) -> anyhow::Result<Option<String>> {
     let silent = launch.not_listening()?;
     if !silent.is_empty() {
         return Ok(Some(format!("{} to listen", names(silent))));

@@ -1,5 +1,6 @@
 //! Each process's configuration file, with the addresses as that process has to see them.
 
+use std::num::NonZero;
 use std::time::Duration;
 
 use twinsite_link::{LinkSettings, Place, Shape};
@@ -36,8 +37,11 @@ impl Configs<'_> {
             None if member.role == Role::Manager => toml::to_string(&self.manager(member)),
             None => toml::to_string(&LinkSettings {
                 control: member.address,
-                cuts_file: self.folder.cuts(member),
+                port: self.plan.link_port(self.plan.number(member).into()),
+                parts: NonZero::new(self.plan.links as u16).expect("a lab has a link"),
+                cuts_file: self.folder.cuts(&self.plan.links()[0]),
                 shape: self.shape,
+                callers: self.plan.ends(),
                 routes: self.plan.routes(),
             }),
         }

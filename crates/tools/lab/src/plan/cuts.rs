@@ -5,10 +5,9 @@ use std::collections::BTreeSet;
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
 use twinsite_link::{Cut, Place};
-use twinsite_protocol::types::ids::Site;
 use twinsite_settings::Cuts;
 
-use super::{Member, Plan, answers_to};
+use super::{Member, Plan, Role, answers_to};
 
 /// One side of a cut: the name of a site or the full name of a process.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -17,7 +16,7 @@ pub(crate) struct Party(String);
 impl Party {
     pub(crate) fn named(plan: &Plan, name: &str) -> anyhow::Result<Party> {
         let members = plan.select(name)?;
-        ensure!(members[0] != plan.link(), "the link is not a side of a cut; name two sites");
+        ensure!(members[0].role != Role::Link, "the link is not a side of a cut; name two sites");
         Ok(Party(if let [only] = members[..] { only.name.clone() } else { name.to_owned() }))
     }
 
@@ -41,20 +40,13 @@ impl CutList {
         self.0.remove(&(x.clone(), y.clone())) | self.0.remove(&(y.clone(), x.clone()))
     }
 
-    pub(crate) fn for_link(&self, plan: &Plan) -> BTreeSet<Cut> {
-        let linked = plan.pairs().filter(|(from, to)| !from.is_direct_to(to));
-        let members = linked.filter(|(from, to)| self.separates(from, to));
-        let floors = Site::BOTH.map(|site| plan.floor_route(site)).into_iter().filter(|route| {
-            self.drops(
-                (&route.from.name, Some(route.from.place)),
-                (&route.to.name, Some(route.to.place)),
-            )
-        });
-        let members =
-            members.map(|(from, to)| Cut { from: from.name.clone(), to: to.name.clone() });
-        members
-            .chain(floors.map(|route| Cut { from: route.from.name, to: route.to.name }))
-            .collect()
+    pub(crate) fn for_link(&self, plan: &Plan) -> Vec<Cut> {
+        let ends = plan.ends();
+        let names = |party: &Party| {
+            let included = ends.iter().filter(|end| party.includes(&end.name, Some(end.place)));
+            included.map(|end| end.name.clone()).collect()
+        };
+        self.0.iter().map(|(from, to)| Cut { from: names(from), to: names(to) }).collect()
     }
 
     /// The part that each member has to enforce itself, because it does not pass through the link.
@@ -69,11 +61,7 @@ impl CutList {
     }
 
     fn separates(&self, from: &Member, to: &Member) -> bool {
-        self.drops((&from.name, from.place), (&to.name, to.place))
-    }
-
-    fn drops(&self, from: (&str, Option<Place>), to: (&str, Option<Place>)) -> bool {
-        self.0.iter().any(|(x, y)| x.includes(from.0, from.1) && y.includes(to.0, to.1))
+        self.0.iter().any(|(x, y)| x.includes(&from.name, from.place) && y.includes(&to.name, to.place))
     }
 }
 
@@ -83,7 +71,13 @@ mod tests {
     use crate::plan::Topology;
 
     fn link_cuts(cuts: &CutList, plan: &Plan) -> Vec<String> {
-        cuts.for_link(plan).iter().map(|cut| format!("{}>{}", cut.from, cut.to)).collect()
+        let cuts = cuts.for_link(plan);
+        let pairs = plan.members.iter().flat_map(|from| plan.members.iter().map(move |to| (from, to)));
+        let linked = pairs.filter(|(from, to)| !from.is_direct_to(to));
+        let named = linked.map(|(from, to)| (&*from.name, &*to.name));
+        let floors = [("a-floor", "b-floor"), ("b-floor", "a-floor")];
+        let cut = named.chain(floors).filter(|(from, to)| cuts.iter().any(|it| it.drops(from, to)));
+        cut.map(|(from, to)| format!("{from}>{to}")).collect()
     }
 
     #[test]

@@ -79,8 +79,8 @@ impl Member {
         self.place == other.place && carries_data(self) && carries_data(other)
     }
 
-    pub(super) fn end(&self) -> End {
-        End { name: self.name.clone(), place: self.place.expect("the link is no end of a route") }
+    pub(super) fn end(&self, number: u16) -> End {
+        End { number, name: self.name.clone(), place: self.place.expect("the link is no end of a route") }
     }
 }
 

@@ -4,13 +4,14 @@ mod catalog;
 mod configs;
 mod cuts;
 mod member;
+mod routes;
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
 
 use anyhow::bail;
 use serde::{Deserialize, Serialize};
-use twinsite_link::{End, Place, Route};
+use twinsite_link::Place;
 use twinsite_protocol::types::ids::{GatewayId, NodeId, Peer, Site, WitnessId};
 use twinsite_settings::{is_in_memory, lanes_for_cores};
 
@@ -19,6 +20,8 @@ pub(crate) use configs::Configs;
 pub(crate) use cuts::{CutList, Party};
 use member::MANAGER_IP;
 pub(crate) use member::{Member, Role, names};
+
+pub(crate) const NODES_PER_SITE_MAX: u16 = 500;
 
 /// How many nodes `add-node` can add to each site. Their ports are claimed from the start.
 pub(crate) const ADDED_NODES_MAX: u16 = 8;
@@ -53,6 +56,10 @@ impl Default for Topology {
 /// `journal/how-many-lanes.md`.
 const LANES_ON_A_SHARED_DISK: u8 = 2;
 
+/// A process of the link carries the connections of so many nodes a site. Each node has a dozen or
+/// two, and each of those takes four files. See `journal/a-lab-of-a-thousand.md`.
+const NODES_PER_LINK: u16 = 64;
+
 impl Topology {
     /// The lanes of each node if the nodes share half of this machine's cores and the disk under `dir`,
     /// where that is fewer than a node would choose by itself.
@@ -63,9 +70,13 @@ impl Topology {
         (lanes < lanes_for_cores(cores)).then_some(lanes)
     }
 
-    /// One for each process that there may be, and one for each site's floor server.
+    /// One for each process that there may be, for each site's floor server, and for each link's callers.
     pub(crate) fn ports_needed(self) -> u16 {
-        Plan::new(self, 0).floor_slot as u16 + 2
+        Plan::new(self, 0).link_port(self.links().into())
+    }
+
+    fn links(self) -> u16 {
+        self.nodes_per_site.div_ceil(NODES_PER_LINK)
     }
 }
 
@@ -73,6 +84,7 @@ impl Topology {
 pub(crate) struct Plan {
     /// In the order in which they are best started.
     members: Vec<Member>,
+    links: usize,
     first_port: u16,
     /// The first port, counted from `first_port`, that is beyond every process.
     floor_slot: usize,
@@ -80,8 +92,9 @@ pub(crate) struct Plan {
 
 impl Plan {
     pub(crate) fn new(topology: Topology, first_port: u16) -> Plan {
-        let mut plan = Plan { members: Vec::new(), first_port, floor_slot: 0 };
-        plan.add(Role::Link, 0, None, None);
+        let links = topology.links();
+        let mut plan = Plan { members: Vec::new(), links: links.into(), first_port, floor_slot: 0 };
+        (0..links).for_each(|index| plan.add(Role::Link, index, None, None));
         plan.add(Role::Manager, 0, Some(Place::Witness), None);
         for index in 0..topology.witnesses {
             let peer = Peer::Witness(WitnessId(index));
@@ -149,12 +162,13 @@ impl Plan {
         &self.members
     }
 
-    pub(crate) fn link(&self) -> &Member {
-        &self.members[0]
+    /// The processes that make up the link. Only a large lab has several.
+    pub(crate) fn links(&self) -> &[Member] {
+        &self.members[..self.links]
     }
 
     pub(crate) fn manager(&self) -> &Member {
-        &self.members[1]
+        &self.members[self.links]
     }
 
     /// The processes that a site's name, a process's name or an unambiguous part of one stands for.
@@ -178,38 +192,6 @@ impl Plan {
         }
     }
 
-    /// Where `from` has to connect to reach `to`. A route has its target's port, on a loopback
-    /// address that stands for the caller, so that a thousand routes need no further ports.
-    pub(crate) fn address(&self, from: &Member, to: &Member) -> SocketAddr {
-        if from.is_direct_to(to) {
-            return to.address;
-        }
-        let [high, low] = (from.address.port() - self.first_port).to_be_bytes();
-        (Ipv4Addr::new(127, 1 + high, low, 1), to.address.port()).into()
-    }
-
-    pub(crate) fn routes(&self) -> Vec<Route> {
-        let linked = self.pairs().filter(|(from, to)| from.dials(to) && !from.is_direct_to(to));
-        let routes = linked.map(|(from, to)| Route {
-            listen: self.address(from, to),
-            target: to.listener_for(from),
-            from: from.end(),
-            to: to.end(),
-        });
-        routes.chain(Site::BOTH.map(|site| self.floor_route(site))).collect()
-    }
-
-    fn pairs(&self) -> impl Iterator<Item = (&Member, &Member)> {
-        self.members.iter().flat_map(|from| self.members.iter().map(move |to| (from, to)))
-    }
-
-    /// From the benchmark in `site` to its bare server in the other.
-    pub(crate) fn floor_route(&self, site: Site) -> Route {
-        let end = |site: Site| End { name: format!("{site}-floor"), place: site.into() };
-        let target = self.local_address(self.floor_slot + site.index());
-        let listen = (Ipv4Addr::new(127, 1, 0, 1), target.port()).into();
-        Route { listen, target, from: end(site), to: end(site.other()) }
-    }
 }
 
 /// Of a site's node or gateway.
@@ -218,39 +200,16 @@ fn id(site: Site, index: u16) -> u32 {
 }
 
 /// Whether `name` is that of the process, of its site, or of a role whose processes
-/// stand in for one another: `catalog` and `manager` mean all of them.
+/// stand in for one another: `catalog`, `manager` and `link` mean all of them.
 fn answers_to(name: &str, process: &str, place: Option<Place>) -> bool {
     process == name
         || place.map(Place::name) == Some(name)
-        || [Role::Catalog.name(), Role::Manager.name()].contains(&name) && process.contains(name)
+        || [Role::Catalog.name(), Role::Manager.name(), Role::Link.name()].contains(&name) && process.contains(name)
 }
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use super::*;
-
-    #[test]
-    fn no_two_listeners_of_the_largest_lab_collide() {
-        let topology = Topology {
-            nodes_per_site: 64,
-            gateways_per_site: 64,
-            witnesses: 8,
-            catalog: Catalog::Etcd,
-            journal_bytes: None,
-            added_nodes: [ADDED_NODES_MAX; 2],
-        };
-        let plan = Plan::new(topology, 20_000);
-        let routes = plan.routes();
-        let floors = Site::BOTH.map(|site| plan.floor_route(site).target);
-        let all = plan.members.iter().map(|member| member.address).chain(floors);
-        let mut seen = BTreeSet::new();
-        for address in all.chain(routes.iter().map(|route| route.listen)) {
-            assert!(seen.insert(address), "{address}");
-            assert!((20_000..20_000 + topology.ports_needed()).contains(&address.port()));
-        }
-    }
 
     #[test]
     fn names_select_processes() {

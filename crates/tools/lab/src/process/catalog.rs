@@ -31,7 +31,7 @@ pub(crate) fn require_installed() -> anyhow::Result<()> {
 /// Becomes etcd, once the others are ready to take this member in.
 pub(crate) fn run(dir: &Path, name: &str) -> anyhow::Result<()> {
     let folder = Folder::at(dir)?;
-    let state = State::read(&folder)?.context("there is no lab")?;
+    let state = State::as_saved(&folder)?.context("there is no lab")?;
     let plan = Plan::new(state.topology, state.first_port);
     let member = plan.select(name)?[0];
     if !origin(&folder, member).exists() {

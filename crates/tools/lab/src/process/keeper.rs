@@ -52,7 +52,7 @@ pub(crate) fn spawn(
 pub(crate) fn keep(dir: &Path, name: &str, binary: Option<PathBuf>) -> anyhow::Result<()> {
     rustix::process::setsid().context("cannot leave the terminal's session")?;
     let folder = Folder::at(dir)?;
-    let state = State::read(&folder)?.context("there is no lab")?;
+    let state = State::as_saved(&folder)?.context("there is no lab")?;
     let plan = Plan::new(state.topology, state.first_port);
     let member = plan.select(name)?[0];
     note(format_args!("{STARTING} {name}"));
@@ -64,7 +64,10 @@ pub(crate) fn keep(dir: &Path, name: &str, binary: Option<PathBuf>) -> anyhow::R
         child.kill()?;
     }
     note(format_args!("{name} ended with {}", child.wait()?));
-    Lab::open(dir)?.save()
+    drop(folder.lock()?);
+    // A command that has ended a thousand processes has also taken them off the record.
+    let is_on_record = State::as_saved(&folder)?.is_some_and(|state| state.runs.contains_key(name));
+    if is_on_record { Lab::open(dir)?.save() } else { Ok(()) }
 }
 
 fn command(

@@ -33,7 +33,7 @@ use wire::Wire;
 const BELL: Token = Token(usize::MAX);
 const ALARM: Token = Token(usize::MAX - 1);
 
-/// So many flows begin at the first pump. More can only be a floor's, of which few are busy enough to move.
+/// So many flows begin at the first pump. More are a floor's or a large lab's, of which few are busy enough to move.
 const FEW_FLOWS: usize = 512;
 
 const PUMPS_MAX: usize = 12;
@@ -87,8 +87,9 @@ impl Post {
 }
 
 impl Relay {
-    pub(crate) fn start(bandwidth: Bandwidth) -> io::Result<Relay> {
-        let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+    /// So many `relays` share the machine.
+    pub(crate) fn start(bandwidth: Bandwidth, relays: usize) -> io::Result<Relay> {
+        let cores = std::thread::available_parallelism().map_or(1, NonZero::get) / relays;
         let (mut pumps, mut ends) = (Vec::new(), Vec::new());
         for _ in 0..(cores * 3 / 8).clamp(2, PUMPS_MAX) {
             let (poll, (orders, inbox)) = (Poll::new()?, channel());
