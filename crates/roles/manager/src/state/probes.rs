@@ -10,8 +10,10 @@ use twinsite_protocol::types::ids::{NodeId, Peer, Site};
 use super::State;
 use super::orders::Subject;
 
-/// The most nodes of each site that an unused node is tried against.
+/// So many nodes of each site are all tried against each other. A larger fleet has about as many paths
+/// tried in all, but at least `PEERS_MIN` from each node to each site.
 const PEERS_MAX: usize = 16;
+const PEERS_MIN: usize = 2;
 
 /// Enough for the orders to arrive, and for the connections to be made and reported.
 const CONNECT_TIME: Duration = Duration::from_secs(3);
@@ -24,21 +26,12 @@ impl State {
 
     /// Tells each node whom to dial. Of two nodes, the one with the lower id always does.
     pub(crate) fn order_probes(&mut self) {
-        let sites = Site::BOTH.map(|site| {
-            Vec::from_iter(
-                self.fleet.in_service(site).map(|it| it.id).filter(|it| self.is_open(*it)),
-            )
-        });
+        let sites = Site::BOTH.map(|site| Vec::from_iter(self.fleet.in_service(site).map(|it| it.id)));
         let heard = self.fleet.present().filter(|node| self.reports.hears(node.id, self.now));
         let mut probes = BTreeMap::from_iter(heard.map(|node| (node.id, BTreeSet::new())));
-        let is_unused = |(_, node): &(usize, &NodeId)| self.reports.nodes[*node].groups.is_empty();
-        for (place, node) in sites.iter().flat_map(|it| it.iter().enumerate()).filter(is_unused) {
-            for site in &sites {
-                let peers = site.iter().cycle().skip(place).take(site.len().min(PEERS_MAX));
-                for peer in peers.filter(|peer| *peer != node) {
-                    probes.entry(*node.min(peer)).or_default().insert(*node.max(peer));
-                }
-            }
+        let is_unused = |node| self.is_open(node) && self.reports.nodes[&node].groups.is_empty();
+        for (node, peer) in pairs(&sites).filter(|(node, peer)| is_unused(*node) && self.is_open(*peer)) {
+            probes.entry(node.min(peer)).or_default().insert(node.max(peer));
         }
         let mut expected = BTreeMap::<NodeId, u32>::new();
         for (node, peer) in
@@ -59,6 +52,30 @@ impl State {
         self.unreached_since = expected.into_iter().filter(lacks_a_path).map(since).collect();
         for (node, peers) in probes {
             self.orders.tell(node, Subject::Probes, NodeOrder::Probe(Vec::from_iter(peers)));
+        }
+    }
+}
+
+/// Each node with its neighbours in both lists. Those that are away keep their places, so that a node
+/// that starts or stops changes no other pair.
+fn pairs(sites: &[Vec<NodeId>; 2]) -> impl Iterator<Item = (NodeId, NodeId)> {
+    let largest = sites[0].len().max(sites[1].len());
+    let width = (PEERS_MAX * PEERS_MAX / largest.max(PEERS_MAX)).max(PEERS_MIN);
+    sites.iter().flat_map(|it| it.iter().enumerate()).flat_map(move |(place, node)| {
+        let peers = sites.iter().flat_map(move |site| {
+            (place..place + site.len().min(width)).map(|place| site[place % site.len()])
+        });
+        peers.filter(move |peer| peer != node).map(move |peer| (*node, peer))
+    })
+}
+
+#[test]
+fn a_small_fleet_has_every_path_tried_and_a_large_one_a_few_for_each_node() {
+    for (nodes, peers_each) in [(0, 0), (1, 1), (16, 31), (500, 5)] {
+        let sites = [0, 1000].map(|first| Vec::from_iter((first..first + nodes).map(NodeId)));
+        let paths = BTreeSet::from_iter(pairs(&sites).flat_map(|(x, y)| [(x, y), (y, x)]));
+        for node in sites.iter().flatten() {
+            assert_eq!(paths.iter().filter(|it| it.0 == *node).count(), peers_each);
         }
     }
 }
