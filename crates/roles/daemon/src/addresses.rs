@@ -53,7 +53,9 @@ impl Reading {
         for file in [Some(file), self.peers_file.as_deref()].into_iter().flatten() {
             std::fs::read(file).ok().hash(&mut hasher);
         }
-        if std::mem::replace(&mut self.digest, hasher.finish()) != self.digest || self.known.is_none() {
+        if std::mem::replace(&mut self.digest, hasher.finish()) != self.digest
+            || self.known.is_none()
+        {
             let settings = twinsite_settings::load::<Settings>(file);
             let settings = settings.inspect_err(|error| tracing::warn!("{error}")).ok();
             self.peers_file = settings.as_ref().and_then(Check::peers_file).map(Path::to_owned);
@@ -73,13 +75,18 @@ mod tests {
     fn the_files_are_parsed_again_only_when_either_has_changed() {
         let dir = tempfile::tempdir().unwrap();
         let (file, peers) = (dir.path().join("gateway.toml"), dir.path().join("peers"));
-        let node = |id, port| format!("nodes = [{{id = {id}, name = 'n{id}', site = 'a', address = 'h:{port}'}}]");
-        let head = format!("id = 1\nsite = 'a'\ndir = ''\ncredential = ''\nmanager = 'm:1'\npeers_file = {peers:?}\n");
+        let node = |id, port| {
+            format!("nodes = [{{id = {id}, name = 'n{id}', site = 'a', address = 'h:{port}'}}]")
+        };
+        let head = format!(
+            "id = 1\nsite = 'a'\ndir = ''\ncredential = ''\nmanager = 'm:1'\npeers_file = {peers:?}\n"
+        );
         let mut reading = Reading::default();
         let mut parsed = || {
             let mut parsed = None;
             reading.refresh(&file, |settings: GatewaySettings| {
-                parsed = Some(Vec::from_iter(settings.nodes.into_iter().map(|it| it.address)).join(" "));
+                parsed =
+                    Some(Vec::from_iter(settings.nodes.into_iter().map(|it| it.address)).join(" "));
                 (Compression::Off, BTreeMap::new())
             });
             parsed

@@ -20,7 +20,8 @@ pub fn address(port: u16, from: u16, to: u16) -> SocketAddr {
 /// The numbers of the caller and of its target.
 pub(crate) fn numbers(dialled: IpAddr) -> Option<(u16, u16)> {
     let IpAddr::V4(dialled) = dialled else { return None };
-    let bits = Some(dialled.to_bits() ^ FIRST).filter(|it| it >> (CALLER_BITS + TARGET_BITS) == 0)?;
+    let bits =
+        Some(dialled.to_bits() ^ FIRST).filter(|it| it >> (CALLER_BITS + TARGET_BITS) == 0)?;
     Some(((bits >> TARGET_BITS) as u16, (bits % (1 << TARGET_BITS)) as u16))
 }
 

@@ -50,7 +50,8 @@ impl Link {
         let shape = Shape { bandwidth: shape.bandwidth.divided_by(parts), ..shape };
         let relay = Arc::new(Relay::start(shape.bandwidth, parts.get().into())?);
         let (callers, routes, directions, gates) = Default::default();
-        let table = Arc::new(Mutex::new(Table { shape, relay, callers, routes, directions, gates }));
+        let table =
+            Arc::new(Mutex::new(Table { shape, relay, callers, routes, directions, gates }));
         let switchboard = Builder::new_multi_thread()
             .worker_threads(1)
             .thread_name("switchboard")

@@ -21,8 +21,10 @@ struct Path {
 impl Path {
     fn new(link: &mut Link, from: &str, to: &str) -> Path {
         let server = TcpListener::bind("127.0.0.1:0").unwrap();
-        let end = |name: &str, place| End { number: name.as_bytes()[0].into(), name: name.into(), place };
-        let via = link.add_pair(end(from, Place::A), end(to, Place::B), server.local_addr().unwrap());
+        let end =
+            |name: &str, place| End { number: name.as_bytes()[0].into(), name: name.into(), place };
+        let via =
+            link.add_pair(end(from, Place::A), end(to, Place::B), server.local_addr().unwrap());
         Path { via, server }
     }
 
@@ -40,7 +42,10 @@ fn link(bandwidth: &str) -> Link {
 }
 
 fn cuts(pairs: &[(&str, &str)]) -> Vec<Cut> {
-    pairs.iter().map(|&(from, to)| Cut { from: [from.into()].into(), to: [to.into()].into() }).collect()
+    pairs
+        .iter()
+        .map(|&(from, to)| Cut { from: [from.into()].into(), to: [to.into()].into() })
+        .collect()
 }
 
 fn pattern(bytes: usize) -> Vec<u8> {

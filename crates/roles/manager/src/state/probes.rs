@@ -26,11 +26,14 @@ impl State {
 
     /// Tells each node whom to dial. Of two nodes, the one with the lower id always does.
     pub(crate) fn order_probes(&mut self) {
-        let sites = Site::BOTH.map(|site| Vec::from_iter(self.fleet.in_service(site).map(|it| it.id)));
+        let sites =
+            Site::BOTH.map(|site| Vec::from_iter(self.fleet.in_service(site).map(|it| it.id)));
         let heard = self.fleet.present().filter(|node| self.reports.hears(node.id, self.now));
         let mut probes = BTreeMap::from_iter(heard.map(|node| (node.id, BTreeSet::new())));
         let is_unused = |node| self.is_open(node) && self.reports.nodes[&node].groups.is_empty();
-        for (node, peer) in pairs(&sites).filter(|(node, peer)| is_unused(*node) && self.is_open(*peer)) {
+        for (node, peer) in
+            pairs(&sites).filter(|(node, peer)| is_unused(*node) && self.is_open(*peer))
+        {
             probes.entry(node.min(peer)).or_default().insert(node.max(peer));
         }
         let mut expected = BTreeMap::<NodeId, u32>::new();

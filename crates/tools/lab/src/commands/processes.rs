@@ -130,7 +130,8 @@ impl Launch {
                 let run = keeper::spawn(&lab.folder, member, binary);
                 let run = run.with_context(|| format!("cannot start {}", member.name))?;
                 lab.state.runs.insert(member.name.clone(), run);
-                lab.save_state().or_else(|error| run.process.signal(Signal::KILL).and(Err(error)))?;
+                lab.save_state()
+                    .or_else(|error| run.process.signal(Signal::KILL).and(Err(error)))?;
                 started.push((member.clone(), run.process));
             }
             anyhow::Ok(())

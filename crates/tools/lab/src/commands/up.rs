@@ -146,7 +146,8 @@ fn bring_up(mut lab: Lab, interrupt: &Interrupt) -> anyhow::Result<()> {
     let manager = Client::open(&manifest.apis.join(","), &manifest.token_file)?;
     let mut awaited = Ok(None);
     wait::until(READY_PATIENCE, || {
-        awaited = interrupt.check().and_then(|()| awaited_by(&mut launch, &manager, plan.members()));
+        awaited =
+            interrupt.check().and_then(|()| awaited_by(&mut launch, &manager, plan.members()));
         !matches!(awaited, Ok(Some(_)))
     });
     if let Some(awaited) = awaited? {
@@ -157,7 +158,11 @@ fn bring_up(mut lab: Lab, interrupt: &Interrupt) -> anyhow::Result<()> {
 }
 
 /// What still stands in the way of creating volumes.
-fn awaited_by(launch: &mut Launch, manager: &Client, all: &[Member]) -> anyhow::Result<Option<String>> {
+fn awaited_by(
+    launch: &mut Launch,
+    manager: &Client,
+    all: &[Member],
+) -> anyhow::Result<Option<String>> {
     let silent = launch.not_listening()?;
     if !silent.is_empty() {
         return Ok(Some(format!("{} to listen", names(silent))));

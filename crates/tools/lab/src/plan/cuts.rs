@@ -61,7 +61,9 @@ impl CutList {
     }
 
     fn separates(&self, from: &Member, to: &Member) -> bool {
-        self.0.iter().any(|(x, y)| x.includes(&from.name, from.place) && y.includes(&to.name, to.place))
+        self.0
+            .iter()
+            .any(|(x, y)| x.includes(&from.name, from.place) && y.includes(&to.name, to.place))
     }
 }
 
@@ -72,7 +74,8 @@ mod tests {
 
     fn link_cuts(cuts: &CutList, plan: &Plan) -> Vec<String> {
         let cuts = cuts.for_link(plan);
-        let pairs = plan.members.iter().flat_map(|from| plan.members.iter().map(move |to| (from, to)));
+        let pairs =
+            plan.members.iter().flat_map(|from| plan.members.iter().map(move |to| (from, to)));
         let linked = pairs.filter(|(from, to)| !from.is_direct_to(to));
         let named = linked.map(|(from, to)| (&*from.name, &*to.name));
         let floors = [("a-floor", "b-floor"), ("b-floor", "a-floor")];

@@ -80,7 +80,11 @@ impl Member {
     }
 
     pub(super) fn end(&self, number: u16) -> End {
-        End { number, name: self.name.clone(), place: self.place.expect("the link is no end of a route") }
+        End {
+            number,
+            name: self.name.clone(),
+            place: self.place.expect("the link is no end of a route"),
+        }
     }
 }
 

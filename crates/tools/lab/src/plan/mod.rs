@@ -191,7 +191,6 @@ impl Plan {
             several => bail!("{name:?} could be any of {}", names(several)),
         }
     }
-
 }
 
 /// Of a site's node or gateway.
@@ -204,7 +203,8 @@ fn id(site: Site, index: u16) -> u32 {
 fn answers_to(name: &str, process: &str, place: Option<Place>) -> bool {
     process == name
         || place.map(Place::name) == Some(name)
-        || [Role::Catalog.name(), Role::Manager.name(), Role::Link.name()].contains(&name) && process.contains(name)
+        || [Role::Catalog.name(), Role::Manager.name(), Role::Link.name()].contains(&name)
+            && process.contains(name)
 }
 
 #[cfg(test)]

@@ -50,7 +50,11 @@ impl Plan {
                 let number = self.listener_number(from, to);
                 if !reached.contains(&(from_place, number)) {
                     reached.push((from_place, number));
-                    routes.push(Route { target: to.listener_for(from), from_place, to: to.end(number) });
+                    routes.push(Route {
+                        target: to.listener_for(from),
+                        from_place,
+                        to: to.end(number),
+                    });
                 }
             }
         }
@@ -93,7 +97,8 @@ mod tests {
         };
         let plan = Plan::new(topology, 20_000);
         let routes = plan.routes().into_iter();
-        let targets: HashMap<_, _> = routes.map(|it| ((it.from_place, it.to.number), it.target)).collect();
+        let targets: HashMap<_, _> =
+            routes.map(|it| ((it.from_place, it.to.number), it.target)).collect();
         let (mut addresses, mut pairs_by_port) = (HashSet::new(), HashMap::<u16, usize>::new());
         for from in &plan.members {
             for to in plan.members.iter().filter(|to| from.dials(to) && !from.is_direct_to(to)) {
