@@ -38,7 +38,8 @@ struct State {
 
 impl State {
     fn clock(&self) -> Duration {
-        self.ticked + self.tick.map_or(Duration::ZERO, |(began, length)| began.elapsed().min(length))
+        self.ticked
+            + self.tick.map_or(Duration::ZERO, |(began, length)| began.elapsed().min(length))
     }
 }
 
@@ -201,7 +202,8 @@ mod tests {
     #[test]
     fn an_operation_waits_for_a_free_descriptor() {
         let mut results = [Err(Errno::MFILE), Err(Errno::NFILE), Ok(7)].into_iter();
-        let result = Health::new(FaultFile::default(), drop).watch(Access::Sync, || Ok(results.next().unwrap()?));
+        let result = Health::new(FaultFile::default(), drop)
+            .watch(Access::Sync, || Ok(results.next().unwrap()?));
         assert_eq!(result.unwrap(), 7);
     }
 }

@@ -79,13 +79,30 @@ impl JournalHandle {
     ) -> Result<JournalHandle, DiskError> {
         let ((jobs, queued_jobs), (to_thread, records)) = (channel(), channel());
         let (reported, seal_at) = (Lsn(0), Instant::now() + IDLE);
-        let writer =
-            JournalWriter { journal, records, received: 0, unwritten: None, reported, seal_at, rests: false };
+        let writer = JournalWriter {
+            journal,
+            records,
+            received: 0,
+            unwritten: None,
+            reported,
+            seal_at,
+            rests: false,
+        };
         let writer = Arc::new(Mutex::new(writer));
         let shared = writer.clone();
         threads.spawn("journal", move |context| run(&shared, &queued_jobs, &points, context))?;
         let (records, in_memory) = (Vec::new(), threads.context().in_memory());
-        Ok(JournalHandle { jobs, records, lazy_since: None, to_thread, sent: 0, writer, in_memory, faults: threads.context().health.faults.clone(), unwatched_since: None })
+        Ok(JournalHandle {
+            jobs,
+            records,
+            lazy_since: None,
+            to_thread,
+            sent: 0,
+            writer,
+            in_memory,
+            faults: threads.context().health.faults.clone(),
+            unwatched_since: None,
+        })
     }
 
     pub(super) fn append(&mut self, records: impl IntoIterator<Item = (Lsn, Record)>) {

@@ -119,14 +119,14 @@ impl Engine {
         options: EngineOptions,
         deliver: threads::Deliver,
     ) -> Result<(Engine, DurableState, Lsn), OpenError> {
-        let mut threads = Threads::new(Folder::lock(&options.dir)?, options.disk_faults_file, deliver);
+        let mut threads =
+            Threads::new(Folder::lock(&options.dir)?, options.disk_faults_file, deliver);
         let geometry = Geometry::PRODUCTION;
         let geometry =
             options.journal_bytes.map_or(geometry, |len| geometry.with_journal_bytes(len));
         let ballast = Ballast::new(&options.dir, geometry.journal_bytes);
         let to_release = ballast.clone();
-        threads
-            .spawn("watchdog", move |context| watchdog::run(&context, &to_release))?;
+        threads.spawn("watchdog", move |context| watchdog::run(&context, &to_release))?;
 
         threads.context().disk.await_earlier_writes()?;
         let seed = RandomState::new().hash_one(options.node);

@@ -54,7 +54,9 @@ impl Threads {
         work: impl FnOnce(Context) -> Result<(), DiskError> + Send + 'static,
     ) -> Result<(), DiskError> {
         let context = self.context();
-        let thread = std::thread::Builder::new().name(name.into()).spawn(move || context.end(work(context.clone())));
+        let thread = std::thread::Builder::new()
+            .name(name.into())
+            .spawn(move || context.end(work(context.clone())));
         let failed =
             |reason| DiskError::Failed { action: "start", name: "a thread".into(), reason };
         self.handles.push(thread.map_err(failed)?);

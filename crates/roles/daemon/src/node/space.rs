@@ -58,7 +58,15 @@ impl SpaceWatcher {
             Listener { report: Box::new(report), reserved: reserved.clone(), room: None };
         self.join.send(listener).expect("the thread never ends");
         self.thread.unpark();
-        SpaceUse { watcher: self.thread.clone(), bytes: 0, limit: self.limit, reserved, has_written: false, faults: self.faults.clone(), last_faults: DiskFaults::default() }
+        SpaceUse {
+            watcher: self.thread.clone(),
+            bytes: 0,
+            limit: self.limit,
+            reserved,
+            has_written: false,
+            faults: self.faults.clone(),
+            last_faults: DiskFaults::default(),
+        }
     }
 }
 
@@ -138,7 +146,10 @@ impl Space {
                     Err(error) => tracing::warn!(%error, "cannot tell how much space is free"),
                 }
                 let has_room = told.lanes.iter().all(|lane| lane.room > Some(0));
-                twinsite_busy_poll::await_chore(PERIOD, if has_room { IDLE_PERIOD } else { PERIOD });
+                twinsite_busy_poll::await_chore(
+                    PERIOD,
+                    if has_room { IDLE_PERIOD } else { PERIOD },
+                );
             }
         };
         let watcher = std::thread::Builder::new().name("space".into()).spawn(watch)?;
