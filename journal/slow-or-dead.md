@@ -31,7 +31,7 @@ We first guessed that running members lose each other. Most suspicions were inst
 So what is left is probably the onset: the evidence takes four late ticks. Trusting one would make every failover on a busy machine slower.
 
 ## An idle node
-Nothing was changed. With one lane and 23 sockets, a node took 1.9% of a core, nearly all of it in waking up.
+This was before [it was halved](idle-wake-ups.md#towards-03). With one lane and 23 sockets, a node took 1.9% of a core, nearly all of it in waking up.
 
 | Thread | Of a core | Wake-ups a second |
 |---|---|---|

@@ -13,6 +13,7 @@ mod given_up;
 mod grants;
 mod growth;
 mod hung_recorder;
+mod idle;
 mod last_count;
 mod locks;
 mod maintenance;

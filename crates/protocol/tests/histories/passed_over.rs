@@ -5,24 +5,37 @@ use twinsite_protocol::witness::{Promotion, WitnessInput};
 
 use crate::cluster::{A, B, Cluster, SPARE_A, SPARE_B, THIRD_A};
 
-/// Leaves [`B`] stopped, with the only copy of a write that a promotion has given up.
-fn pass_over_and_replace_b() -> Cluster {
-    let mut cluster = Cluster::in_sync();
-    cluster.place(&[A, B, SPARE_B], &[]);
-    cluster.await_members(&[A, B, SPARE_B]);
-    cluster.stop(SPARE_B);
-    cluster.await_members(&[A, B]);
-    cluster.write(Site::A, 0..8, 1);
-    cluster.run_for(2000);
-    cluster.stop(B);
-    cluster.await_members(&[A]);
-    cluster.stop(A);
+fn promote_the_spare(cluster: &mut Cluster) {
     cluster.restart(SPARE_B);
     cluster.run_for(3000);
     let (known, emptied) = Default::default();
     let promotion = Promotion { site: Site::B, known, accept_older: true, emptied };
     cluster.tell_witness(WitnessInput::Promote(GroupId(0), promotion));
     cluster.await_members(&[SPARE_B]);
+}
+
+/// Leaves [`B`] stopped, with the only copy of a write that a promotion has given up.
+fn write_and_pass_over_b(cluster: &mut Cluster) {
+    cluster.write(Site::A, 0..8, 1);
+    cluster.run_for(2000);
+    cluster.stop(B);
+    cluster.await_members(&[A]);
+    cluster.stop(A);
+    promote_the_spare(cluster);
+}
+
+fn pass_over_b() -> Cluster {
+    let mut cluster = Cluster::in_sync();
+    cluster.place(&[A, B, SPARE_B], &[]);
+    cluster.await_members(&[A, B, SPARE_B]);
+    cluster.stop(SPARE_B);
+    cluster.await_members(&[A, B]);
+    write_and_pass_over_b(&mut cluster);
+    cluster
+}
+
+fn pass_over_and_replace_b() -> Cluster {
+    let mut cluster = pass_over_b();
 
     // The change of the preferred site takes B out of the configuration's absent copies.
     cluster.prefer(Site::B);
@@ -94,12 +107,7 @@ fn a_copy_whose_log_is_longer_than_the_witness_knew_saves_its_writes() {
     cluster.await_members(&[A]);
     cluster.stop(A);
     cluster.roll_back(SPARE_B, before[1]);
-    cluster.restart(SPARE_B);
-    cluster.run_for(3000);
-    let (known, emptied) = Default::default();
-    let promotion = Promotion { site: Site::B, known, accept_older: true, emptied };
-    cluster.tell_witness(WitnessInput::Promote(GroupId(0), promotion));
-    cluster.await_members(&[SPARE_B]);
+    promote_the_spare(&mut cluster);
     assert!(!cluster.holds(SPARE_B, 0..8, 1));
 
     cluster.restart(B);
@@ -109,22 +117,7 @@ fn a_copy_whose_log_is_longer_than_the_witness_knew_saves_its_writes() {
 
 #[test]
 fn a_copy_that_was_passed_over_saves_its_writes_after_it_has_lost_and_regained_its_placement() {
-    let mut cluster = Cluster::in_sync();
-    cluster.place(&[A, B, SPARE_B], &[]);
-    cluster.await_members(&[A, B, SPARE_B]);
-    cluster.stop(SPARE_B);
-    cluster.await_members(&[A, B]);
-    cluster.write(Site::A, 0..8, 1);
-    cluster.run_for(2000);
-    cluster.stop(B);
-    cluster.await_members(&[A]);
-    cluster.stop(A);
-    cluster.restart(SPARE_B);
-    cluster.run_for(3000);
-    let (known, emptied) = Default::default();
-    let promotion = Promotion { site: Site::B, known, accept_older: true, emptied };
-    cluster.tell_witness(WitnessInput::Promote(GroupId(0), promotion));
-    cluster.await_members(&[SPARE_B]);
+    let mut cluster = pass_over_b();
     cluster.place(&[SPARE_A, SPARE_B], &[]);
     cluster.await_members(&[SPARE_A, SPARE_B]);
     cluster.place(&[SPARE_A, B, SPARE_B], &[]);
@@ -156,17 +149,7 @@ fn a_copy_saves_its_writes_although_the_promoted_log_is_longer() {
         cluster.restart(node);
     }
     cluster.await_members(&[A, B]);
-    cluster.write(Site::A, 0..8, 1);
-    cluster.run_for(2000);
-    cluster.stop(B);
-    cluster.await_members(&[A]);
-    cluster.stop(A);
-    cluster.restart(SPARE_B);
-    cluster.run_for(3000);
-    let (known, emptied) = Default::default();
-    let promotion = Promotion { site: Site::B, known, accept_older: true, emptied };
-    cluster.tell_witness(WitnessInput::Promote(GroupId(0), promotion));
-    cluster.await_members(&[SPARE_B]);
+    write_and_pass_over_b(&mut cluster);
     assert!(!cluster.holds(SPARE_B, 0..8, 1));
 
     cluster.restart(B);

@@ -51,7 +51,7 @@ fn contents(ask: &mut impl FnMut(Query) -> Answer, id: u64) -> Vec<u8> {
     halves.collect()
 }
 
-impl Model {
+impl Expected for Model {
     fn change_at_random(&mut self, random: &mut impl FnMut(u64) -> u64) -> Change {
         let (volume, stages) = (image(0), random(4) == 0);
         let chain = if stages { &mut self.staged } else { &mut self.images };
@@ -157,21 +157,7 @@ fn snapshots_keep_their_contents_through_folds_admissions_and_restarts() {
         let (disk, random) = (&mut SimDisk::new(), &mut random(seed));
         let mut node = recover(disk, geometry, NodeId(0), 0).unwrap();
         let mut model = Model { images: blank(), staged: blank(), last: 0 };
-        for round in 1..80 {
-            let Recovered { journal, store, durable_state, last, .. } = &mut node;
-            (0..random(15)).for_each(|_| store.apply(model.change_at_random(random)));
-            let mut checkpoint = Checkpoint::begin(journal, store, *last, durable_state.encode());
-            let meanwhile = random(8).saturating_sub(2);
-            (0..meanwhile).for_each(|_| store.apply(model.change_at_random(random)));
-            checkpoint.save(disk).unwrap();
-            model.check(store, disk);
-            checkpoint.finish(journal, store, disk).unwrap();
-            if meanwhile == 0 {
-                disk.power_loss(&mut *random);
-                node = recover(disk, geometry, NodeId(0), round).unwrap();
-            }
-            model.check(&node.store, disk);
-        }
+        churn(&mut model, 15, &mut node, disk, geometry, random);
         for (id, _) in &model.images {
             node.store.apply(Change::Unpin { snapshot: image(*id) });
         }
@@ -219,7 +205,7 @@ struct Forest {
     last: u64,
 }
 
-impl Forest {
+impl Expected for Forest {
     fn change_at_random(&mut self, random: &mut impl FnMut(u64) -> u64) -> Change {
         self.last += 2;
         if self.images.is_empty() {
@@ -287,21 +273,7 @@ fn rollbacks_and_clones_keep_every_image_and_bitmap_right_and_leak_nothing() {
         let (disk, random) = (&mut SimDisk::new(), &mut random(seed));
         let mut node = recover(disk, geometry, NodeId(0), 0).unwrap();
         let mut model = Forest::default();
-        for round in 1..80 {
-            let Recovered { journal, store, durable_state, last, .. } = &mut node;
-            (0..random(10)).for_each(|_| store.apply(model.change_at_random(random)));
-            let mut checkpoint = Checkpoint::begin(journal, store, *last, durable_state.encode());
-            let meanwhile = random(8).saturating_sub(2);
-            (0..meanwhile).for_each(|_| store.apply(model.change_at_random(random)));
-            checkpoint.save(disk).unwrap();
-            model.check(store, disk);
-            checkpoint.finish(journal, store, disk).unwrap();
-            if meanwhile == 0 {
-                disk.power_loss(&mut *random);
-                node = recover(disk, geometry, NodeId(0), round).unwrap();
-            }
-            model.check(&node.store, disk);
-        }
+        churn(&mut model, 10, &mut node, disk, geometry, random);
         for id in model.images.keys() {
             node.store.apply(Change::Unpin { snapshot: image(*id) });
         }
@@ -309,5 +281,37 @@ fn rollbacks_and_clones_keep_every_image_and_bitmap_right_and_leak_nothing() {
             node.store.apply(Change::DropVolume { volume: image(*of) });
         }
         assert_eq!(used_blocks(&mut node, disk), 0, "seed {seed}");
+    }
+}
+
+/// A plain model of what a store should hold.
+trait Expected {
+    fn change_at_random(&mut self, random: &mut impl FnMut(u64) -> u64) -> Change;
+    fn check(&self, store: &Store, disk: &mut SimDisk);
+}
+
+/// Takes the store through checkpoints and losses of power, with fewer than `changes` before each.
+fn churn(
+    model: &mut impl Expected,
+    changes: u64,
+    node: &mut Recovered,
+    disk: &mut SimDisk,
+    geometry: Geometry,
+    random: &mut impl FnMut(u64) -> u64,
+) {
+    for round in 1..80 {
+        let Recovered { journal, store, durable_state, last, .. } = &mut *node;
+        (0..random(changes)).for_each(|_| store.apply(model.change_at_random(random)));
+        let mut checkpoint = Checkpoint::begin(journal, store, *last, durable_state.encode());
+        let meanwhile = random(8).saturating_sub(2);
+        (0..meanwhile).for_each(|_| store.apply(model.change_at_random(random)));
+        checkpoint.save(disk).unwrap();
+        model.check(store, disk);
+        checkpoint.finish(journal, store, disk).unwrap();
+        if meanwhile == 0 {
+            disk.power_loss(&mut *random);
+            *node = recover(disk, geometry, NodeId(0), round).unwrap();
+        }
+        model.check(&node.store, disk);
     }
 }

@@ -273,6 +273,21 @@ fn in_memory_a_record_is_durable_and_a_read_is_answered_when_the_call_returns() 
     assert!(DELIVERED_HERE.take());
 }
 
+fn a_lone_record_after_a_quiet_spell_is_sealed(parent: &Path) {
+    let dir = tempfile::tempdir_in(parent).unwrap();
+    let journal = || std::fs::read(dir.path().join("node/journal")).unwrap();
+    let mut node = Node::open(dir.path());
+    std::thread::sleep(Duration::from_millis(500));
+    let (before, began) = (journal(), std::time::Instant::now());
+    node.append();
+    // The record changes one sector, and its seal another.
+    while journal().chunks(512).zip(before.chunks(512)).filter(|(is, was)| is != was).count() < 2 {
+        assert!(began.elapsed() < TIMEOUT, "the journal was never sealed");
+        std::thread::sleep(Duration::from_millis(10));
+        node.engine.append([]);
+    }
+}
+
 /// The engine takes other paths if its folder is in memory.
 macro_rules! on_disk_and_in_memory {
     ($($test:ident),* $(,)?) => {$(
@@ -298,5 +313,6 @@ on_disk_and_in_memory!(
     the_ballast_goes_when_the_disk_is_full_and_returns_with_a_restart_or_a_checkpoint,
     with_both_checkpoints_corrupt_it_starts_empty_and_keeps_the_old_files,
     a_failed_sync_is_final,
+    a_lone_record_after_a_quiet_spell_is_sealed,
     an_engine_can_be_dropped_while_its_disk_is_full,
 );

@@ -100,6 +100,10 @@ impl Cluster {
         self.hosts[index(node)].journal.clone()
     }
 
+    pub(crate) fn rests(&self, node: NodeId) -> bool {
+        self.now < self.hosts[node.0 as usize].node.rests_until()
+    }
+
     pub(crate) fn journal_len(&self, node: NodeId) -> usize {
         self.hosts[node.0 as usize].journal.len()
     }
