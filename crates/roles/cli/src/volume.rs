@@ -237,7 +237,8 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
         }
         Command::List { group, deleted: false } => {
             let volumes = client.volumes(group.as_ref())?;
-            format.print(&json!({"volumes": volumes}), |_| list(&volumes))
+            // `json!` would copy the whole list, which may have half a million names.
+            format.print(&std::collections::BTreeMap::from([("volumes", &volumes)]), |_| list(&volumes))
         }
         Command::Grow { name, size } => format.print(&client.grow_volume(&name, size)?, |volume| {
             format!("Volume {name} now has {}.", size::show(volume.size_bytes))
