@@ -166,10 +166,7 @@ fn a_node_is_needed_for_what_only_a_later_lane_holds() {
     lab.admin("node check a-node-0").succeeds();
 }
 
-#[test]
-fn busy_groups_move_to_the_lanes_that_their_nodes_have_gained_even_if_one_dies_meanwhile() {
-    let (lab, groups) = (Lab::up("--lanes 1"), ["g", "h", "i"]);
-    groups.iter().for_each(|group| lab.add_volume(group, group, "b", "64MiB"));
+fn give_four_lanes(lab: &Lab) {
     for node in ["a-node-0", "b-node-0"] {
         lab.control(&format!("kill {node}")).succeeds();
         let file = lab.path(&format!("lab/config/{node}.toml"));
@@ -178,6 +175,33 @@ fn busy_groups_move_to_the_lanes_that_their_nodes_have_gained_even_if_one_dies_m
         lab.control(&format!("start {node}")).succeeds();
         lab.wait_in_sync();
     }
+}
+
+#[test]
+fn idle_groups_move_to_the_lanes_that_their_nodes_have_gained_and_keep_their_data() {
+    let lab = Lab::up("--lanes 1");
+    let rows = String::from_iter((1..=24).map(|n| format!("g{n},v{n},1048576,a\n")));
+    std::fs::write(lab.path("rows.csv"), format!("group,volume,size_bytes,prefer_site\n{rows}")).unwrap();
+    lab.admin("volume import rows.csv").succeeds();
+    for n in 1..=24 {
+        lab.await_connection("a", &format!("v{n}")).write(0, &[n; 4096]).unwrap();
+    }
+    lab.admin("load-balancing off").succeeds();
+    give_four_lanes(&lab);
+    lab.admin("load-balancing on").succeeds();
+    let moved = || (1..=24).filter(|n| lanes_of(&lab, &format!("g{n}")) != [0]).count();
+    eventually("several groups have moved", || moved() >= 4);
+    lab.admin(&format!("wait settled --timeout {}s", PATIENCE.as_secs())).succeeds();
+    for (n, site) in (1..=24).flat_map(|n| [(n, "a"), (n, "b")]) {
+        assert_eq!(lab.await_connection(site, &format!("v{n}")).read(0, 4096).unwrap(), [n; 4096]);
+    }
+}
+
+#[test]
+fn busy_groups_move_to_the_lanes_that_their_nodes_have_gained_even_if_one_dies_meanwhile() {
+    let (lab, groups) = (Lab::up("--lanes 1"), ["g", "h", "i"]);
+    groups.iter().for_each(|group| lab.add_volume(group, group, "b", "64MiB"));
+    give_four_lanes(&lab);
     let hosts = Vec::from_iter(groups.map(|volume| Load::start(&lab, "b", volume)));
     // A gateway that is cut off from the manager would not find the moved copies.
     lab.control("cut b-gateway-0 manager").succeeds();

@@ -1,5 +1,5 @@
-//! Plans the moves that even out traffic. They yield to every other move, and to the resyncs that
-//! bring copies back in sync.
+//! Plans the moves that even out traffic, or fill new lanes. They yield to every other move, and to the
+//! resyncs that bring copies back in sync.
 //!
 //! A gateway finds a copy only where the manager has said that one may be. Nobody has asked for these
 //! moves, so each is first announced, and begins only once every gateway knows its destination.
@@ -8,6 +8,7 @@ use twinsite_protocol::types::ids::NodeId;
 use twinsite_protocol::types::layout::Placement;
 
 use super::health::GroupHealth;
+use super::placement::crowding::{self, Departure};
 use super::placement::load::HotSpots;
 use super::placement::moves::{Move, MoveReason};
 use super::placement::relief::Candidate;
@@ -19,7 +20,6 @@ use crate::state::State;
 pub(crate) fn moves(state: &State) -> Vec<(Group, Vec<Move>)> {
     let is_catching_up = |id: &_| state.wanted.get(*id).is_some_and(|group| !group.is_moving());
     if !state.load_balancing.enabled
-        || state.hot_nodes.is_empty() && state.hot_lanes.is_empty()
         || !state.reports.all_gateways_have(state.orders.directory_version())
         || gateways::missing(state).next().is_some()
         || state.rebalancing
@@ -28,9 +28,16 @@ pub(crate) fn moves(state: &State) -> Vec<(Group, Vec<Move>)> {
     {
         return Vec::new();
     }
+    let departures = departures(state);
+    if departures.is_empty() && state.hot_nodes.is_empty() && state.hot_lanes.is_empty() {
+        return Vec::new();
+    }
     let mut placer = relocation::placer(state);
     let off_nodes = placer.relieve(candidates(state, &state.hot_nodes, NodeId::disk));
     let mut moves = Vec::from_iter(off_nodes.into_iter().map(|(id, step)| (id, vec![step])));
+    if moves.is_empty() {
+        moves = placer.thin_out(&departures);
+    }
     if moves.is_empty() {
         moves.extend(placer.relieve_a_lane(&candidates(state, &state.hot_lanes, |lane| lane)));
     }
@@ -58,18 +65,33 @@ fn candidates<'a>(
     spot_of: fn(NodeId) -> NodeId,
 ) -> Vec<Candidate<'a>> {
     let mut candidates = Vec::new();
-    for group in state.wanted.groups().filter(|group| !group.is_moving() && !group.resync_paused) {
+    for group in state.wanted.groups() {
         for placement in group.first_placements() {
             let Some(hot_for) = hot.hot_for(state.now, spot_of(placement.node)) else { continue };
-            let health = GroupHealth::of(state, group);
-            if health.is_fully_in_sync()
-                && health.witness_decides()
-                && revisions::is_current(state, group)
-            {
+            if may_move(state, group) {
                 let former = state.reports.former(group).collect();
                 candidates.push(Candidate { group, placement, hot_for, former });
             }
         }
     }
     candidates
+}
+
+/// The shards that may leave a crowded lane now, each with its bytes of data.
+fn departures(state: &State) -> Vec<(Departure<'_>, u64)> {
+    let bytes_if_ready = |it: &Departure| {
+        let is_free = state.reports.former(it.group).all(|former| former.lane() != it.lane);
+        let bytes = state.used_by_copy(it.group.id, it.copies().next()?.node)?;
+        (is_free && may_move(state, it.group)).then_some(bytes)
+    };
+    let groups = Vec::from_iter(state.wanted.groups());
+    crowding::departures(&groups, |node| state.reports.lanes(node), bytes_if_ready)
+}
+
+fn may_move(state: &State, group: &Group) -> bool {
+    let is_healthy = |it: GroupHealth| it.is_fully_in_sync() && it.witness_decides();
+    !group.is_moving()
+        && !group.resync_paused
+        && is_healthy(GroupHealth::of(state, group))
+        && revisions::is_current(state, group)
 }

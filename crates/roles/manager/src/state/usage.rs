@@ -90,6 +90,11 @@ impl State {
         shards.fold(0, u64::saturating_add)
     }
 
+    /// `None` until the lane has counted its copy.
+    pub(crate) fn used_by_copy(&self, group: GroupId, lane: NodeId) -> Option<u64> {
+        Some(self.usage.0.get(&(lane, group))?.total)
+    }
+
     pub(crate) fn used_by_shard(&self, group: GroupId, shard: ShardIndex) -> u64 {
         self.most_at_a_member(group, shard, |sizes| sizes.total).unwrap_or(0)
     }

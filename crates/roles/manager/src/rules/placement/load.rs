@@ -103,6 +103,11 @@ impl Loads {
         self.lanes.get(&lane).copied().unwrap_or_default()
     }
 
+    /// The load below which one of so many lanes is never hot.
+    pub(super) fn lane_threshold(&self, lanes: usize) -> f64 {
+        HYSTERESIS * self.threshold / lanes as f64
+    }
+
     /// The traffic of all the group's shards on the node.
     pub(super) fn of_copy(&self, group: &Group, node: NodeId) -> ShardTraffic {
         let shards =

@@ -8,11 +8,12 @@
 //!
 //! A shard's *weight* estimates its size in bytes: see [`shape`]. Placement evens out weight, but keeps
 //! copies off nodes that their traffic would make hot: see [`load`]. [`relief`] moves copies off the
-//! nodes and lanes that become hot anyway.
+//! nodes and lanes that become hot anyway, and [`crowding`] off the first lane of an upgraded node.
 //!
 //! The placer deals in whole nodes. A shard has the same lane on each of its nodes, and keeps it when
 //! it moves, so that a lane talks to only one lane of each partner.
 
+pub(crate) mod crowding;
 pub(crate) mod lanes;
 pub(crate) mod load;
 pub(crate) mod moves;
@@ -325,6 +326,11 @@ impl Placer {
 impl NodeLoad {
     fn has_a_move(&self) -> bool {
         self.incoming_moves > 0 || self.is_vacating
+    }
+
+    /// Whether the node may begin to copy so much from one of its lanes to others.
+    fn can_copy_within(&self, bytes: u64) -> bool {
+        self.open && !self.has_a_move() && !self.short_of_room && bytes < self.free_bytes / 2
     }
 
     fn is_busy(&self) -> bool {

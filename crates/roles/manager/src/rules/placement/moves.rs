@@ -23,7 +23,7 @@ pub(crate) enum MoveReason {
     Balance,
     /// The copy's node is hot.
     HotNode,
-    /// The copy's lane is hot, so it moves to another lane of the same node.
+    /// The copy's lane is hot or crowded, so it moves to another lane of the same node.
     HotLane,
 }
 

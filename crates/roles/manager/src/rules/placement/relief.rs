@@ -16,6 +16,7 @@ use twinsite_protocol::types::ids::{GroupId, Lane, NodeId};
 use twinsite_protocol::types::layout::Placement;
 
 use super::Placer;
+use super::crowding::Departure;
 use super::load::{HOT_FOR_MIN, ShardTraffic};
 use super::moves::{Move, MoveReason};
 use super::rank::PARTNERS_MAX;
@@ -71,13 +72,7 @@ impl Placer {
         let options = candidates.iter().filter_map(|it| Some((it, self.cooler_lane(it)?)));
         let (Candidate { group, placement, .. }, (lane, _)) =
             options.max_by(|(_, one), (_, other)| one.1.total_cmp(&other.1))?;
-        let copies = group.placements.iter().filter(|it| it.shard == placement.shard);
-        let step = |&from: &Placement| Move {
-            from,
-            to: from.node.with_lane(lane),
-            reason: MoveReason::HotLane,
-        };
-        Some((group.id, copies.map(step).collect()))
+        Some(Departure { group, shard: placement.shard, lane }.moves())
     }
 
     /// The coolest lane that is free for the candidate's shard on all its nodes, and the move's worth.
@@ -92,10 +87,7 @@ impl Placer {
             let node = &self.nodes[self.index(copy.node)?];
             // A group with several lanes of the node is spread already.
             if group.placements_on(copy.node).count() > 1
-                || !node.open
-                || node.has_a_move()
-                || node.short_of_room
-                || traffic.used_bytes >= node.free_bytes / 2
+                || !node.can_copy_within(traffic.used_bytes)
             {
                 return None;
             }
@@ -172,7 +164,7 @@ fn due_move_seconds(traffic: &ShardTraffic, share: f64, hot_for: Duration) -> Op
 
 /// How long a move of the shard should take. `None` if its hosts write at over half the rate of the
 /// copying, because the resync would then have to slow them down in order to end.
-fn copy_seconds(traffic: &ShardTraffic) -> Option<f64> {
+pub(super) fn copy_seconds(traffic: &ShardTraffic) -> Option<f64> {
     let written = traffic.total().written_bytes;
     (written < COPY_RATE / 2.0)
         .then(|| MOVE_OVERHEAD_SECONDS + traffic.used_bytes as f64 / (COPY_RATE - written))
