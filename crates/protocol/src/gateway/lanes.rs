@@ -39,7 +39,13 @@ pub struct Owners {
 
 impl Owners {
     pub fn new(site: Site, count: NonZeroU8) -> Owners {
-        Owners { site, count, of_shard: Map::default(), of_node: Map::default(), crowded: Vec::new() }
+        Owners {
+            site,
+            count,
+            of_shard: Map::default(),
+            of_node: Map::default(),
+            crowded: Vec::new(),
+        }
     }
 
     /// `placements` are those of the shard's group. They count only the first time.

@@ -181,7 +181,8 @@ fn give_four_lanes(lab: &Lab) {
 fn idle_groups_move_to_the_lanes_that_their_nodes_have_gained_and_keep_their_data() {
     let lab = Lab::up("--lanes 1");
     let rows = String::from_iter((1..=24).map(|n| format!("g{n},v{n},1048576,a\n")));
-    std::fs::write(lab.path("rows.csv"), format!("group,volume,size_bytes,prefer_site\n{rows}")).unwrap();
+    std::fs::write(lab.path("rows.csv"), format!("group,volume,size_bytes,prefer_site\n{rows}"))
+        .unwrap();
     lab.admin("volume import rows.csv").succeeds();
     for n in 1..=24 {
         lab.await_connection("a", &format!("v{n}")).write(0, &[n; 4096]).unwrap();

@@ -328,9 +328,12 @@ impl NodeLoad {
         self.incoming_moves > 0 || self.is_vacating
     }
 
-    /// Whether the node may begin to copy so much from one of its lanes to others.
+    /// Whether the node may begin to copy so much from one of its lanes to others. That must leave a
+    /// fifth of its disk free, so that no deleted volume gives way, unless it takes little of what is free.
     fn can_copy_within(&self, bytes: u64) -> bool {
-        self.open && !self.has_a_move() && !self.short_of_room && bytes < self.free_bytes / 2
+        let spare = self.free_bytes.saturating_sub(self.capacity as u64 / 5);
+        let room = spare.clamp(self.free_bytes / 20, self.free_bytes / 2);
+        self.open && !self.has_a_move() && bytes < room
     }
 
     fn is_busy(&self) -> bool {

@@ -328,11 +328,14 @@ fn the_old_groups_of_an_upgraded_node_spread_over_its_lanes_and_then_stay() {
 /// Thins out an idle node's first lane, and returns the size of each batch and the shards on each lane.
 fn thinned_out(groups: usize, bytes_each: u64) -> (Vec<usize>, [usize; 4]) {
     let Replay { mut cluster, .. } = Replay::new(1, 1, alike(groups), 1);
-    cluster.infos.iter_mut().for_each(|info| (info.lanes, info.free_bytes) = (4, 1000 * GIB));
+    for info in &mut cluster.infos {
+        (info.lanes, info.free_bytes, info.capacity_bytes) = (4, 1000 * GIB, 4000 * GIB);
+    }
     cluster.groups.iter_mut().zip(0..).for_each(|(group, id)| group.id.0 = id);
     let mut batches = Vec::new();
     loop {
-        let due = crowding::departures(&Vec::from_iter(&cluster.groups), |_| 4, |_| Some(bytes_each));
+        let due =
+            crowding::departures(&Vec::from_iter(&cluster.groups), |_| 4, |_| Some(bytes_each));
         let batch = cluster.placer().thin_out(&due);
         if batch.is_empty() {
             let lanes = || cluster.groups.iter().map(|group| group.placements[1].node.lane().0);
@@ -350,6 +353,6 @@ fn thinned_out(groups: usize, bytes_each: u64) -> (Vec<usize>, [usize; 4]) {
 fn idle_groups_leave_a_crowded_lane_in_batches_as_far_as_the_node_has_room() {
     assert_eq!(thinned_out(60, MB), (vec![16, 16, 8], [20, 14, 13, 13]));
     assert_eq!(thinned_out(60, 100 * GIB).0, [1; 40]);
-    assert_eq!(thinned_out(60, 600 * GIB).1, [60, 0, 0, 0]);
+    assert_eq!(thinned_out(60, 300 * GIB).1, [60, 0, 0, 0]);
     assert_eq!(thinned_out(7, MB).1, [7, 0, 0, 0]);
 }
