@@ -6,8 +6,9 @@
 //! stalled group therefore takes about half the pool, a second takes half of the rest, and so on. A
 //! group's large and small requests are counted separately, so the large cannot block the small.
 //!
-//! The pool belongs to the process, and a group's borrowings on all its lanes count together. Of the
-//! lanes that wait for it, the one with the oldest request is served first.
+//! The pool belongs to the process, and a group's borrowings on all its lanes count together. No lane may
+//! take the last room from an older request on another. While there is room for both, neither waits: lanes that
+//! took turns would go on doing so long after the pool had emptied. See `journal/a-convoy-at-the-pool.md`.
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -52,14 +53,16 @@ impl Pool {
 }
 
 impl Loans {
-    /// It ignores the request's size, so that small requests cannot starve a large one.
-    fn has_room(&self, borrower: &Borrower) -> bool {
-        self.borrowed.get(borrower).unwrap_or(&0) + self.lent < POOL
+    /// Any room is enough for a request of any size, so that small requests cannot starve a large one.
+    fn room(&self, borrower: &Borrower) -> u64 {
+        POOL.saturating_sub(self.borrowed.get(borrower).unwrap_or(&0) + self.lent)
     }
 
-    fn is_owed_elsewhere(&self, lane: Lane, at_head: Instant) -> bool {
+    /// Whether the loan would use up the room of an older request on another lane.
+    fn is_owed_elsewhere(&self, lane: Lane, who: Borrower, loan: u64, at_head: Instant) -> bool {
+        let loses_room = |it| (1..=loan << u8::from(it == who)).contains(&self.room(&it));
         let mut others = self.waiting.iter().filter(|it| *it.0 != lane).flat_map(|it| it.1);
-        others.any(|(borrower, since)| *since < at_head && self.has_room(borrower))
+        others.any(|&(other, since)| since < at_head && loses_room(other))
     }
 }
 
@@ -106,19 +109,25 @@ impl MemoryBudget {
     /// Takes room, if there is any, for a request that has been its connection's next since `at_head`.
     pub(super) fn try_take(&mut self, group: GroupId, bytes: u64, at_head: Instant) -> bool {
         let (borrower, lane) = ((group, Class::of(bytes)), self.lane);
-        let may_borrow =
-            |it: &Loans| it.has_room(&borrower) && !it.is_owed_elsewhere(lane, at_head);
+        let may_borrow = |it: &Loans, loan| {
+            it.room(&borrower) > 0 && !it.is_owed_elsewhere(lane, borrower, loan, at_head)
+        };
         let is_taken = self.take_if(borrower, bytes, may_borrow);
         self.refused.extend((!is_taken).then_some((borrower, at_head)));
         is_taken
     }
 
-    fn take_if(&mut self, who: Borrower, bytes: u64, may_borrow: impl Fn(&Loans) -> bool) -> bool {
+    fn take_if(
+        &mut self,
+        who: Borrower,
+        bytes: u64,
+        may_borrow: impl Fn(&Loans, u64) -> bool,
+    ) -> bool {
         let held = self.held.entry(who).or_default();
         let loan = bytes - held.room_for(bytes, self.reserved);
         if loan > 0 {
             let mut loans = self.pool.loans();
-            if !may_borrow(&loans) {
+            if !may_borrow(&loans, loan) {
                 return false;
             }
             loans.lent += loan;
@@ -176,7 +185,7 @@ impl MemoryBudget {
 
     pub(super) fn take_back(&mut self, group: GroupId, bytes: u64) {
         self.drop_set_aside(bytes);
-        self.take_if((group, Class::of(bytes)), bytes, |_| true);
+        self.take_if((group, Class::of(bytes)), bytes, |_, _| true);
     }
 }
 
@@ -243,6 +252,16 @@ mod tests {
                 );
             }
         }
+    }
+
+    #[test]
+    fn lanes_do_not_wait_for_each_other_once_the_pool_has_room_for_all() {
+        let (mut lanes, group) = (lanes(2), GroupId(1));
+        stall(&mut lanes, group, 4096);
+        (0..1000).for_each(|_| lanes[0].release(group, 4096));
+        let taken = (0..).take_while(|_| lanes[0].try_take(group, 4096, Instant(1))).count();
+        assert_eq!(taken, 999);
+        assert!(lanes[1].try_take(group, 4096, Instant(0)));
     }
 
     #[test]
