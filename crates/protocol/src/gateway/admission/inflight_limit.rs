@@ -156,7 +156,7 @@ mod tests {
             if let Some((flow, stamp)) = queue.pop_front_if(|(_, stamp)| stamp.at + trip <= now) {
                 limits[flow].release(
                     now,
-                    Some(Surroundings { common_time: now, is_alone: false, unhindered: 0 }),
+                    Some(Surroundings { common_time: now, ..Default::default() }),
                     REQUEST,
                     stamp,
                 );
@@ -193,7 +193,7 @@ mod tests {
             for stamp in stamps {
                 inflight_limit.release(
                     now,
-                    Some(Surroundings { common_time: now, is_alone: false, unhindered: 0 }),
+                    Some(Surroundings { common_time: now, ..Default::default() }),
                     MIB,
                     AdmissionStamp { peer_wait, ..stamp },
                 );

@@ -425,6 +425,7 @@ impl Admission {
                 common_time: Instant(now.0.wrapping_add(self.common_offset)),
                 is_alone: self.recent_groups.is_alone(now, request.address.group),
                 unhindered: self.unhindered - *unhindered,
+                waiting_flows: self.queues.len() as u64,
             });
             inflight_limit.release(now, surroundings, request.bytes, admitted);
             queue_timeout.learn(now, request.since, admitted.at);

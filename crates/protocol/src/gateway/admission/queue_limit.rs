@@ -24,7 +24,8 @@ use crate::types::time::Instant;
 const ALLOWANCE: u64 = 32 << 10;
 const ALLOWANCE_ALONE: u64 = 512 << 10;
 
-/// A flow may have so many times as much in flight as the lane's unhindered flows together, up to a bound.
+/// The flows that wait may together have so many times as much in flight as the lane's unhindered flows, up to
+/// a bound. If each might, their queue would raise what those have in flight, and so itself.
 const LIMIT_IN_UNHINDERED: u64 = 2;
 const MINORITY_LIMIT_MAX: u64 = 2 << 20;
 
@@ -47,7 +48,7 @@ const CREDIT_IN_USUALS: f64 = 2.0;
 const CREDIT_KEEPS: Duration = Duration::from_millis(100);
 
 /// What a flow knows of its surroundings.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Surroundings {
     /// The time by a clock that all gateways can read.
     pub(super) common_time: Instant,
@@ -55,6 +56,8 @@ pub(super) struct Surroundings {
     pub(super) is_alone: bool,
     /// The bytes in flight of the lane's other flows that are within their limits.
     pub(super) unhindered: u64,
+    /// How many of the lane's flows have lately had a request wait.
+    pub(super) waiting_flows: u64,
 }
 
 /// A request that has been served.
@@ -162,7 +165,8 @@ impl QueueLimit {
     }
 
     /// Moves the limit half of the way to what the path holds and the allowance.
-    fn adjust(&mut self, now: Instant, Surroundings { is_alone, unhindered, .. }: Surroundings) {
+    fn adjust(&mut self, now: Instant, surroundings: Surroundings) {
+        let Surroundings { is_alone, unhindered, waiting_flows, .. } = surroundings;
         let Round { began, most_in_flight, count, bytes, latency, peer_wait, .. } = self.round;
         let (latency, peer_wait) = (latency / count, peer_wait / count);
         let rate = bytes as f64 / latency.max(micros(now.since(began))) as f64;
@@ -171,7 +175,7 @@ impl QueueLimit {
         self.path.note_round(latency, rate, is_full, queued > ALLOWANCE as f64);
         let allowance = if is_alone { ALLOWANCE_ALONE } else { ALLOWANCE };
         let wanted = (self.path.capacity(peer_wait) + allowance)
-            .max((LIMIT_IN_UNHINDERED * unhindered).min(MINORITY_LIMIT_MAX))
+            .max((LIMIT_IN_UNHINDERED * unhindered).min(MINORITY_LIMIT_MAX) / waiting_flows.max(1))
             .min(self.path.carries_in((micros(STAY_MAX) + peer_wait) as f64) + ALLOWANCE);
         let least = match is_full {
             false => LIMIT_AT_REST,

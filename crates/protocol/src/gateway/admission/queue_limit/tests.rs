@@ -36,7 +36,7 @@ fn share(flows: u64, path: impl Fn(u64) -> u64, offered: fn(u64, u64) -> u64) ->
         while let Some((_, n, stamp)) = in_flight.pop_front_if(|(due, ..)| *due <= now) {
             // The readings of the common clock are up to 3 ms apart.
             let common_time = Instant(now + n % 4 * 1000);
-            let surroundings = Some(Surroundings { common_time, is_alone: false, unhindered: 0 });
+            let surroundings = Some(Surroundings { common_time, ..Default::default() });
             limits[n as usize].0.release(Instant(now), surroundings, BLOCK, stamp);
             answered += u64::from(counts);
         }
