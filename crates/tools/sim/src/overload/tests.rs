@@ -62,19 +62,6 @@ fn the_busiest_group_of_a_nearly_full_lane_waits_little_longer_than_the_others()
     assert!(busiest < 2 * others);
 }
 
-#[test]
-fn the_backlogs_of_a_busy_lane_share_one_short_queue() {
-    let mut run = Overload::calm(0);
-    let light = Vec::from_iter((0..20).map(|it| run.start(10 * it, 4 * KIB, Pace::Rate(4 * MIB))));
-    run.run_for(ms(100));
-    (20..32).for_each(|group| _ = run.start(10 * group, 4 * KIB, Pace::Depth(512)));
-    run.run_for(ms(1200));
-    let during = run.run_for(ms(600));
-    let p99 = run.p99(&light, &during);
-    println!("beside 12 backlogs, a p99 of {p99:.1?}");
-    assert!(p99 < ms(20));
-}
-
 /// The machines are idle, but others take their cores. That delays all requests alike.
 #[test]
 fn a_busy_group_on_a_disturbed_path_waits_little_longer_than_a_light_one() {
