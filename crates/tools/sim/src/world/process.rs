@@ -256,6 +256,11 @@ impl World {
             }
             Peer::Gateway(_) => {}
         }
+        let now = self.now;
+        let process = self.process(peer);
+        if process.program.as_ref().is_some_and(|it| it.rests(process.clock.read(now))) {
+            return;
+        }
         self.report_long_messages(peer);
         self.deliver(peer, Event::Tick);
     }
