@@ -61,7 +61,8 @@ Each change concerns one thread, so the first pair of runs shows what it gains b
 - *Files* stay at 46. Two thirds are sockets.
 - *Ticks use a timerfd.* By our reading of tokio's wheel, a timer of over 64 ms wakes the thread twice, and so does one that is put off. That was not measured.
 
-At two requests a second, a write's p50 was 2.92 ms before and 2.93 after. With `--strict-timing` a cut, a lost site and a pause stalled for 1.15 s, and a hung disk for 5.12 s, as before.
+At two requests a second, a write's p50 was 2.92 ms before and 2.93 after. With `--strict-timing` a cut, a lost site and a pause stalled for 1.15 s, and a hung disk for 5.12 s, within the earlier figures.
+Those run under load. When the link was cut after 3 idle seconds, the next write took 0.88 to 1.06 s before and 0.91 to 1.07 s after, in 20 tries each. When an idle disk hung, it took 5.0 to 5.1 s in both builds.
 
 ### What was built and not kept
 Both are on the branch `try-fewer-beats`, and were measured on the main lab.
