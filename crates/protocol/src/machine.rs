@@ -62,6 +62,8 @@ pub enum Event<Input> {
     Receiving(Peer, u64),
     /// About [`crate::types::time::TICK`] has passed.
     Tick,
+    /// The driver was ready to run for this long, and had no core. It says so before a tick.
+    Starved(Duration),
     Local(Input),
 }
 

@@ -17,6 +17,7 @@ use twinsite_protocol::wire::message::{GroupMessage, Message};
 use twinsite_protocol::{Effect, Event, Machine};
 
 use crate::alarm::Alarm;
+use crate::run_queue::RunQueue;
 use crate::{Arrival, Network, clock};
 
 /// How often invalid messages are logged, so that a peer cannot fill the log with them.
@@ -89,6 +90,7 @@ pub async fn drive<M: Machine, H: Environment<M>>(
         alarm: Alarm::default(),
         relayed: Relayed::default(),
         next_rejection_log: Instant(0),
+        run_queue: RunQueue::of_this_thread(),
         inputs,
         events,
         effects,
@@ -115,6 +117,7 @@ struct Driver<M: Machine, H> {
     alarm: Alarm,
     relayed: Relayed,
     next_rejection_log: Instant,
+    run_queue: RunQueue,
     inputs: Vec<M::Input>,
     events: Vec<Event<M::Input>>,
     effects: Vec<Effect<M::Output>>,
@@ -130,6 +133,7 @@ impl<M: Machine, H: Environment<M>> Driver<M, H> {
             self.environment.tick(&mut self.inputs);
             let receiving = self.network.receiving();
             self.events.extend(receiving.map(|(peer, bytes)| Event::Receiving(peer, bytes)));
+            self.events.extend(self.run_queue.long_wait().map(Event::Starved));
         }
         self.events.extend(self.inputs.drain(..).map(Event::Local));
         // The tick comes last, so that no peer is judged silent while its heartbeat is in the batch.

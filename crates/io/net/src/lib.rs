@@ -25,6 +25,7 @@ mod open;
 mod port;
 mod ready;
 mod revocations;
+mod run_queue;
 mod stream;
 mod tls;
 pub mod wire;

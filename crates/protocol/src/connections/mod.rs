@@ -158,6 +158,7 @@ impl Connections {
                 state.pace.note_arrival(bytes - std::mem::replace(&mut it.partly_received, bytes));
                 it.data_stalled_since = None;
             }
+            Event::Starved(waited) => self.starvation.note_wait(now, waited),
             Event::Tick => {
                 self.tick(now);
                 return Some(Heard::Tick);

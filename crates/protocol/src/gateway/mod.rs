@@ -232,6 +232,7 @@ impl Machine for Gateway {
             Event::Disconnected(peer) => return self.route(now, Event::Disconnected(peer)),
             Event::Receiving(peer, bytes) => return self.route(now, Event::Receiving(peer, bytes)),
             Event::Message(peer, message) => return self.route(now, Event::Message(peer, message)),
+            Event::Starved(waited) => return self.route(now, Event::Starved(waited)),
             Event::Tick => {
                 self.hosts.admission().set_common_time(now, self.router.common_time(now));
                 self.hosts.tick(now);

@@ -631,6 +631,34 @@ fn starved_nodes_slow_down_and_do_not_split_but_still_outlive_each_other() {
     assert_eq!(cluster.serving_members(), Some([A].into()));
 }
 
+#[test]
+fn a_node_that_is_starved_suddenly_stays_a_member_until_it_dies() {
+    let mut cluster = Cluster::in_sync();
+    let whole = cluster.newest_config();
+    for wait in [450, 1500, 2500, 2000] {
+        cluster.starve(B, wait);
+        cluster.run_for(150);
+    }
+    assert!(is_served(&mut cluster, Site::A));
+    assert_eq!(cluster.newest_config(), whole);
+    cluster.stop(B);
+    cluster.run_for(5000);
+    assert_eq!(cluster.serving_members(), Some([A].into()));
+}
+
+#[test]
+fn a_failover_is_prompt_after_starvation_has_passed_and_beside_short_waits() {
+    let mut cluster = Cluster::in_sync();
+    cluster.starve(B, 450);
+    for _ in 0..110 {
+        cluster.run_for(50);
+        cluster.starve(B, 50);
+    }
+    cluster.stop(B);
+    cluster.run_for(2000);
+    assert_eq!(cluster.serving_members(), Some([A].into()));
+}
+
 /// A survivor that pauses fails its hosts' requests, which a second member spares them.
 #[test]
 fn a_pausing_node_is_not_kept_out_beside_a_survivor_that_pauses_too() {

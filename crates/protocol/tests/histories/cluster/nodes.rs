@@ -20,6 +20,15 @@ impl Cluster {
         self.hosts[index(node.peer())].node.handle(self.now, Event::Local(input));
     }
 
+    /// The node gets no core for so long, and is then told so.
+    pub(crate) fn starve(&mut self, node: NodeId, millis: u64) {
+        self.frozen = Some(node);
+        self.run_for(millis);
+        self.frozen = None;
+        let event = Event::Starved(Duration::from_millis(millis));
+        self.hosts[index(node.peer())].node.handle(self.now, event);
+    }
+
     pub(crate) fn all_nodes(&self) -> Vec<Peer> {
         self.hosts.iter().map(|it| Peer::Node(it.id)).collect()
     }

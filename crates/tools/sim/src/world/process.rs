@@ -417,7 +417,7 @@ impl Batch {
     fn add(&mut self, event: &Event<Input>) {
         self.events += 1;
         self.eventful |= match event {
-            Event::Tick => false,
+            Event::Tick | Event::Starved(_) => false,
             Event::Message(_, message) => message.channel() == Channel::Data,
             Event::Connected(_) | Event::Disconnected(_) | Event::Local(_) => true,
             Event::Receiving(..) => false,

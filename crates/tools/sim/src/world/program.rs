@@ -65,6 +65,7 @@ pub(super) fn common<From, To>(event: Event<From>) -> Event<To> {
         Event::Disconnected(peer) => Event::Disconnected(peer),
         Event::Receiving(peer, bytes) => Event::Receiving(peer, bytes),
         Event::Message(peer, message) => Event::Message(peer, message),
+        Event::Starved(waited) => Event::Starved(waited),
         Event::Tick => Event::Tick,
         Event::Local(_) => unreachable!("an input went to a process of another role"),
     }

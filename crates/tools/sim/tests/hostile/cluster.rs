@@ -299,6 +299,7 @@ impl Cluster {
                 Event::Disconnected(peer) => Event::Disconnected(peer),
                 Event::Receiving(peer, bytes) => Event::Receiving(peer, bytes),
                 Event::Message(peer, message) => Event::Message(peer, message),
+                Event::Starved(waited) => Event::Starved(waited),
                 Event::Tick | Event::Local(()) => Event::Tick,
             }
         }
