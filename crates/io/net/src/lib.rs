@@ -27,6 +27,7 @@ mod ready;
 mod revocations;
 mod run_queue;
 mod stream;
+mod ticks;
 mod tls;
 pub mod wire;
 
