@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
-    Issuer, KeyPair, KeyUsagePurpose, PublicKeyData, SanType,
+    Issuer, KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, PublicKeyData, SanType,
 };
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
@@ -48,13 +48,24 @@ impl Authority {
     pub const FILE: &str = "authority.key";
 
     pub fn generate() -> Result<Authority, Error> {
-        Authority::parse(&generate_pem()?)
+        Authority::parse(&generate_pem(KeyPair::generate()?)?)
     }
 
     /// Makes the file if there is none.
     pub fn open_or_create(path: &Path) -> Result<Authority, Error> {
+        Authority::open_or_create_with(path, KeyPair::generate()?)
+    }
+
+    /// Likewise, but a new authority and its holders have keys on P-256. Those are weaker than the usual
+    /// P-384, and far cheaper to check. It is for labs in which hundreds of nodes share the cores. See
+    /// `journal/a-lab-of-a-thousand.md`.
+    pub fn open_or_create_cheap(path: &Path) -> Result<Authority, Error> {
+        Authority::open_or_create_with(path, KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?)
+    }
+
+    fn open_or_create_with(path: &Path, key: KeyPair) -> Result<Authority, Error> {
         if !path.try_exists().map_err(|error| Error::from(error).in_file(path))? {
-            secret::write(path, &generate_pem()?)?;
+            secret::write(path, &generate_pem(key)?)?;
         }
         Authority::load(path)
     }
@@ -96,7 +107,8 @@ impl Authority {
 
     /// Returns the file of a new authority for the same deployment, which this one may certify.
     pub(crate) fn generate_successor_pem(&self, is_certified: bool) -> Result<String, Error> {
-        let (mut params, key) = generate()?;
+        let key = KeyPair::generate()?;
+        let mut params = params_for(&key);
         let certificate = CertificateDer::from_pem_slice(self.trusted.as_bytes());
         let deployment = certificate.ok().as_ref().and_then(deployment_of);
         let deployment = deployment.ok_or(Error::Lacks("a name"))?;
@@ -136,7 +148,7 @@ impl Authority {
     }
 
     pub(crate) fn sign(&self, identity: &Identity, terms: &Terms) -> Result<Pem, Error> {
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(self.issuer.key().algorithm())?;
         let certificate = self.sign_key(&key, identity, terms)?;
         Ok(Pem { key: key.serialize_pem(), certificate, authority: self.trusted.clone() })
     }
@@ -172,20 +184,19 @@ pub(crate) fn deployment_of(authority: &CertificateDer) -> Option<String> {
     name.as_str().ok().map(str::to_owned)
 }
 
-fn generate_pem() -> Result<String, Error> {
-    let (params, key) = generate()?;
-    Ok(key.serialize_pem() + &params.self_signed(&key)?.pem())
+fn generate_pem(key: KeyPair) -> Result<String, Error> {
+    Ok(key.serialize_pem() + &params_for(&key).self_signed(&key)?.pem())
 }
 
-fn generate() -> Result<(CertificateParams, KeyPair), Error> {
-    let (mut params, key) = (CertificateParams::default(), KeyPair::generate()?);
+fn params_for(key: &KeyPair) -> CertificateParams {
+    let mut params = CertificateParams::default();
     // With a name of its own, another cluster's certificate is unknown rather than forged.
     let tail = key.public_key_raw().last_chunk().expect("a key is longer than 8 bytes");
     params.distinguished_name = subject(&format!("twinsite {:016x}", u64::from_be_bytes(*tail)));
     // The only authorities that stand below it are its successors.
     params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-    Ok((params, key))
+    params
 }
 
 fn subject(name: &str) -> DistinguishedName {

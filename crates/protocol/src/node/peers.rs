@@ -32,8 +32,11 @@ const BACKLOG_POLL: Duration = Duration::from_millis(100);
 /// How long a new copy is given to hear of its placement and to connect.
 const FIRST_CONTACT: Duration = Duration::from_secs(3);
 
-/// How much longer a starved member is given while its shard is being founded. An import is then what starves it,
-/// and no host is waiting.
+/// How much longer a member is given while its shard is being founded. In a large import it may hear of
+/// its placement well after the others, and no host is waiting.
+const FOUNDING: Duration = Duration::from_secs(2);
+
+/// Likewise for a starved member. An import is then what starves it.
 const STARVED_FOUNDING: Duration = Duration::from_secs(20);
 
 /// What a replica knows of one other copy of its shard.
@@ -203,9 +206,10 @@ impl PeerReplica {
         };
         let since = *self.troubled_since.get_or_insert(onset.max(self.fellow_since));
         let patience = connections.patience(self.id());
-        let due = since.max(connections.awake_since()) + grace + patience;
         let is_founding =
             config.id == ConfigId::default() && cx.durable.log.end().view == View::default();
+        let grace = if is_founding { grace + FOUNDING } else { grace };
+        let due = since.max(connections.awake_since()) + grace + patience;
         if is_founding && !patience.is_zero() && cx.now < due + STARVED_FOUNDING {
             return cx.has_passed(cx.now + SUSPICION);
         }

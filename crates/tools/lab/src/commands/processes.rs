@@ -124,7 +124,7 @@ impl Launch {
         if members.iter().any(|member| member.role == Role::Catalog) {
             catalog::require_installed()?;
         }
-        if lab.plan().links().len() > 1 {
+        if lab.plan().is_large() {
             // The processes inherit this. With huge pages even a keeper takes 9 MB.
             let _ = rustix::thread::disable_transparent_huge_pages(true);
         }

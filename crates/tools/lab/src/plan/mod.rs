@@ -167,6 +167,11 @@ impl Plan {
         &self.members[..self.links]
     }
 
+    /// Whether the nodes far outnumber any machine's cores.
+    pub(crate) fn is_large(&self) -> bool {
+        self.links > 1
+    }
+
     pub(crate) fn manager(&self) -> &Member {
         &self.members[self.links]
     }

@@ -64,7 +64,9 @@ impl Machine for WitnessProcess {
             | Event::Disconnected(peer)
             | Event::Message(peer, _)
             | Event::Receiving(peer, _) => self.give(now, self.count.of_peer(peer), event),
-            Event::Starved(waited) => self.count.all().for_each(|lane| self.give(now, lane, Event::Starved(waited))),
+            Event::Starved(waited) => {
+                self.count.all().for_each(|lane| self.give(now, lane, Event::Starved(waited)))
+            }
             Event::Tick => self.count.all().for_each(|lane| self.give(now, lane, Event::Tick)),
             Event::Local(WitnessInput::Saved(last)) => self.handle_saved(now, last),
             Event::Local(input) => {
