@@ -659,6 +659,16 @@ fn a_failover_is_prompt_after_starvation_has_passed_and_beside_short_waits() {
     assert_eq!(cluster.serving_members(), Some([A].into()));
 }
 
+#[test]
+fn a_founder_that_hears_of_its_placement_late_is_not_removed() {
+    let (mut cluster, all) = (Cluster::without_a_group(), [A, B, SPARE_A, SPARE_B]);
+    cluster.place_at(&all[..3], &all, &[]);
+    cluster.run_for(2500);
+    assert!(cluster.witness_config().is_none_or(|it| it.has(SPARE_B)));
+    cluster.place(&all, &[]);
+    cluster.await_members(&all);
+}
+
 /// A survivor that pauses fails its hosts' requests, which a second member spares them.
 #[test]
 fn a_pausing_node_is_not_kept_out_beside_a_survivor_that_pauses_too() {

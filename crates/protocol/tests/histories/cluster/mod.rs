@@ -194,8 +194,15 @@ impl Cluster {
         cluster
     }
 
-    /// Five nodes with stores, one witness, and a gateway at each site.
     pub(crate) fn without_volumes() -> Cluster {
+        let mut cluster = Cluster::without_a_group();
+        cluster.place(&[A, B], &[]);
+        cluster.await_members(&[A, B]);
+        cluster
+    }
+
+    /// Five nodes with stores, one witness, and a gateway at each site.
+    pub(crate) fn without_a_group() -> Cluster {
         let now = Instant(0);
         let gateway = |id: u32| {
             Router::new(
@@ -206,15 +213,12 @@ impl Cluster {
                 Saved::default(),
             )
         };
-        let mut cluster = Cluster {
+        Cluster {
             patience: Duration::from_secs(60),
             has_stores: true,
             gateways: [0, 1].map(gateway).into(),
             ..Cluster::on(layout(), WITH_SPARES.map(|id| (id, Disk::new())).into(), 1)
-        };
-        cluster.place(&[A, B], &[]);
-        cluster.await_members(&[A, B]);
-        cluster
+        }
     }
 
     /// Founds a group with two copies a site, and waits until it serves. [`NODES`] have the first shard.

@@ -100,7 +100,7 @@ impl Relay {
         let shared = Arc::new(Shared { pumps, open_flows: 0.into() });
         let mut relay = Relay { shared, connections: 0.into(), threads: Vec::new() };
         for (number, (poll, inbox)) in ends.into_iter().enumerate() {
-            let busy_poll = BusyPoll::new(cores >= POLLING_CORES_MIN);
+            let busy_poll = BusyPoll::new(relays == 1 && cores >= POLLING_CORES_MIN);
             let (shared, bytes) = (relay.shared.clone(), wire::packet_bytes(bandwidth));
             let pump = Pump::new(number, poll, inbox, shared, bytes, busy_poll)?;
             let thread = std::thread::Builder::new().name(format!("pump-{number}"));
