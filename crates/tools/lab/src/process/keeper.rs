@@ -54,7 +54,12 @@ pub(crate) fn keep(dir: &Path, name: &str, binary: Option<PathBuf>) -> anyhow::R
     let state = State::as_saved(&folder)?.context("there is no lab")?;
     let plan = Plan::new(state.topology, state.first_port);
     let member = plan.select(name)?[0];
-    detach(Path::new("/var/tmp/thousand/many").exists() && plan.is_large() && member.role == Role::Node).context("cannot leave the terminal")?;
+    detach(
+        Path::new("/var/tmp/thousand/many").exists()
+            && plan.is_large()
+            && member.role == Role::Node,
+    )
+    .context("cannot leave the terminal")?;
     note(format_args!("{STARTING} {name}"));
     let binary = binary.map_or_else(current_exe, Ok)?;
     let mut child = command(&binary, &folder, &plan, member)?.stdout(std::io::stderr()).spawn()?;

@@ -46,6 +46,7 @@ impl Alarm {
 /// the rest. Polling is rationed, so that dense traffic does not turn it into a busy loop.
 pub(super) struct EarlyRiser {
     alarm: Alarm,
+    may_poll: bool,
     lead: Duration,
     /// When the polling done so far will have been paid for.
     in_debt_until: Instant,
@@ -60,8 +61,8 @@ impl EarlyRiser {
     const RATION: u32 = 8;
     const CREDIT: Duration = Duration::from_millis(10);
 
-    pub(super) fn new(alarm: Alarm) -> EarlyRiser {
-        EarlyRiser { alarm, lead: Self::LONGEST_LEAD / 2, in_debt_until: Instant::now() }
+    pub(super) fn new(alarm: Alarm, may_poll: bool) -> EarlyRiser {
+        EarlyRiser { alarm, may_poll, lead: Self::LONGEST_LEAD / 2, in_debt_until: Instant::now() }
     }
 
     pub(super) fn sleep(
@@ -71,7 +72,7 @@ impl EarlyRiser {
         deadline: Option<Instant>,
     ) -> io::Result<()> {
         let start = Instant::now();
-        let affordable = self.in_debt_until < start + Self::CREDIT;
+        let affordable = self.may_poll && self.in_debt_until < start + Self::CREDIT;
         let Some(due) = deadline.filter(|due| affordable && *due > start) else {
             return self.alarm.sleep(poll, events, deadline);
         };

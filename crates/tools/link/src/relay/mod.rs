@@ -87,7 +87,7 @@ impl Post {
 }
 
 impl Relay {
-    /// So many `relays` share the machine.
+    /// So many `relays` share the machine. Several mean a large lab, which has no time to spare for polling.
     pub(crate) fn start(bandwidth: Bandwidth, relays: usize) -> io::Result<Relay> {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get) / relays;
         let (mut pumps, mut ends) = (Vec::new(), Vec::new());
@@ -102,7 +102,7 @@ impl Relay {
         for (number, (poll, inbox)) in ends.into_iter().enumerate() {
             let busy_poll = BusyPoll::new(relays == 1 && cores >= POLLING_CORES_MIN);
             let (shared, bytes) = (relay.shared.clone(), wire::packet_bytes(bandwidth));
-            let pump = Pump::new(number, poll, inbox, shared, bytes, busy_poll)?;
+            let pump = Pump::new(number, poll, inbox, shared, bytes, busy_poll, relays == 1)?;
             let thread = std::thread::Builder::new().name(format!("pump-{number}"));
             relay.threads.push(thread.spawn(move || {
                 wake_promptly();

@@ -60,10 +60,11 @@ impl Pump {
         shared: Arc<Shared>,
         packet_bytes: usize,
         busy_poll: BusyPoll,
+        may_poll: bool,
     ) -> io::Result<Pump> {
         Ok(Pump {
             number,
-            alarm: EarlyRiser::new(Alarm::new(poll.registry())?),
+            alarm: EarlyRiser::new(Alarm::new(poll.registry())?, may_poll),
             poll,
             busy_poll,
             orders,
