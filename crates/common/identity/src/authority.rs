@@ -48,24 +48,13 @@ impl Authority {
     pub const FILE: &str = "authority.key";
 
     pub fn generate() -> Result<Authority, Error> {
-        Authority::parse(&generate_pem(KeyPair::generate()?)?)
+        Authority::parse(&generate_pem()?)
     }
 
     /// Makes the file if there is none.
     pub fn open_or_create(path: &Path) -> Result<Authority, Error> {
-        Authority::open_or_create_with(path, KeyPair::generate()?)
-    }
-
-    /// Likewise, but a new authority and its holders have keys on P-256. Those are weaker than the usual
-    /// P-384, and far cheaper to check. It is for labs in which hundreds of nodes share the cores. See
-    /// `journal/a-lab-of-a-thousand.md`.
-    pub fn open_or_create_cheap(path: &Path) -> Result<Authority, Error> {
-        Authority::open_or_create_with(path, KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?)
-    }
-
-    fn open_or_create_with(path: &Path, key: KeyPair) -> Result<Authority, Error> {
         if !path.try_exists().map_err(|error| Error::from(error).in_file(path))? {
-            secret::write(path, &generate_pem(key)?)?;
+            secret::write(path, &generate_pem()?)?;
         }
         Authority::load(path)
     }
@@ -107,8 +96,7 @@ impl Authority {
 
     /// Returns the file of a new authority for the same deployment, which this one may certify.
     pub(crate) fn generate_successor_pem(&self, is_certified: bool) -> Result<String, Error> {
-        let key = KeyPair::generate()?;
-        let mut params = params_for(&key);
+        let (mut params, key) = generate()?;
         let certificate = CertificateDer::from_pem_slice(self.trusted.as_bytes());
         let deployment = certificate.ok().as_ref().and_then(deployment_of);
         let deployment = deployment.ok_or(Error::Lacks("a name"))?;
@@ -148,7 +136,7 @@ impl Authority {
     }
 
     pub(crate) fn sign(&self, identity: &Identity, terms: &Terms) -> Result<Pem, Error> {
-        let key = KeyPair::generate_for(self.issuer.key().algorithm())?;
+        let key = generate_key()?;
         let certificate = self.sign_key(&key, identity, terms)?;
         Ok(Pem { key: key.serialize_pem(), certificate, authority: self.trusted.clone() })
     }
@@ -184,23 +172,43 @@ pub(crate) fn deployment_of(authority: &CertificateDer) -> Option<String> {
     name.as_str().ok().map(str::to_owned)
 }
 
-fn generate_pem(key: KeyPair) -> Result<String, Error> {
-    Ok(key.serialize_pem() + &params_for(&key).self_signed(&key)?.pem())
+/// P-256 is as strong as the sessions' own keys, and far cheaper to check than P-384, which is also
+/// accepted. See `journal/a-lab-of-a-thousand.md`.
+pub(crate) fn generate_key() -> Result<KeyPair, Error> {
+    Ok(KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?)
 }
 
-fn params_for(key: &KeyPair) -> CertificateParams {
-    let mut params = CertificateParams::default();
+fn generate_pem() -> Result<String, Error> {
+    let (params, key) = generate()?;
+    Ok(key.serialize_pem() + &params.self_signed(&key)?.pem())
+}
+
+fn generate() -> Result<(CertificateParams, KeyPair), Error> {
+    let (mut params, key) = (CertificateParams::default(), generate_key()?);
     // With a name of its own, another cluster's certificate is unknown rather than forged.
     let tail = key.public_key_raw().last_chunk().expect("a key is longer than 8 bytes");
     params.distinguished_name = subject(&format!("twinsite {:016x}", u64::from_be_bytes(*tail)));
     // The only authorities that stand below it are its successors.
     params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-    params
+    Ok((params, key))
 }
 
 fn subject(name: &str) -> DistinguishedName {
     let mut subject = DistinguishedName::new();
     subject.push(DnType::CommonName, name);
     subject
+}
+
+#[test]
+fn an_authority_on_p_384_certifies_new_keys_on_p_256() {
+    let (params, _) = generate().unwrap();
+    let key = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P384_SHA384).unwrap();
+    let old = Authority::parse(&(key.serialize_pem() + &params.self_signed(&key).unwrap().pem()));
+    let identity = Identity::new("manager", crate::Role::Manager).unwrap();
+    let holder = old.unwrap().issue(&identity, &Terms::default()).unwrap();
+    let (certificate, signature) = holder.sign(b"one");
+    assert!(holder.signer_of(b"one", &certificate, &signature).is_some());
+    let parsed = identity::parse(&certificate).unwrap();
+    assert_eq!(parsed.public_key().subject_public_key.data.len(), 1 + 2 * 32);
 }

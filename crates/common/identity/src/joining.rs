@@ -71,7 +71,7 @@ pub struct Parts {
 impl Parts {
     /// Also returns the public key, for which the certificates have yet to be issued.
     pub fn generate() -> Result<(Parts, String), Error> {
-        let key = KeyPair::generate()?;
+        let key = crate::authority::generate_key()?;
         Ok((Parts { key: key.serialize_pem(), certificates: String::new() }, key.public_key_pem()))
     }
 

@@ -11,9 +11,7 @@ pub(crate) const ADMIN: &str = "admin";
 
 /// Issues whatever is missing.
 pub(crate) fn issue(folder: &Folder, plan: &Plan) -> anyhow::Result<()> {
-    let open =
-        if plan.is_large() { Authority::open_or_create_cheap } else { Authority::open_or_create };
-    let authority = open(&folder.credentials().join(Authority::FILE))?;
+    let authority = Authority::open_or_create(&folder.credentials().join(Authority::FILE))?;
     let addresses = ["localhost", "127.0.0.1", "127.0.0.2"].map(String::from).into();
     let terms = Terms { addresses, ..Terms::default() };
     let members = plan.members().iter().filter_map(|it| Some((it.name.as_str(), role_of(it)?)));

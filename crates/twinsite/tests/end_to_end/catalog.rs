@@ -350,11 +350,17 @@ fn with_etcd_down_status_promote_and_backup_work_and_changes_are_refused() {
     lab.expect_mirrored("g", "v", &mirrored);
 }
 
+/// Where `catalog-0` serves its clients, by the link's route to it.
+fn etcd_port(lab: &Lab) -> String {
+    let settings = fs::read_to_string(lab.path("lab/config/link-0.toml")).unwrap();
+    let mut routes = settings.split("[[routes]]").skip(1).filter(|it| it.contains("\"catalog-0\""));
+    let (_, rest) = routes.find_map(|it| it.split_once("target = \"127.0.0.1:")).unwrap();
+    rest.split_once('"').unwrap().0.to_owned()
+}
+
 /// Raises or clears the alarm by which etcd refuses writes once it has reached its quota.
 fn set_etcd_full(lab: &Lab, is_full: bool) {
-    let settings = fs::read_to_string(lab.path("lab/config/manager-0.toml")).unwrap();
-    let members = settings.lines().find(|line| line.starts_with("members")).unwrap();
-    let port = members.split('"').nth(1).unwrap().rsplit_once(':').unwrap().1;
+    let port = etcd_port(lab);
     let action = if is_full { "ACTIVATE" } else { "DEACTIVATE" };
     let alarm = json!({"action": action, "memberID": "1", "alarm": "NOSPACE"});
     let request = format!(
@@ -511,9 +517,7 @@ fn etcd_is_two_two_and_one_lets_in_only_managers_and_takes_back_a_wiped_site() {
     assert_eq!(sites("catalog"), ["witness", "a", "a", "b", "b"]);
     assert_eq!(sites("manager"), ["witness", "a", "b"]);
 
-    let settings = fs::read_to_string(lab.path("lab/config/manager-0.toml")).unwrap();
-    let members = settings.lines().find(|line| line.starts_with("members")).unwrap();
-    let member = members.split('"').nth(1).unwrap().rsplit_once(':').unwrap().1;
+    let member = etcd_port(&lab);
     let lets_in = |certificate: &str| {
         let trust = "--noproxy * --fail --cacert lab/credentials/etcd/catalog-0/ca-cert.pem";
         let request = format!("{trust} {certificate} https://127.0.0.1:{member}/version");

@@ -48,20 +48,14 @@ fn a_node_at_a_new_address_is_found_with_no_restart_of_the_others() {
     for (site, other) in [("a", "b"), ("b", "a")] {
         let (lab, node) = (Lab::with_volume("8MiB"), format!("{site}-node-0"));
         let host = Load::start(&lab, site, "v");
-        let old = lab.setting(&node, "listen");
-        let port = old.rsplit_once(':').unwrap().1;
         lab.control(&format!("kill {node}")).succeeds();
         let new = TcpListener::bind("127.0.7.2:0").unwrap().local_addr().unwrap().to_string();
-        let is_old = |it: &str| it.starts_with("127.") && it.ends_with(&format!(":{port}"));
         for process in ["a-node-0", "b-node-0", "a-gateway-0", "b-gateway-0"] {
             let path = lab.path(&format!("lab/config/{process}.toml"));
             let text = fs::read_to_string(&path).unwrap();
-            let moved = |line: &str| {
-                let is_kept = |it| line.starts_with("metrics") || !is_old(it);
-                Vec::from_iter(line.split('"').map(|it| if is_kept(it) { it } else { &new }))
-                    .join("\"")
-            };
-            fs::write(path, Vec::from_iter(text.lines().map(moved)).join("\n")).unwrap();
+            let (_, entry) = text.split_once(&format!("name = \"{node}\"")).unwrap();
+            let old = entry.lines().find_map(|line| line.strip_prefix("address = ")).unwrap();
+            fs::write(path, text.replace(old, &format!("{new:?}"))).unwrap();
         }
         lab.control(&format!("start {node}")).succeeds();
         lab.wait_in_sync();

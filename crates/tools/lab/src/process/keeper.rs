@@ -50,16 +50,11 @@ pub(crate) fn spawn(
 
 /// The keeper itself. Whoever spawned it holds the lab's lock until the run is on record.
 pub(crate) fn keep(dir: &Path, name: &str, binary: Option<PathBuf>) -> anyhow::Result<()> {
+    rustix::process::setsid().context("cannot leave the terminal's session")?;
     let folder = Folder::at(dir)?;
     let state = State::as_saved(&folder)?.context("there is no lab")?;
     let plan = Plan::new(state.topology, state.first_port);
     let member = plan.select(name)?[0];
-    detach(
-        Path::new("/var/tmp/thousand/many").exists()
-            && plan.is_large()
-            && member.role == Role::Node,
-    )
-    .context("cannot leave the terminal")?;
     note(format_args!("{STARTING} {name}"));
     let binary = binary.map_or_else(current_exe, Ok)?;
     let mut child = command(&binary, &folder, &plan, member)?.stdout(std::io::stderr()).spawn()?;
@@ -73,16 +68,6 @@ pub(crate) fn keep(dir: &Path, name: &str, binary: Option<PathBuf>) -> anyhow::R
     // A command that has ended a thousand processes has also taken them off the record.
     let is_on_record = State::as_saved(&folder)?.is_some_and(|state| state.runs.contains_key(name));
     if is_on_record { Lab::open(dir)?.save() } else { Ok(()) }
-}
-
-/// Linux may share the cores equally among sessions. With one each, a thousand busy nodes would starve
-/// the link, which looks like a cut. So those `among_many` stay in one session, and give way.
-fn detach(among_many: bool) -> rustix::io::Result<()> {
-    if !among_many {
-        return rustix::process::setsid().map(drop);
-    }
-    rustix::process::setpgid(None, None)?;
-    rustix::process::nice(10).map(drop)
 }
 
 fn command(
