@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
-    Issuer, KeyPair, KeyUsagePurpose, PublicKeyData, SanType,
+    Issuer, KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, PublicKeyData, SanType,
 };
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
@@ -136,7 +136,7 @@ impl Authority {
     }
 
     pub(crate) fn sign(&self, identity: &Identity, terms: &Terms) -> Result<Pem, Error> {
-        let key = KeyPair::generate()?;
+        let key = generate_key()?;
         let certificate = self.sign_key(&key, identity, terms)?;
         Ok(Pem { key: key.serialize_pem(), certificate, authority: self.trusted.clone() })
     }
@@ -172,13 +172,19 @@ pub(crate) fn deployment_of(authority: &CertificateDer) -> Option<String> {
     name.as_str().ok().map(str::to_owned)
 }
 
+/// P-256 is as strong as the sessions' own keys, and far cheaper to check than P-384, which is also
+/// accepted. See `journal/a-lab-of-a-thousand.md`.
+pub(crate) fn generate_key() -> Result<KeyPair, Error> {
+    Ok(KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?)
+}
+
 fn generate_pem() -> Result<String, Error> {
     let (params, key) = generate()?;
     Ok(key.serialize_pem() + &params.self_signed(&key)?.pem())
 }
 
 fn generate() -> Result<(CertificateParams, KeyPair), Error> {
-    let (mut params, key) = (CertificateParams::default(), KeyPair::generate()?);
+    let (mut params, key) = (CertificateParams::default(), generate_key()?);
     // With a name of its own, another cluster's certificate is unknown rather than forged.
     let tail = key.public_key_raw().last_chunk().expect("a key is longer than 8 bytes");
     params.distinguished_name = subject(&format!("twinsite {:016x}", u64::from_be_bytes(*tail)));
@@ -192,4 +198,17 @@ fn subject(name: &str) -> DistinguishedName {
     let mut subject = DistinguishedName::new();
     subject.push(DnType::CommonName, name);
     subject
+}
+
+#[test]
+fn an_authority_on_p_384_certifies_new_keys_on_p_256() {
+    let (params, _) = generate().unwrap();
+    let key = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P384_SHA384).unwrap();
+    let old = Authority::parse(&(key.serialize_pem() + &params.self_signed(&key).unwrap().pem()));
+    let identity = Identity::new("manager", crate::Role::Manager).unwrap();
+    let holder = old.unwrap().issue(&identity, &Terms::default()).unwrap();
+    let (certificate, signature) = holder.sign(b"one");
+    assert!(holder.signer_of(b"one", &certificate, &signature).is_some());
+    let parsed = identity::parse(&certificate).unwrap();
+    assert_eq!(parsed.public_key().subject_public_key.data.len(), 1 + 2 * 32);
 }

@@ -124,6 +124,10 @@ impl Launch {
         if members.iter().any(|member| member.role == Role::Catalog) {
             catalog::require_installed()?;
         }
+        if lab.plan().is_large() {
+            // The processes inherit this. With huge pages even a keeper takes 9 MB.
+            let _ = rustix::thread::disable_transparent_huge_pages(true);
+        }
         let mut started = Vec::new();
         let outcome = members.iter().try_for_each(|&member| {
             if lab.process(member).is_none() {
