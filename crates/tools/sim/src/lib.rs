@@ -42,3 +42,6 @@ pub use coverage::{Coverage, Reach};
 pub use lanes::Lanes;
 pub use scenario::Family;
 pub use service::Service;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

@@ -165,7 +165,8 @@ impl SavedRoot {
                 other => other.ok()?,
             };
             match step {
-                Step::Nothing => {}
+                // Padding is a long run of these.
+                Step::Nothing => steps = &steps[steps.iter().take_while(|it| **it == 0).count()..],
                 Step::Layer(id, zeros, lost, overlays) => {
                     let changed = layers.entry(id).or_default();
                     changed.marks = Marks { zeros, lost, overlays };

@@ -5,11 +5,12 @@ mod variant;
 use std::collections::BTreeMap;
 use std::fmt;
 
+use rustc_hash::FxHashMap;
 use serde::Serialize;
 use twinsite_protocol::types::status::{ReplicaStatus, ResyncState};
 
 /// Names a kind of event: a topic, and the nested enum variants of what happened.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Mark {
     topic: &'static str,
     path: variant::Path,
@@ -17,7 +18,7 @@ pub(crate) struct Mark {
 
 /// How often each mark was made in one run.
 #[derive(Debug, Default, PartialEq, Eq)]
-pub struct Coverage(BTreeMap<Mark, u64>);
+pub struct Coverage(FxHashMap<Mark, u64>);
 
 /// For each mark, the seeds that made it and the times that they did.
 #[derive(Debug, Default)]
@@ -26,7 +27,7 @@ pub struct Reach(BTreeMap<Mark, (u64, u64)>);
 impl Mark {
     pub(crate) fn new(topic: &'static str, name: &'static str) -> Mark {
         let mut path = variant::Path::default();
-        path[0] = name;
+        path[0] = Some(name);
         Mark { topic, path }
     }
 
@@ -37,7 +38,7 @@ impl Mark {
 
 impl fmt::Display for Mark {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let names: Vec<_> = self.path.into_iter().filter(|name| !name.is_empty()).collect();
+        let names: Vec<_> = self.path.into_iter().flatten().collect();
         write!(f, "{} {}", self.topic, names.join("."))
     }
 }

@@ -6,7 +6,7 @@ use std::fmt::Error;
 
 use serde::ser::{Impossible, Serialize, SerializeTupleVariant, Serializer};
 
-pub(super) type Path = [&'static str; 4];
+pub(super) type Path = [Option<&'static str>; 4];
 
 pub(super) fn path(value: &impl Serialize) -> Path {
     let mut path = Path::default();
@@ -23,8 +23,8 @@ impl Namer<'_> {
     }
 
     fn note(self, name: &'static str) -> Self {
-        if let Some(free) = self.0.iter_mut().find(|slot| slot.is_empty()) {
-            *free = name;
+        if let Some(free) = self.0.iter_mut().find(|slot| slot.is_none()) {
+            *free = Some(name);
         }
         self
     }
@@ -51,6 +51,11 @@ impl Serializer for Namer<'_> {
     type SerializeMap = Never;
     type SerializeStruct = Never;
     type SerializeStructVariant = Never;
+
+    /// Otherwise an id would be printed, only to be refused.
+    fn is_human_readable(&self) -> bool {
+        false
+    }
 
     fn serialize_unit_variant(self, _: Name, _: u32, name: Name) -> Result<(), Error> {
         self.note(name);
@@ -122,6 +127,6 @@ mod tests {
     #[test]
     fn nested_variants_are_named() {
         let state = ReplicaState::Waiting(Wait::Members(Vec::new()));
-        assert_eq!(super::path(&state), ["Waiting", "Members", "", ""]);
+        assert_eq!(super::path(&state), [Some("Waiting"), Some("Members"), None, None]);
     }
 }

@@ -47,7 +47,7 @@ pub(crate) enum Obstacle {
 
 pub(super) struct Network {
     topology: Topology,
-    size: usize,
+    peers: Vec<Peer>,
     paths: Vec<Path>,
     connections: u64,
     /// When a large packet was first dropped on its way to a node.
@@ -90,13 +90,20 @@ struct Packet {
 
 impl Network {
     pub(super) fn new(topology: Topology, medium: Medium) -> Network {
-        let size = topology.peers().count();
-        let paths = (0..size * size).map(|_| Path::default()).collect();
-        Network { topology, size, paths, connections: 0, first_drop: None, wire: Wire::new(medium) }
+        let peers = Vec::from_iter(topology.peers());
+        let paths = (0..peers.len().pow(2)).map(|_| Path::default()).collect();
+        Network { topology, peers, paths, connections: 0, first_drop: None, wire: Wire::new(medium) }
     }
 
     fn index(&self, route: Route) -> usize {
-        self.topology.index(route.from) * self.size + self.topology.index(route.to)
+        self.topology.index(route.to) * self.peers.len() + self.topology.index(route.from)
+    }
+
+    /// The peers from which something is on its way on the data channel.
+    pub(super) fn senders_of_data(&self, to: Peer) -> Vec<Peer> {
+        let paths = self.peers.iter().zip(&self.paths[self.topology.index(to) * self.peers.len()..]);
+        let busy = paths.filter(|(_, it)| !it.channels[Channel::Data as usize].packets.is_empty());
+        busy.map(|(from, _)| *from).collect()
     }
 
     fn path(&mut self, route: Route) -> &mut Path {

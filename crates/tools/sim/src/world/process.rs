@@ -262,7 +262,7 @@ impl World {
 
     /// These events belong to the batch of the tick that follows them.
     fn report_long_messages(&mut self, to: Peer) {
-        for from in self.topology.peers() {
+        for from in self.network.senders_of_data(to) {
             if let Some(bytes) = self.partly_arrived(Route { from, to })
                 && let process = &mut self.processes[self.topology.index(to)]
                 && let Some(program) = &mut process.program

@@ -223,7 +223,9 @@ impl SimDisk {
     }
 
     fn forget_nameless_files(&mut self) {
-        self.files.retain(|inode, _| self.names.values().any(|named| named == inode));
+        let mut named = Vec::from_iter(self.names.values().copied());
+        named.sort_unstable();
+        self.files.retain(|inode, _| named.binary_search(inode).is_ok());
     }
 
     fn begin(&mut self, action: &'static str) -> Result<(), DiskError> {
