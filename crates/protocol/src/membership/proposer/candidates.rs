@@ -150,7 +150,19 @@ impl Proposer {
         watermarks: Watermarks,
     ) -> Option<Candidate> {
         let report = self.live(placement.node).filter(|report| report.fitness != Fitness::Blank)?;
-        let removed_replica = base.removed_replica(placement.node);
+        // A joiner that has given up its seal will not get its place, even if it has accepted it.
+        let is_promoted =
+            report.active_config_id().is_none_or(|it| it.timeline != base.id.timeline);
+        let is_sealed = report.sealed.is_some() || mutants::active(Mutant::PromoteUnsealed);
+        let has_accepted = report.accepted_id() == Some(base.id);
+        let awaits_its_place = has_accepted && (is_sealed || is_promoted);
+        // It has the image with which it left, and only the configuration before `base` describes that.
+        let before_admission = report
+            .active_config
+            .as_ref()
+            .filter(|_| has_accepted && !awaits_its_place && report.is_out());
+        let void_admission = before_admission.and_then(|it| it.removed_replica(placement.node));
+        let removed_replica = base.removed_replica(placement.node).or(void_admission);
         let owed = removed_replica
             .map(|it| it.log_point)
             .or_else(|| watermarks(placement.node))
@@ -161,14 +173,9 @@ impl Proposer {
             _ => report.log_point,
         };
         let among_last = match base.has_site(placement.site) {
-            true => base.complements.contains(&placement.node),
+            true => base.complements.contains(&placement.node) && void_admission.is_none(),
             false => base.fallback.contains(&placement.node),
         };
-        // A joiner that has given up its seal will not get its place, even if it has accepted it.
-        let is_promoted =
-            report.active_config_id().is_none_or(|it| it.timeline != base.id.timeline);
-        let is_sealed = report.sealed.is_some() || mutants::active(Mutant::PromoteUnsealed);
-        let awaits_its_place = report.accepted_id() == Some(base.id) && (is_sealed || is_promoted);
         let age = match removed_replica {
             Some(removed_replica)
                 if removed_replica.omitted && !mutants::active(Mutant::PromoteOmitted) =>

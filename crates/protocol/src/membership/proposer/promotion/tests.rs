@@ -1,6 +1,6 @@
 use super::*;
 use crate::membership::{Acceptor, AcceptorStep, HealthCheck, Image, Report, Timeout};
-use crate::types::config::{Config, ConfigId, ConfigInner, LogPoint, RemovedReplica, Term};
+use crate::types::config::{Config, ConfigId, ConfigInner, LogPoint, RemovedReplica, Seal, Term};
 use crate::types::ids::{Incarnation, ShardIndex, WitnessId};
 use crate::types::layout::Resume;
 use crate::types::position::Index;
@@ -349,6 +349,38 @@ fn a_member_that_is_being_resynced_is_an_older_image() {
     let proposal = proposer.announcement(NodeId(1), context.connected).unwrap().proposal.unwrap();
     let sibling = proposal.removed_replica(NodeId(2)).unwrap();
     assert!(sibling.passed_over && sibling.deposed);
+}
+
+/// Node 1 left at 20, accepted its admission and gave up its seal. Only it is still there.
+fn refusal_of_unsealed_joiner(has_heard_that_it_is_active: bool, index: u64) -> Option<WallTime> {
+    let (mut admission, context) = (base().admitting(&[(placement(1), Seal(7))]), context(0, 0));
+    admission.id.epoch += 1;
+    admission.removed_replicas.retain(|it| it.node != NodeId(1));
+    let mut joiner = left_behind(1);
+    joiner.apply(&AcceptorStep::Accept(admission.clone()));
+    if has_heard_that_it_is_active {
+        joiner.apply(&AcceptorStep::Active(admission.clone()));
+    }
+    let mut proposer = Proposer::restored(admission);
+    proposer.hear(NodeId(1), report(&joiner, index));
+    let (known, emptied) = Default::default();
+    let order = Promotion { site: Site::A, known, accept_older: false, emptied };
+    match proposer.promote(order, &context) {
+        Err(PromotionRefused::OlderImages(images)) => images[0].left,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_joiner_that_has_given_up_its_seal_is_as_old_as_when_it_left() {
+    assert_eq!(refusal_of_unsealed_joiner(false, 20), Some(WallTime(20)));
+    assert_eq!(refusal_of_unsealed_joiner(false, 19), None, "its disk has gone back");
+}
+
+#[test]
+#[should_panic = "no time"]
+fn known_issue_a_void_admission_that_is_announced_hides_when_the_copy_left() {
+    refusal_of_unsealed_joiner(true, 20).expect("no time");
 }
 
 #[test]
