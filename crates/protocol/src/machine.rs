@@ -35,6 +35,12 @@ pub trait Machine {
     /// Does the work that the last events made possible and appends the effects to `effects`.
     fn poll(&mut self, now: Instant, effects: &mut Vec<Effect<Self::Output>>);
 
+    /// Polls as if other groups had used up the turn, apart from `most`. The simulator, which has few
+    /// groups, thus meets what only a stampede would show.
+    fn poll_groups(&mut self, now: Instant, _most: usize, effects: &mut Vec<Effect<Self::Output>>) {
+        self.poll(now, effects);
+    }
+
     /// Whether it should be polled again even if nothing happens. One poll advances a bounded
     /// number of groups, so that heartbeats keep flowing through a stampede.
     fn has_backlog(&self) -> bool {

@@ -266,6 +266,8 @@ pub enum Mutant {
     ServeWhilePrepared,
     /// A rollback ends no token.
     OutliveRollback,
+    /// A rollback that is given up ends every token.
+    EndOnAbort,
     /// A rollback leaves the dirty maps as they are.
     ResyncMissesRollback,
     /// So does a clone.
@@ -363,6 +365,7 @@ impl Mutant {
         Mutant::RollBackAlone,
         Mutant::ServeWhilePrepared,
         Mutant::OutliveRollback,
+        Mutant::EndOnAbort,
         Mutant::ResyncMissesRollback,
         Mutant::ResyncMissesClone,
         Mutant::ResyncMissesOrphan,

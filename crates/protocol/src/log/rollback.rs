@@ -145,6 +145,9 @@ impl Log {
             RollbackStep::Abort(mark) => {
                 state.aborted = Some(mark);
                 state.prepared.take_if(|it| it.keeps == mark)?;
+                if mutants::active(Mutant::EndOnAbort) {
+                    self.fences.values_mut().for_each(|it| it.end_all(index));
+                }
                 Some(Applied::Moved(self.snapshots.delete(index, mark.order)))
             }
             RollbackStep::Commit(mark) => {

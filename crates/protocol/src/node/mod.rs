@@ -516,10 +516,14 @@ impl Machine for Node {
     }
 
     fn poll(&mut self, now: Instant, effects: &mut Vec<Effect<NodeOutput>>) {
+        self.poll_groups(now, GROUPS_PER_POLL, effects);
+    }
+
+    fn poll_groups(&mut self, now: Instant, most: usize, effects: &mut Vec<Effect<NodeOutput>>) {
         while let Some(group) = self.shutdown.as_mut().and_then(|it| it.begin_next(now)) {
             self.touch(now, group, |replica, _| replica.begin_shutdown());
         }
-        for _ in 0..GROUPS_PER_POLL {
+        for _ in 0..most {
             let Some(group) = self.shared.touched.pop() else { break };
             self.advance(now, group);
         }

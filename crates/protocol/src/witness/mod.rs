@@ -717,7 +717,11 @@ impl Machine for Witness {
     }
 
     fn poll(&mut self, now: Instant, effects: &mut Vec<Effect<WitnessOutput>>) {
-        for _ in 0..GROUPS_PER_POLL {
+        self.poll_groups(now, GROUPS_PER_POLL, effects);
+    }
+
+    fn poll_groups(&mut self, now: Instant, most: usize, effects: &mut Vec<Effect<WitnessOutput>>) {
+        for _ in 0..most {
             let Some(group) = self.pending.pop() else { break };
             self.advance(now, group);
             self.changed.insert(group);

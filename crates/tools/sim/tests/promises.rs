@@ -380,6 +380,7 @@ fn every_deliberate_bug_is_caught() {
             Mutant::RollBackAlone
             | Mutant::ServeWhilePrepared
             | Mutant::OutliveRollback
+            | Mutant::EndOnAbort
             | Mutant::ResyncMissesRollback
             | Mutant::ResyncMissesClone
             | Mutant::ResyncMissesOrphan => with_restores(),

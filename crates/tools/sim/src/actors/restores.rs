@@ -82,7 +82,15 @@ fn roll_back(
         evidence.history.order_restore(volume, tag, values, world.now);
         evidence.snapshots.origins.push((volume, to, volume));
     }
-    let rollback = Rollback { group, order, tag, volumes, began: None, ended: None };
+    let rollback = Rollback {
+        group,
+        order,
+        tag,
+        volumes,
+        began: None,
+        ended: None,
+        commits: Default::default(),
+    };
     evidence.snapshots.rollbacks.insert(rollback.order.keeps, rollback);
 }
 

@@ -31,7 +31,7 @@ pub(super) fn connect(world: &mut World, evidence: &mut Evidence, guest: usize) 
         opened,
         ended,
         superseded,
-        is_vouched: false,
+        voucher: None,
     });
     let it = evidence.connections.guest_mut(id);
     it.started = it.started.min(requested);
@@ -134,7 +134,7 @@ pub(crate) fn vouch(world: &mut World, evidence: &mut Evidence, id: ConnectionId
     let is_answered = world.rng.chance(0.7);
     if is_answered {
         world.coverage.count(Mark::new("host", "Vouched"));
-        evidence.connections.get_mut(id).is_vouched = true;
+        evidence.connections.get_mut(id).voucher = Some(voucher.last_fence);
     }
     tell(world, evidence, id, HostEvent::Vouched(is_answered.then_some(voucher)));
 }

@@ -10,15 +10,23 @@ use super::{Verdict, require, unless};
 use crate::agenda::NEVER;
 use crate::coverage::Mark;
 use crate::evidence::sector::{Value, sectors};
-use crate::evidence::{Evidence, Request};
+use crate::evidence::{Commit, Evidence, Request};
 use crate::world::World;
 
 pub(crate) fn on_copy(world: &mut World, evidence: &mut Evidence, copy: &ReplicaStatus) {
     let timeline = evidence.membership(copy.group).newest().id.timeline;
     for mark in &copy.snapshots {
-        let rollback = evidence.snapshots.rollbacks.get_mut(&mark.order);
-        if let Some(rollback) = rollback.filter(|it| it.order.config.timeline == timeline) {
+        let Some(rollback) = evidence.snapshots.rollbacks.get_mut(&mark.order) else { continue };
+        if rollback.order.config.timeline == timeline {
             rollback.began.get_or_insert(world.now);
+        }
+        if let Some(config) = copy.config.as_ref().filter(|it| it.has(copy.placement.node)) {
+            let fences = copy.fences.iter().map(|(volume, it)| (*volume, it.last_fence));
+            let commit = || Commit { at: world.now, fences: fences.collect() };
+            rollback
+                .commits
+                .entry((copy.placement.shard, config.id.timeline))
+                .or_insert_with(commit);
         }
     }
 }
@@ -91,18 +99,17 @@ pub(crate) fn on_completed(
     Ok(())
 }
 
-/// Whether a rollback may have come after the connection's guest began.
+/// Whether the connection's shard has carried out a rollback since its guest began. A guest with a grant
+/// for which the manager has vouched is as old as what that had heard.
 pub(crate) fn may_have_ended(evidence: &Evidence, id: ConnectionId) -> bool {
-    let guest = evidence.connections.guest(id);
-    let group = evidence.history.volume(guest.volume).address.group;
-    // One that the manager has vouched for is as old as what that had heard.
-    let mut own =
-        evidence.connections.all.iter().filter(|it| it.guest == evidence.connections.get(id).guest);
-    let is_vouched = own.any(|it| it.is_vouched) && !guest.is_anonymous();
-    evidence.snapshots.rollbacks.values().filter(|it| it.group == group).any(|it| {
-        let was_promoted =
-            evidence.membership(group).newest().id.timeline != it.order.config.timeline;
-        it.ended.is_none_or(|at| at >= guest.started) || is_vouched || was_promoted
+    let connections = &evidence.connections;
+    let guest = connections.guest(id);
+    let own = connections.all.iter().filter(|it| it.guest == connections.get(id).guest);
+    let heard = own.filter_map(|it| it.voucher).next().filter(|_| !guest.is_anonymous());
+    evidence.snapshots.rollbacks.values().flat_map(|it| it.commits.values()).any(|commit| {
+        commit.fences.get(&guest.volume).is_some_and(|fence| {
+            commit.at >= guest.started || heard.is_some_and(|it| it.number < *fence)
+        })
     })
 }
 

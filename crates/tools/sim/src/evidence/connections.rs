@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use twinsite_protocol::gateway::{ConnectionId, Identity};
-use twinsite_protocol::types::fence::{Attachment, AttachmentEpoch, ProcessRecord, Revocations};
+use twinsite_protocol::types::fence::{
+    Attachment, AttachmentEpoch, GrantId, ProcessRecord, Revocations,
+};
 use twinsite_protocol::types::ids::{GatewayId, VolumeId};
 
 use super::Verb;
@@ -55,8 +57,9 @@ pub(crate) struct Connection {
     pub(crate) ended: Time,
     /// When its guest had shown its grant on a newer connection, by which it has since written.
     pub(crate) superseded: Time,
-    /// Whether the manager has vouched for it. It then counts as opened only at its first success.
-    pub(crate) is_vouched: bool,
+    /// The last fence that the manager had heard of, if that has vouched for it. It then counts as opened
+    /// only at its first success.
+    pub(crate) voucher: Option<GrantId>,
 }
 
 /// No write of the connection may take effect after `since`.
@@ -136,7 +139,7 @@ impl Connections {
 
     /// An anonymous guest that has never been served is no older than one that reconnects.
     pub(crate) fn note_greeting(&mut self, id: ConnectionId, now: Time) {
-        if !self.get(id).is_vouched {
+        if self.get(id).voucher.is_none() {
             self.note_service(id, now);
         } else if !self.guest(id).is_anonymous() {
             self.guest_mut(id).accepted = self.guest(id).accepted.min(now);

@@ -3,8 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use twinsite_protocol::gateway::Tag;
+use twinsite_protocol::types::config::Timeline;
 use twinsite_protocol::types::extent::{Extent, SECTOR};
-use twinsite_protocol::types::ids::{GroupId, VolumeId};
+use twinsite_protocol::types::ids::{GroupId, ShardIndex, VolumeId};
+use twinsite_protocol::types::position::Index;
 use twinsite_protocol::types::snapshot::{RollbackOrder, SnapshotId, SnapshotMark, SnapshotOrder};
 use twinsite_protocol::types::store::ImageId;
 
@@ -47,6 +49,14 @@ pub(crate) struct Rollback {
     pub(crate) began: Option<Time>,
     /// When all had.
     pub(crate) ended: Option<Time>,
+    /// What each shard said first of having carried it out. A promoted copy may have to do that again.
+    pub(crate) commits: BTreeMap<(ShardIndex, Timeline), Commit>,
+}
+
+pub(crate) struct Commit {
+    pub(crate) at: Time,
+    /// The last fence of each volume that the shard had then.
+    pub(crate) fences: BTreeMap<VolumeId, Index>,
 }
 
 /// One volume of one snapshot, on one disk.

@@ -92,7 +92,14 @@ impl Network {
     pub(super) fn new(topology: Topology, medium: Medium) -> Network {
         let peers = Vec::from_iter(topology.peers());
         let paths = (0..peers.len().pow(2)).map(|_| Path::default()).collect();
-        Network { topology, peers, paths, connections: 0, first_drop: None, wire: Wire::new(medium) }
+        Network {
+            topology,
+            peers,
+            paths,
+            connections: 0,
+            first_drop: None,
+            wire: Wire::new(medium),
+        }
     }
 
     fn index(&self, route: Route) -> usize {
@@ -101,7 +108,8 @@ impl Network {
 
     /// The peers from which something is on its way on the data channel.
     pub(super) fn senders_of_data(&self, to: Peer) -> Vec<Peer> {
-        let paths = self.peers.iter().zip(&self.paths[self.topology.index(to) * self.peers.len()..]);
+        let paths =
+            self.peers.iter().zip(&self.paths[self.topology.index(to) * self.peers.len()..]);
         let busy = paths.filter(|(_, it)| !it.channels[Channel::Data as usize].packets.is_empty());
         busy.map(|(from, _)| *from).collect()
     }

@@ -27,6 +27,9 @@ use crate::trace::trace;
 /// A process that only exchanges heartbeats is still asked for its status this often.
 const TICKS_PER_STATUS: u32 = 8;
 
+/// The share of turns that other groups have nearly used up, as they do in a stampede.
+const CROWDED_TURNS: f64 = 0.05;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Death {
     /// Its sockets close and the kernel keeps what it wrote.
@@ -71,6 +74,8 @@ struct Batch {
     eventful: bool,
     last_sender: Option<NodeId>,
     ends_save: bool,
+    /// Whether the last poll left work, so that the next is due even without an event.
+    has_backlog: bool,
 }
 
 impl World {
@@ -312,13 +317,15 @@ impl World {
     pub(super) fn poll(&mut self, peer: Peer) {
         let process = &mut self.processes[self.topology.index(peer)];
         let Some(program) = &mut process.program else { return };
-        if process.pause == Pause::Yes || process.batch.events == 0 {
+        if process.pause == Pause::Yes || process.batch.events == 0 && !process.batch.has_backlog {
             return;
         }
         let batch = std::mem::take(&mut process.batch);
         let now = process.clock.read(self.now);
-        let effects = program.poll(now);
-        if batch.eventful || effects.iter().any(is_eventful) {
+        let is_crowded = self.turns.is_none() && self.rng.chance(CROWDED_TURNS);
+        let effects = program.poll(now, is_crowded.then(|| self.rng.within(0..=1)));
+        process.batch.has_backlog = program.has_backlog();
+        if batch.eventful || batch.has_backlog || effects.iter().any(is_eventful) {
             self.notices.extend(match (peer, &*program) {
                 (Peer::Node(id), Program::Node(node)) => {
                     Some(Notice::Copies(id, node.status(process.clock.read_for_status(self.now))))
@@ -341,6 +348,22 @@ impl World {
                 (effect, _) => self.carry_out(peer, effect, cause.filter(|_| batch.events == 1)),
             }
         }
+        if self.process(peer).batch.has_backlog {
+            self.poll_again(peer);
+        }
+    }
+
+    /// As a real driver does, it leaves a backlog to the next turn. Events and faults may come first.
+    fn poll_again(&mut self, peer: Peer) {
+        if self.turns.is_some() && matches!(peer, Peer::Node(_)) {
+            return;
+        }
+        let (run, delay) = (self.process(peer).run, self.rng.spread(us(5)..=ms(1)));
+        self.after(delay, Happening::Poll(peer, run));
+    }
+
+    pub(super) fn has_backlog(&mut self, peer: Peer) -> bool {
+        self.process(peer).batch.has_backlog
     }
 
     pub(super) fn note_tail_limit(&mut self, group: GroupId, limit: TailLimit) {

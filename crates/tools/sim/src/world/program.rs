@@ -50,11 +50,20 @@ impl Program {
         }
     }
 
-    pub(super) fn poll(&mut self, now: Instant) -> Vec<Effect<Output>> {
+    /// Polls once. A crowded turn has `room` for only that many groups.
+    pub(super) fn poll(&mut self, now: Instant, room: Option<usize>) -> Vec<Effect<Output>> {
         match self {
-            Program::Node(node) => poll(&mut **node, now, Output::Node),
-            Program::Witness(witness) => poll(&mut **witness, now, Output::Witness),
-            Program::Gateway(gateway) => poll(&mut **gateway, now, Output::Gateway),
+            Program::Node(node) => poll(&mut **node, now, room, Output::Node),
+            Program::Witness(witness) => poll(&mut **witness, now, room, Output::Witness),
+            Program::Gateway(gateway) => poll(&mut **gateway, now, room, Output::Gateway),
+        }
+    }
+
+    pub(super) fn has_backlog(&self) -> bool {
+        match self {
+            Program::Node(node) => node.has_backlog(),
+            Program::Witness(witness) => witness.has_backlog(),
+            Program::Gateway(gateway) => gateway.has_backlog(),
         }
     }
 }
@@ -73,12 +82,13 @@ pub(super) fn common<From, To>(event: Event<From>) -> Event<To> {
 fn poll<M: Machine>(
     machine: &mut M,
     now: Instant,
+    room: Option<usize>,
     wrap: fn(M::Output) -> Output,
 ) -> Vec<Effect<Output>> {
     let mut effects = Vec::new();
-    machine.poll(now, &mut effects);
-    while machine.has_backlog() {
-        machine.poll(now, &mut effects);
+    match room {
+        Some(most) => machine.poll_groups(now, most, &mut effects),
+        None => machine.poll(now, &mut effects),
     }
     let rejections = machine.take_rejections();
     assert!(rejections.is_empty(), "an honest message is invalid: {rejections:?}");

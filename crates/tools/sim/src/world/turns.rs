@@ -47,6 +47,8 @@ impl World {
     pub(super) fn end_turn(&mut self, peer: Peer) {
         self.poll(peer);
         let arrived = self.turns.as_mut().and_then(|it| it.remove(&peer));
-        arrived.into_iter().filter(|it| !it.is_empty()).for_each(|it| self.begin_turn(peer, it));
+        if let Some(arrived) = arrived.filter(|it| !it.is_empty() || self.has_backlog(peer)) {
+            self.begin_turn(peer, arrived);
+        }
     }
 }

@@ -75,13 +75,17 @@ impl Machine for WitnessProcess {
     }
 
     fn poll(&mut self, now: Instant, effects: &mut Vec<Effect<WitnessOutput>>) {
+        self.poll_groups(now, usize::MAX, effects);
+    }
+
+    fn poll_groups(&mut self, now: Instant, most: usize, effects: &mut Vec<Effect<WitnessOutput>>) {
         let (mut due, mut made) = (VecDeque::from_iter(self.count.all()), Vec::new());
         while let Some(lane) = due.pop_front() {
             let (witness, inbox) = &mut self.lanes[usize::from(lane.0)];
             if self.rng.chance(PROMPT_MAIL) {
                 inbox.drain(..).for_each(|mail| witness.receive(now, mail));
             }
-            witness.poll(now, &mut made);
+            witness.poll_groups(now, most, &mut made);
             for effect in made.drain(..) {
                 match effect {
                     Effect::Local(WitnessOutput::Post(all)) => {
@@ -99,6 +103,10 @@ impl Machine for WitnessProcess {
                 }
             }
         }
+    }
+
+    fn has_backlog(&self) -> bool {
+        self.lanes.iter().any(|(it, _)| it.has_backlog())
     }
 
     fn take_rejections(&mut self) -> BTreeMap<Peer, Rejection> {
