@@ -370,6 +370,9 @@ impl Simulation {
                 (0..5).for_each(|_| self.clients.burst(&mut world.rng, world.now));
             }
             Notice::Held(_) => {}
+            Notice::RollsBack(node, group, mark) => {
+                p11_rollbacks::on_decision(evidence, node, group, mark)
+            }
             Notice::Copies(node, copies) => self.take_copies(node, copies)?,
             Notice::Sealed(node, group, seal) => _ = evidence.seals.insert((node, group, seal)),
             Notice::Unsealed(node, group) => {

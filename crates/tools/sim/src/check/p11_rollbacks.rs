@@ -2,9 +2,9 @@
 //! replaces, and ends every older connection. The other checkers take it for a write of every sector.
 
 use twinsite_protocol::gateway::ConnectionId;
-use twinsite_protocol::types::ids::GroupId;
+use twinsite_protocol::types::ids::{GroupId, NodeId};
 use twinsite_protocol::types::snapshot::SnapshotMark;
-use twinsite_protocol::types::status::ReplicaStatus;
+use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 
 use super::{Verdict, require, unless};
 use crate::agenda::NEVER;
@@ -16,19 +16,34 @@ use crate::world::World;
 pub(crate) fn on_copy(world: &mut World, evidence: &mut Evidence, copy: &ReplicaStatus) {
     let timeline = evidence.membership(copy.group).newest().id.timeline;
     for mark in &copy.snapshots {
-        let Some(rollback) = evidence.snapshots.rollbacks.get_mut(&mark.order) else { continue };
-        if rollback.order.config.timeline == timeline {
+        let rollback = evidence.snapshots.rollbacks.get_mut(&mark.order);
+        if let Some(rollback) = rollback.filter(|it| it.order.config.timeline == timeline) {
             rollback.began.get_or_insert(world.now);
         }
-        if let Some(config) = copy.config.as_ref().filter(|it| it.has(copy.placement.node)) {
-            let fences = copy.fences.iter().map(|(volume, it)| (*volume, it.last_fence));
-            let commit = || Commit { at: world.now, fences: fences.collect() };
-            rollback
-                .commits
-                .entry((copy.placement.shard, config.id.timeline))
-                .or_insert_with(commit);
-        }
     }
+    let is_current = copy.config.as_ref() == Some(evidence.membership(copy.group).newest());
+    if !is_current || copy.state != ReplicaState::Serving || copy.is_rolling_back {
+        return;
+    }
+    let own = evidence.snapshots.rollbacks.values_mut().filter(|it| it.group == copy.group);
+    for commits in own.filter_map(|it| it.commits.get_mut(&copy.placement.shard)) {
+        let fences = copy.fences.iter().map(|(volume, it)| (*volume, it.last_fence));
+        commits
+            .entry(timeline)
+            .or_insert_with(|| Commit { at: world.now, fences: fences.collect() });
+    }
+}
+
+/// A node has put the end of a rollback into its log.
+pub(crate) fn on_decision(
+    evidence: &mut Evidence,
+    node: NodeId,
+    group: GroupId,
+    mark: SnapshotMark,
+) {
+    let shard = evidence.placement(group, node).shard;
+    let rollback = evidence.snapshots.rollbacks.get_mut(&mark.order).expect("it has been ordered");
+    rollback.commits.entry(shard).or_default();
 }
 
 /// Once one shard has rolled back, no other serves without having done so.
@@ -106,11 +121,16 @@ pub(crate) fn may_have_ended(evidence: &Evidence, id: ConnectionId) -> bool {
     let guest = connections.guest(id);
     let own = connections.all.iter().filter(|it| it.guest == connections.get(id).guest);
     let heard = own.filter_map(|it| it.voucher).next().filter(|_| !guest.is_anonymous());
-    evidence.snapshots.rollbacks.values().flat_map(|it| it.commits.values()).any(|commit| {
+    let is_later = |commit: &Commit| {
         commit.fences.get(&guest.volume).is_some_and(|fence| {
             commit.at >= guest.started || heard.is_some_and(|it| it.number < *fence)
         })
-    })
+    };
+    let address = evidence.history.volume(guest.volume).address;
+    let timeline = evidence.membership(address.group).newest().id.timeline;
+    let rollbacks = evidence.snapshots.rollbacks.values().filter(|it| it.group == address.group);
+    let mut decided = rollbacks.filter_map(|it| it.commits.get(&address.shard));
+    decided.any(|commits| !commits.contains_key(&timeline) || commits.values().any(is_later))
 }
 
 /// Only the operator's consent to an older image can leave some shards rolled back and others not.

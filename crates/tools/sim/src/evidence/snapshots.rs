@@ -49,10 +49,11 @@ pub(crate) struct Rollback {
     pub(crate) began: Option<Time>,
     /// When all had.
     pub(crate) ended: Option<Time>,
-    /// What each shard said first of having carried it out. A promoted copy may have to do that again.
-    pub(crate) commits: BTreeMap<(ShardIndex, Timeline), Commit>,
+    /// The shards that have logged that it takes place. A promoted copy may have to finish it again.
+    pub(crate) commits: BTreeMap<ShardIndex, BTreeMap<Timeline, Commit>>,
 }
 
+/// The first report of a shard that serves again after a rollback.
 pub(crate) struct Commit {
     pub(crate) at: Time,
     /// The last fence of each volume that the shard had then.

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use twinsite_protocol::log::Entry;
+use twinsite_protocol::log::rollback::RollbackStep;
 use twinsite_protocol::membership::AcceptorStep;
 use twinsite_protocol::node::{
     Node, NodeInput, NodeOptions, NodeOutput, Record, StagingStep, Step,
@@ -139,6 +141,10 @@ impl World {
                     Record::Step(group, Step::Acceptor(step)) if **step == AcceptorStep::Unseal => {
                         Some(Notice::Unsealed(node, *group))
                     }
+                    Record::Step(
+                        group,
+                        Step::Append(Entry::Rollback(RollbackStep::Commit(mark))),
+                    ) => Some(Notice::RollsBack(node, *group, *mark)),
                     _ => None,
                 });
                 engine.journal.append(lsn, &record);

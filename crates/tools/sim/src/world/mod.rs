@@ -26,6 +26,7 @@ use twinsite_protocol::node::Diverged;
 use twinsite_protocol::types::config::{Config, Seal, TailLimit};
 use twinsite_protocol::types::extent::Piece;
 use twinsite_protocol::types::ids::{GatewayId, GroupId, Lsn, NodeId, Peer, WitnessId};
+use twinsite_protocol::types::snapshot::SnapshotMark;
 use twinsite_protocol::types::status::{Arbitration, GroupStatus, ReplicaStatus};
 use twinsite_protocol::types::store::ImageId;
 use twinsite_protocol::types::time::WallTime;
@@ -110,6 +111,8 @@ pub(crate) enum Notice {
     Saved(NodeId, Diverged),
     /// A joiner has added these pieces to its staged layer.
     Staged(NodeId, ImageId, Vec<Piece>),
+    /// A node has logged that the rollback which keeps this snapshot takes place.
+    RollsBack(NodeId, GroupId, SnapshotMark),
     Copies(NodeId, Vec<ReplicaStatus>),
     /// A node's store has made a staged layer part of its image.
     Admitted(NodeId, GroupId),
