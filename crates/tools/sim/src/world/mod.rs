@@ -61,6 +61,7 @@ pub(crate) struct World {
     pub(crate) records_at_siblings: bool,
     pub(crate) has_local_reads: bool,
     pub(crate) has_limits: bool,
+    pub(crate) has_crowded_turns: bool,
     /// Only a calm world has them.
     pub(crate) turns: Option<turns::Turns>,
     /// What the witnesses' wall clocks showed when the run began, had they always been as now.
@@ -183,6 +184,7 @@ impl World {
             records_at_siblings: false,
             has_local_reads: false,
             has_limits: false,
+            has_crowded_turns: false,
             turns: None,
             wall_origin: WallTime(1 << 40),
             agenda: Agenda::default(),
