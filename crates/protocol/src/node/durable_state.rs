@@ -31,6 +31,7 @@ use crate::types::layout::{Layout, Placement, ResyncLimit};
 use crate::types::position::{Index, Position, View};
 use crate::types::resync::Basis;
 use crate::types::scrub::Rescrub;
+use crate::types::snapshot::SnapshotOrder;
 use crate::types::status::Exposure;
 use crate::types::store::{Change, EncodedState, ImageId, Part, Unencoded};
 use crate::types::summed::Summed;
@@ -232,6 +233,11 @@ impl DurableState {
     /// The same for its snapshots.
     pub fn snapshots(&self, group: GroupId) -> Snapshots {
         self.settled_log(group).snapshots().clone()
+    }
+
+    /// The same for a rollback that it has prepared and not ended. It names the snapshot that is kept.
+    pub fn prepared_rollback(&self, group: GroupId) -> Option<SnapshotOrder> {
+        self.settled_log(group).rollbacks().prepared().map(|it| it.keeps.order)
     }
 
     fn settled_log(&self, group: GroupId) -> Log {

@@ -199,12 +199,15 @@ fn a_joiner_that_has_given_up_its_seal_is_promoted_only_as_an_older_image() {
         let [_, at_b] = cluster.witness_status(WITNESS).promoted_images;
         at_b[0].age
     };
-    assert_eq!(age(), ImageAge::Unknown);
+    assert!(matches!(age(), ImageAge::LeftEarlier(_)));
     #[cfg(debug_assertions)]
     {
         use twinsite_protocol::mutants::{Mutant, plant};
         plant(Some(Mutant::PromoteUnsealed));
-        assert_ne!(age(), ImageAge::Unknown, "the history does not show the planted bug");
+        assert!(
+            matches!(age(), ImageAge::Current | ImageAge::Unconfirmed),
+            "the history does not show the planted bug"
+        );
     }
 }
 

@@ -76,7 +76,7 @@ fn roll_back(
         config: evidence.membership(group).newest().id,
     };
     evidence.layouts[group.0 as usize].snapshots.rollback = Some(Box::new(order.clone()));
-    let tag = Tag(u64::MAX / 2 + evidence.snapshots.rollbacks.len() as u64);
+    let tag = Rollback::tag_of(order.keeps);
     let volumes = contents.iter().map(|(volume, _)| *volume).collect();
     for (volume, values) in contents {
         evidence.history.order_restore(volume, tag, values, world.now);

@@ -77,7 +77,8 @@ pub(crate) fn on_taken(
         );
         volumes.extend(seen.map(|sectors| (volume, sectors.clone())));
     }
-    let image = Image { group, placement: evidence.placement(group, copies[0]), volumes };
+    let image =
+        Image { group, placement: evidence.placement(group, copies[0]), volumes, unfinished: None };
     let horizon = image.horizon(history).max(ordered.at);
     let gap = image.gap(history, horizon).map(|gap| format!("{mark:?} at {horizon:.6?}: {gap}"));
     unless("P11 a snapshot is no instant", gap)

@@ -49,7 +49,7 @@ impl Previews {
             for it in promoted {
                 let Some(horizon) = claim(world, evidence, witness, status, it) else { continue };
                 let mut salvage = world.salvage_for_promotion(it.placement.node);
-                let image = Image::of(&mut salvage, group, it.placement, &evidence.history);
+                let image = Image::promoted(&mut salvage, group, it.placement, &evidence.history);
                 let gap = image.gap(&evidence.history, horizon);
                 unless(
                     "P2 a promotion would lose more than is said",

@@ -2,9 +2,11 @@
 
 use std::fmt;
 
+use twinsite_protocol::gateway::Tag;
 use twinsite_protocol::types::ids::{GroupId, Peer, VolumeId};
 use twinsite_protocol::types::layout::Placement;
 
+use super::Rollback;
 use super::history::{History, Volume};
 use super::sector::{Value, values};
 use crate::agenda::Time;
@@ -15,6 +17,8 @@ pub(crate) struct Image {
     pub(crate) group: GroupId,
     pub(crate) placement: Placement,
     pub(crate) volumes: Vec<(VolumeId, Vec<Value>)>,
+    /// A rollback that the copy would finish before it serves.
+    pub(crate) unfinished: Option<Tag>,
 }
 
 impl Image {
@@ -40,7 +44,19 @@ impl Image {
             }
             volumes.push((volume.address.volume, sectors));
         }
-        Image { group, placement, volumes }
+        Image { group, placement, volumes, unfinished: None }
+    }
+
+    /// The same, as a promotion would leave it. That finishes a rollback if every shard has prepared it.
+    /// The image of a shard that has not is still found to lack it.
+    pub(crate) fn promoted(
+        salvage: &mut Salvage,
+        group: GroupId,
+        placement: Placement,
+        history: &History,
+    ) -> Image {
+        let unfinished = salvage.prepared_rollback(group).map(Rollback::tag_of);
+        Image { unfinished, ..Image::of(salvage, group, placement, history) }
     }
 
     /// Lays the writes in the copy's staged layer over the image.
@@ -75,7 +91,7 @@ impl Image {
         self.sectors().filter(|(_, _, value)| *value != Value::Lost).find_map(
             |(volume, sector, value)| {
                 let register = &history.volume(volume).registers[sector];
-                let anomaly = register.is_current(value, horizon).err()?;
+                let anomaly = register.is_current_but_for(self.unfinished, value, horizon).err()?;
                 Some(format!("{self} V{} sector {sector} holds {value:?}: {anomaly:?}", volume.0))
             },
         )

@@ -32,7 +32,12 @@ impl Inquest {
             && self.images.iter().all(|image| image.placement != copy.placement);
         if wanted {
             let mut salvage = world.salvage(copy.placement.node);
-            self.images.push(Image::of(&mut salvage, self.group, copy.placement, &self.history));
+            self.images.push(Image::promoted(
+                &mut salvage,
+                self.group,
+                copy.placement,
+                &self.history,
+            ));
         }
         wanted
     }

@@ -130,7 +130,21 @@ impl Register {
 
     /// Whether a copy with this value holds everything that had taken effect before `horizon`.
     pub(crate) fn is_current(&self, value: Value, horizon: Time) -> Result<(), Anomaly> {
-        self.explain(value, |version, other| other.known < horizon && version.precedes(other))?;
+        self.is_current_but_for(None, value, horizon)
+    }
+
+    /// The same for a copy that will carry out a write by itself.
+    pub(crate) fn is_current_but_for(
+        &self,
+        write: Option<Tag>,
+        value: Value,
+        horizon: Time,
+    ) -> Result<(), Anomaly> {
+        self.explain(value, |version, other| {
+            other.known < horizon
+                && version.precedes(other)
+                && (write.is_none() || other.write != write)
+        })?;
         Ok(())
     }
 
@@ -196,6 +210,15 @@ mod tests {
         assert_eq!(register.read(Value::Zero, ms(4), ms(9)), Ok(()));
         assert!(register.read(Value::Zero, ms(7), ms(9)).is_err());
         assert_eq!(register.read(Value::Garbage, ms(7), ms(9)), Err(Anomaly::NeverWritten));
+    }
+
+    #[test]
+    fn a_copy_is_spared_only_the_write_that_it_will_carry_out() {
+        let mut register = two_writes();
+        register.acknowledge(Tag(0), ms(2));
+        assert!(register.is_current(X, NEVER).is_err());
+        assert_eq!(register.is_current_but_for(Some(Tag(1)), X, NEVER), Ok(()));
+        assert!(register.is_current_but_for(Some(Tag(1)), Value::Zero, NEVER).is_err());
     }
 
     #[test]

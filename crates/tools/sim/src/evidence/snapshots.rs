@@ -53,6 +53,13 @@ pub(crate) struct Rollback {
     pub(crate) commits: BTreeMap<ShardIndex, BTreeMap<Timeline, Commit>>,
 }
 
+impl Rollback {
+    /// No request or clone has such a tag.
+    pub(crate) fn tag_of(keeps: SnapshotOrder) -> Tag {
+        Tag(u64::MAX / 2 + keeps.0 / 4)
+    }
+}
+
 /// The first report of a shard that serves again after a rollback.
 pub(crate) struct Commit {
     pub(crate) at: Time,

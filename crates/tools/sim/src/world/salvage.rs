@@ -7,7 +7,7 @@ use twinsite_protocol::types::extent::{Extent, Piece, Run, VOLUME_SIZE_MAX};
 use twinsite_protocol::types::fence::FencePolicy;
 use twinsite_protocol::types::ids::{GroupId, NodeId, VolumeId};
 use twinsite_protocol::types::position::Index;
-use twinsite_protocol::types::snapshot::Bitmaps;
+use twinsite_protocol::types::snapshot::{Bitmaps, SnapshotOrder};
 use twinsite_protocol::types::store::{Answer, ImageId, Query};
 use twinsite_protocol::types::time::Instant;
 use twinsite_storage::{DiskError, Geometry, Recovered, SimDisk, Store};
@@ -58,6 +58,10 @@ impl Salvage {
 
     pub(crate) fn snapshots(&self, group: GroupId) -> Snapshots {
         self.recovered.durable_state.snapshots(group)
+    }
+
+    pub(crate) fn prepared_rollback(&self, group: GroupId) -> Option<SnapshotOrder> {
+        self.recovered.durable_state.prepared_rollback(group)
     }
 
     /// The blocks that an image does not share with an older one.
