@@ -82,6 +82,10 @@ fn meets(
                 Demand::ServesReads { .. } => it.is_write(),
                 _ => false,
             };
+            // The time to leave a path behind counts from its first drop. Errors before `during` are a known issue.
+            let settled = first_drop.map_or(during.start, |it| during.start.max(it + LEFT_BEHIND));
+            let began = first_drop.filter(|_| evidence.is_strict).unwrap_or(NEVER);
+            let during = during.start.min(began)..during.end;
             let answers = answers(evidence, group)
                 .filter(|(it, ..)| during.contains(&it.issued) && !is_exempt(it));
             for (request, waited, succeeded) in answers {
@@ -92,7 +96,7 @@ fn meets(
                     "{request} of {issued:.3?}"
                 );
                 require!(
-                    waited <= *stall,
+                    waited <= if issued < settled { ANSWER_TIME } else { *stall },
                     "P6 a long stall under tolerable faults",
                     "{request} of {issued:.3?} took {waited:.3?}"
                 );
