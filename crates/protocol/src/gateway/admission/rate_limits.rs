@@ -161,3 +161,18 @@ impl<T> RateLimits<T> {
         self.held_until.retain(|_, until| now < *until + HOLD_MEMORY);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic = "more than the hold"]
+    fn known_issue_a_short_hold_excuses_the_outage_before_it() {
+        let (mut limits, volume) = (RateLimits::default(), VolumeId(0));
+        let at = |millis: u64| Instant(millis * 1000);
+        // The request has waited for 3 s when the limit holds its volume back for 20 ms.
+        limits.hold(at(20_020), ConnectionId(0), volume, ());
+        assert!(limits.excuse(at(25_000), volume, at(17_000)) <= at(17_020), "more than the hold");
+    }
+}
