@@ -10,6 +10,9 @@ A fixed pause after every start would instead have lengthened each failover that
 
 **Test.** `a_witness_that_has_just_started_removes_no_member_that_is_about_to_connect` keeps 7 members, and 4 without the fix. In the seed the write now takes 1.59 s.
 
+**A second trace.** An independent replay at `7fd818fd` shows the same. The witness starts at 5.889 s and has every acceptance at 6.076 s, of a proposal that it made before n3 and n0 first reported, at 6.069 and 6.072 s.
+Site b's last copy leaves at 6.813 s, and all return at 6.885 s. No write was lost, and no answer was wrong. The fix is `3c4d30e8`, so 0.3 has this fault and 0.4 has not.
+
 **Cost.** A removal takes 0.7 s longer if a further member, which its peers hear, has not reached the witness since that started.
 
 ## Again, at a split

@@ -186,6 +186,30 @@ fn the_preferred_site_wins_if_only_the_link_drops_large_packets() {
 }
 
 #[test]
+#[should_panic = "a second stall"]
+fn known_issue_paths_that_drop_large_packets_are_found_one_after_another() {
+    let (mut cluster, nodes) = (Cluster::in_sync(), [0, 1, 2, 3].map(NodeId));
+    cluster.place(&nodes, &[]);
+    cluster.await_whole(&nodes);
+    Site::BOTH.into_iter().for_each(|site| cluster.write(site, BLOCK, 1));
+    let members = cluster.newest_config().members.clone();
+    for near in members.iter().filter(|it| it.site == Site::A) {
+        for far in members.iter().filter(|it| it.site == Site::B) {
+            cluster.drop_large_messages(near.node, Peer::Node(far.node));
+        }
+        cluster.drop_large_messages(near.node, GATEWAYS[1]);
+    }
+    let tag = cluster.submit(Site::B, BLOCK, 2);
+    cluster.run_for(100);
+    cluster.abandon(Site::B, tag);
+    cluster.run_until("a copy is removed", |it| it.newest_config().members.len() < 4);
+    cluster.run_for(1000);
+    let sent = cluster.now;
+    cluster.write(Site::A, BLOCK, 3);
+    assert!(cluster.now.since(sent) < Duration::from_secs(1), "a second stall");
+}
+
+#[test]
 fn a_witness_that_drops_large_packets_still_arbitrates() {
     for link_is_cut in [true, false] {
         let mut cluster = Cluster::in_sync();

@@ -312,12 +312,6 @@ fn known_issue_a_survivor_that_restarts_waits_for_every_recorder() {
     );
 }
 
-#[test]
-#[should_panic = "an error under tolerable faults"]
-fn known_issue_paths_that_drop_large_packets_are_found_one_after_another() {
-    expect_no_failure(Family::Slowness, "P6 an error under tolerable faults");
-}
-
 #[cfg(debug_assertions)]
 #[test]
 fn every_deliberate_bug_is_caught() {
