@@ -97,6 +97,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [stampede](stampede.md): deciding 12,000 groups at once.
 - [witness-lanes](witness-lanes.md): a witness on several threads, 48,000 shards at a cut, and a survivor at 250,000.
 - [slow-or-dead](slow-or-dead.md): starved nodes, and nodes that keep freezing.
+- [a-lab-of-a-thousand](a-lab-of-a-thousand.md): a link with one listener, cheaper keys, and 1,000 nodes on one machine.
 - [a-thousand-nodes](a-thousand-nodes.md): what the witness and the manager need for a large fleet.
 - [idle-wake-ups](idle-wake-ups.md): what an idle node wakes for, and why it still beats ten times a second.
 - [waiting-when-unsure](waiting-when-unsure.md): a witness that has restarted waits until somebody vouches for it.

@@ -16,6 +16,7 @@ under `/tmp` for as long as its folder exists.
 
 A lab with 30 nodes a site has about 2,000 routes, and a port for each would use up the pool after ten labs. A route
 therefore listens on its target's port, at a loopback address `127.1.N.1` that stands for the caller.
+That was later replaced by [one listener for all routes](a-lab-of-a-thousand.md).
 
 ## `power-loss` is SIGKILL
 Storage keeps every unsynced write in its own memory, so killing the process drops them all. No file system tricks, and so

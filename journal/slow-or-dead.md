@@ -30,6 +30,24 @@ Another pair of runs had 940 before and 185 after during the import, and none in
 We first guessed that running members lose each other. Most suspicions were instead of members that had never met, during the founding. In the second row, most connections were closed by a process that had seen no late tick of its own.
 So what is left is probably the onset: the evidence takes four late ticks. Trusting one would make every failover on a busy machine slower.
 
+## The onset
+The kernel counts the time for which a thread is ready and has no core, and a pause adds nothing to that. So it needs no repetition to be believed.
+Each lane now reads it about ten times a second. Waiting for over two thirds of the time builds up arrears, and from 250 ms of those the process is patient and asks for patience.
+
+Twenty nodes were pinned to one core, and given 3,000 volumes in 600 groups. After a calm of 11 s they were offered 3,000 requests a second for 13 s.
+
+| On that core | Evidence | Needless arbitrations in the import | Under load | Writes carried a second, and their p99 |
+|---|---|---|---|---|
+| The nodes | Late ticks | 230 | 0 | 2,708; 0.7 s |
+| | Also the run queue | 0 | 0 | 2,696; 6.2 s |
+| Also the link, the gateways and the witness | Late ticks | 1 | 1,640 | 130 |
+| | Also the run queue | 5 | 1,575 | 17 |
+
+No request failed in the first two rows. Other work shared that core, so their latencies cannot be compared.
+**With the link starved too, the lab still splits.** The link then gets a twenty-fourth of a core, and presumably holds heartbeats for longer than any patience.
+
+A founding member could also hear of its placement over a second after the others, with nobody starved. It now gets 2 s more. That was not measured by itself.
+
 ## An idle node
 This was before [it was halved](idle-wake-ups.md#towards-03). With one lane and 23 sockets, a node took 1.9% of a core, nearly all of it in waking up.
 
