@@ -61,6 +61,9 @@ impl Connections {
         checks.woken = checks.passed;
         let is_urgent = connection.take_turn_to_check() || is_urgent;
         state.pace.note_announced(now, heartbeat.sent);
+        if heartbeat.follows_pause || state.follows_pause {
+            state.pace.excuse_close();
+        }
         state.peer_verdict = heartbeat.verdict;
         state.peer_plea = heartbeat.plea.min(PATIENCE_MAX);
         if now + ROUND_EARLY_MAX >= self.next_round {
@@ -154,6 +157,7 @@ impl PeerState {
             check: connection.checks.sent,
             check_echo: connection.checks.received,
             plea: self.own_plea,
+            follows_pause: self.follows_pause,
             verdict: own_verdict(&self.pace, now),
             wants_padding: self.pace.wants_padding() && connection.received >= connection.announced,
         };

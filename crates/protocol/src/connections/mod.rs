@@ -294,7 +294,8 @@ impl Connections {
         state.pace.note_close(self.last_tick, was_up && !self.withdrawn);
         if was_up {
             state.went_silent = self.last_tick.since(state.last_heard) > ECHO_LATE;
-            if self.last_tick.since(self.awake_since) > PAUSE_THRESHOLD {
+            state.follows_pause = self.last_tick.since(self.awake_since) <= PAUSE_THRESHOLD;
+            if !state.follows_pause {
                 state.lost_at = Some(self.last_tick);
             }
             self.changes.push(Change::Down(peer));

@@ -150,6 +150,8 @@ pub(super) struct PeerState {
     /// at once.
     pub(super) went_silent: bool,
     pub(super) lost_at: Option<Instant>,
+    /// Whether the last connection ended with a pause of this process.
+    pub(super) follows_pause: bool,
     pub(super) granted_until: Instant,
     pub(super) pace: PathPace,
     /// What the peer's last heartbeat said of the path towards it.

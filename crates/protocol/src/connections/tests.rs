@@ -11,6 +11,7 @@ fn heartbeat(now: Instant, sent: u64) -> Heartbeat {
     let (echo_held, barrier, check, check_echo) = Default::default();
     Heartbeat {
         plea: Duration::ZERO,
+        follows_pause: false,
         clock: now,
         echo: Some(now),
         echo_held,

@@ -35,7 +35,7 @@ const HOLD_OUT_MAX: Duration = Duration::from_secs(320);
 const RELAPSE_WITHIN: Duration = Duration::from_secs(600);
 
 /// The deficit of one path or disk, and the verdict that follows from it.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Pace {
     deficit: Duration,
     failed: bool,

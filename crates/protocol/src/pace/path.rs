@@ -31,6 +31,8 @@ pub(crate) struct PathPace {
     incarnation: Option<Incarnation>,
     /// When the last connection closed.
     closed: Option<Instant>,
+    /// The pace before that connection was charged, while the charge can be taken back.
+    before_close: Option<Pace>,
     /// The deficit that has been added since then.
     charged: Duration,
     /// Whether a log entry has committed over the present connection.
@@ -102,6 +104,7 @@ impl PathPace {
     /// `count` if it was never up, or if this process has withdrawn.
     pub(crate) fn note_close(&mut self, now: Instant, counts: bool) {
         if counts && self.joins_nodes() {
+            self.before_close = Some(self.pace.clone());
             if let Some(closed) = self.closed.filter(|_| !self.is_proven(now)) {
                 let wasted = now.since(closed).saturating_sub(self.charged);
                 self.pace.account(now, wasted, Duration::ZERO, DEFICIT_MAX);
@@ -110,6 +113,13 @@ impl PathPace {
         }
         (self.has_committed, self.due, self.bytes) = (false, 0, 0);
         self.announced.clear();
+    }
+
+    /// The last connection ended because one of its ends stood still, which says nothing about the path.
+    pub(crate) fn excuse_close(&mut self) {
+        if let (Some(_), Some(before)) = (self.closed.take(), self.before_close.take()) {
+            self.pace = before;
+        }
     }
 
     /// Accounts for the `span` since the last tick. `received` counts the messages of the present

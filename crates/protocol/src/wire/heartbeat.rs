@@ -36,6 +36,8 @@ pub struct Heartbeat {
     pub(crate) wants_padding: bool,
     /// How much longer than usual the sender, being short of CPU time, asks to be waited for.
     pub(crate) plea: Duration,
+    /// Whether the last connection between the two ended with a pause of the sender.
+    pub(crate) follows_pause: bool,
 }
 
 /// What the pace of a path means for the copies at its ends.

@@ -644,3 +644,16 @@ fn a_pausing_node_is_not_kept_out_beside_a_survivor_that_pauses_too() {
         assert_eq!(cluster.serving_members(), Some(members), "after pause {pause}");
     }
 }
+
+/// An idle lane commits nothing by which its connection could prove itself, and a node's lanes return together.
+#[test]
+fn pauses_in_quick_turn_are_not_blamed_on_an_idle_path() {
+    let mut cluster = Cluster::in_sync();
+    for (pause, node) in [B, A, B, A].into_iter().enumerate() {
+        cluster.stop(node);
+        cluster.run_for(1200);
+        cluster.resume(node);
+        cluster.run_for(1000);
+        assert_eq!(cluster.serving_members(), Some([A, B].into()), "after pause {pause}");
+    }
+}
