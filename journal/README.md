@@ -413,6 +413,8 @@ The [known issues](../docs/known-issues.md) say which are open.
 - [New](bugs/new-doctor-passed-where-status-warned.md): `doctor` passed for three faults that the manager knew of.
 - [New](bugs/new-doctor-trusts-a-partial-resync.md): `doctor` said that the witness could be lost while one shard depended on it.
 - [New](bugs/new-gateway-forgotten-at-a-restart.md): A restart of the manager made `status` OK while a volume's only gateway at one site was down.
+- [New](bugs/new-former-names.md): A gateway served a renamed volume under its former name.
+- [New](bugs/new-pauses-blamed-on-a-path.md): Pauses in quick turn were blamed on the path.
 - [New](bugs/new-idle-gateway-with-a-broken-path.md): `status` and `doctor` passed while an idle gateway could not reach its own site's node.
 - [New](bugs/new-last-writes-not-counted.md): The last writes of a survivor that died were never counted as at risk.
 - [New](bugs/new-no-alert-for-advice.md): No metric or alert followed most of the faults for which `status` is not OK.

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use twinsite_api::sync::SnapshotNames;
 use twinsite_formats::{Conversion, Upgrade, v0_3};
+use twinsite_protocol::types::fence::NameHash;
 use twinsite_protocol::types::ids::GroupId;
 use twinsite_protocol::types::limit::VolumeLimits;
 use twinsite_storage::format_12::CONVERSIONS;
@@ -19,6 +20,7 @@ pub(crate) static DIRECTORY: Upgrade = Upgrade::new(
         Conversion::dropped_field("Listing", "access"),
         Conversion::dropped_field("Listing", "growth"),
         Conversion::new_field::<VolumeLimits>("Listing"),
+        Conversion::new_field::<Option<NameHash>>("Listing"),
         Conversion::new_field::<BTreeMap<GroupId, SnapshotNames>>("Directory"),
     ],
 );

@@ -10,7 +10,7 @@ use twinsite_protocol::types::layout::Placement;
 use twinsite_protocol::types::limit::VolumeLimits;
 use twinsite_protocol::types::snapshot::SnapshotId;
 
-use super::wire::{GatewayOrder, OtherNames};
+use super::wire::GatewayOrder;
 use crate::Name;
 
 /// The volumes that a gateway can serve. The gateway saves it, so that it can start while the
@@ -51,6 +51,17 @@ pub struct Listing {
     /// The attachments that have ended, which keeps a stale catalog from bringing one back.
     pub revoked: Revocations,
     pub limits: VolumeLimits,
+    /// The name that the volume's log has, if it has been renamed or undeleted. The catalog may have lost it.
+    pub logged_name: Option<NameHash>,
+}
+
+impl Listing {
+    /// Whether this shows that the volume is no longer called `name`, under which a gateway has `known`.
+    fn outdates(&self, name: &Name, known: &Listing) -> bool {
+        known.address == self.address
+            && known.revoked.last_renaming() <= self.revoked.last_renaming()
+            && self.logged_name.is_some_and(|it| it != NameHash::of(name.as_str()))
+    }
 }
 
 /// Which parts of a [`Directory`] have changed. Schedules change the snapshots all the time, and the rest
@@ -80,13 +91,14 @@ impl Directory {
             names.entry(listing.address.volume).or_default().push(name.clone());
         }
         let mut changed = Changed::default();
-        // This comes first, since two volumes may have swapped their names.
+        // This comes first, since two volumes may have swapped their names. And the log refuses a former
+        // name only while its listing knows nothing of the renaming.
         for order in &orders {
-            if let GatewayOrder::Revive(name, listing, OtherNames::Dropped) = order {
+            if let GatewayOrder::Revive(name, listing) | GatewayOrder::Refresh(name, listing) =
+                order
+            {
                 for other in names.get(&listing.address.volume).into_iter().flatten() {
-                    let is_former = |it: &Listing| {
-                        it.address == listing.address && it.revision <= listing.revision
-                    };
+                    let is_former = |known| listing.outdates(other, known);
                     if other != name && self.volumes.get(other).is_some_and(is_former) {
                         changed.volumes |= self.volumes.remove(other).is_some();
                     }
@@ -97,7 +109,7 @@ impl Directory {
             let (ordered_name, group, volume) = match &order {
                 GatewayOrder::Publish(name, listing)
                 | GatewayOrder::Refresh(name, listing)
-                | GatewayOrder::Revive(name, listing, _) => {
+                | GatewayOrder::Revive(name, listing) => {
                     (name, listing.address.group, listing.address.volume)
                 }
                 GatewayOrder::Withdraw(name, group, volume) => (name, *group, *volume),
@@ -160,7 +172,7 @@ impl Directory {
                 self.volumes.insert(name, listing);
                 true
             }
-            GatewayOrder::Revive(name, listing, _) => {
+            GatewayOrder::Revive(name, listing) => {
                 self.volumes.get(&name).is_none_or(|known| known.address == listing.address) && {
                     self.deleted.remove(&(listing.address.group, listing.address.volume));
                     self.apply(GatewayOrder::Publish(name, listing))
@@ -218,6 +230,7 @@ mod tests {
             placements: Vec::new(),
             revision,
             hosts: BTreeMap::new(),
+            logged_name: None,
             revoked: Revocations::default(),
             limits: VolumeLimits::default(),
         }
@@ -243,16 +256,32 @@ mod tests {
         );
     }
 
+    fn renamed(id: u64, to: &str, epoch: u64) -> Listing {
+        let mut listing = Listing { logged_name: Some(NameHash::of(to)), ..listing(id, 1) };
+        listing.revoked.add_renaming(AttachmentEpoch(epoch));
+        listing
+    }
+
+    #[test]
+    fn only_the_logged_name_is_kept_beside_the_one_that_a_catalog_has_made_up() {
+        for order in [GatewayOrder::Revive, GatewayOrder::Refresh] {
+            for (name, is_kept) in [("former", false), ("logged", true)] {
+                let mut directory = Directory::default();
+                directory
+                    .apply_all(vec![GatewayOrder::Publish(name.parse().unwrap(), listing(1, 1))]);
+                directory
+                    .apply_all(vec![order("made-up".parse().unwrap(), renamed(1, "logged", 1))]);
+                assert_eq!(directory.volumes.contains_key(name), is_kept);
+            }
+        }
+    }
+
     #[test]
     fn names_are_swapped_at_once_and_an_old_catalog_takes_none_back() {
         let mut directory = Directory::default();
-        let mut names_after = |revision, orders: &[(&str, u64)]| {
+        let mut names_after = |epoch, orders: &[(&str, u64)]| {
             let order = |&(name, id): &(&str, u64)| {
-                GatewayOrder::Revive(
-                    name.parse().unwrap(),
-                    listing(id, revision),
-                    OtherNames::Dropped,
-                )
+                GatewayOrder::Revive(name.parse().unwrap(), renamed(id, name, epoch))
             };
             directory.apply_all(orders.iter().map(order).collect());
             Vec::from_iter(
@@ -268,6 +297,7 @@ mod tests {
     fn a_refresh_drops_a_detached_host_whose_epoch_is_ahead_of_the_clock() {
         let [volume, detached, other] = ["v", "h", "other"].map(|it| it.parse::<Name>().unwrap());
         let mut listing = Listing {
+            logged_name: None,
             address: VolumeAddress { group: GroupId(1), shard: ShardIndex(0), volume: VolumeId(1) },
             placements: Vec::new(),
             revision: 1,

@@ -225,15 +225,7 @@ pub enum GatewayOrder {
     Snapshots(GroupId, SnapshotNames),
     /// Stands in for `Publish` once a volume has been undeleted or renamed. It undoes a `Withdraw`, but
     /// takes no name from another volume.
-    Revive(Name, Listing, OtherNames),
-}
-
-/// What becomes of the other names under which a gateway has a volume.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum OtherNames {
-    /// The catalog has lost the right one.
-    Kept,
-    Dropped,
+    Revive(Name, Listing),
 }
 
 /// An instruction from the manager to a witness.

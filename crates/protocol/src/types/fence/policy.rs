@@ -68,6 +68,9 @@ newtype! {
 }
 
 impl NameHash {
+    /// Stands for all clients without an attachment. A renaming counts as their detachment.
+    const UNATTACHED: NameHash = NameHash(1);
+
     /// This is FNV-1a with 64 bits. Logs and catalogs store its results, so it must not change.
     pub fn of(name: &str) -> NameHash {
         let step = |hash: u64, byte: u8| (hash ^ u64::from(byte)).wrapping_mul(0x0100_0000_01b3);
@@ -85,20 +88,24 @@ pub enum Attachment {
     Gateway(AttachmentEpoch, NameHash, Detachment),
     /// The gateway with this name serves volumes that are not attached.
     Unattached(NameHash),
+    /// The same, and it has heard of this renaming of the volume. Others save its bytes in each write.
+    Renamed(NameHash, Detachment),
 }
 
 impl Attachment {
     pub fn epoch(self) -> Option<AttachmentEpoch> {
         match self {
             Attachment::Host(epoch, _) | Attachment::Gateway(epoch, ..) => Some(epoch),
-            Attachment::Unattached(_) => None,
+            Attachment::Unattached(_) | Attachment::Renamed(..) => None,
         }
     }
 
     /// The gateway whose detachment would end it.
     pub(crate) fn gateway(self) -> Option<NameHash> {
         match self {
-            Attachment::Gateway(_, name, _) | Attachment::Unattached(name) => Some(name),
+            Attachment::Gateway(_, name, _)
+            | Attachment::Unattached(name)
+            | Attachment::Renamed(name, _) => Some(name),
             Attachment::Host(..) => None,
         }
     }
@@ -155,6 +162,25 @@ impl Revocations {
         self.detachments.insert(name, Detachment(next));
     }
 
+    /// Ends every attachment below `epoch`, and shuts out the gateways that need none until they have heard of
+    /// this. They must not serve the volume under a name that may pass to another.
+    pub fn add_renaming(&mut self, epoch: AttachmentEpoch) {
+        self.merge(&Revocations::below(epoch, std::iter::empty()));
+        self.add_detachment(NameHash::UNATTACHED);
+    }
+
+    pub fn last_renaming(&self) -> Detachment {
+        self.last_detachment(NameHash::UNATTACHED)
+    }
+
+    /// What a gateway that knows these revocations shows for a client without an attachment.
+    pub fn unattached(&self, gateway: NameHash) -> Attachment {
+        match self.last_renaming() {
+            Detachment(0) => Attachment::Unattached(gateway),
+            heard => Attachment::Renamed(gateway, heard),
+        }
+    }
+
     /// No epoch from this one on has been revoked.
     pub fn bound(&self) -> AttachmentEpoch {
         self.below
@@ -175,7 +201,14 @@ impl Revocations {
             Attachment::Gateway(epoch, gateway, heard) => {
                 is_host_detached || self.contains(epoch) || has_missed(gateway, heard)
             }
-            Attachment::Unattached(gateway) => is_host_detached || self.names.contains(&gateway),
+            Attachment::Unattached(gateway) => {
+                self.revokes(Attachment::Renamed(gateway, Detachment(0)), host)
+            }
+            Attachment::Renamed(gateway, heard) => {
+                is_host_detached
+                    || self.names.contains(&gateway)
+                    || has_missed(NameHash::UNATTACHED, heard)
+            }
         }
     }
 

@@ -29,6 +29,7 @@ pub const ADDITIONS: &[Addition] = &[
     (Version::SNAPSHOTS, "Request", "MapWritten"),
     (Version::SNAPSHOTS, "GatewayOrder", "Snapshots"),
     (Version::SNAPSHOTS, "GatewayOrder", "Revive"),
+    (Version::SNAPSHOTS, "Attachment", "Renamed"),
 ];
 
 pub type Addition = (Version, &'static str, &'static str);

@@ -182,6 +182,7 @@ pub(super) mod tests {
                     hosts: [].into(),
                     revoked: Default::default(),
                     limits: Default::default(),
+                    logged_name: None,
                 },
             )
         };

@@ -44,7 +44,7 @@ impl ExportAcl {
         own.or_else(|| {
             Some(Attachment::Gateway(epoch_of(&self.gateway)?, gateway, heard(&self.gateway)))
         })
-        .unwrap_or(Attachment::Unattached(gateway))
+        .unwrap_or_else(|| listing.revoked.unattached(gateway))
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use twinsite_api::Name;
-use twinsite_protocol::types::fence::{FencePolicy, NameHash, Presence, Revocations};
+use twinsite_protocol::types::fence::{FencePolicy, NameHash, Presence};
 use twinsite_protocol::types::time::WallTime;
 
 use super::{Group, Volume};
@@ -78,13 +78,17 @@ impl Volume {
         self.fence.presence.named == Some(NameHash::of(self.name.as_str()))
     }
 
+    /// Whether it is known to have been given a name other than this.
+    pub(crate) fn is_not_called(&self, name: &Name) -> bool {
+        self.fence.presence.named.is_some_and(|it| it != NameHash::of(name.as_str()))
+    }
+
     /// This also undeletes it.
     pub(crate) fn rename(&mut self, name: Name) {
         self.fence.presence = self.next_presence(Some(NameHash::of(name.as_str())));
         (self.name, self.deleted, self.fence_pending) = (name, None, true);
-        // A gateway that misses this must not serve it under a name that may pass to another volume.
         let epoch = self.next_epoch();
-        self.fence.revoked.merge(&Revocations::below(epoch, std::iter::empty()));
+        self.fence.revoked.add_renaming(epoch);
         self.hosts.values_mut().for_each(|it| *it = epoch);
     }
 }

@@ -314,10 +314,10 @@ fn plan(
                     // Neither names nor unconfirmed volumes are part of the layout, and nodes take
                     // fences under the revision that they have. So this needs no new one.
                     Some(current) => {
-                        let followed = fences::follow(state, current);
                         let mut group =
-                            with_names_of(state, followed.as_ref().unwrap_or(current), &saved);
+                            fences::follow(state, current).unwrap_or_else(|| current.clone());
                         add_fences_of(&mut group, &saved);
+                        add_names_of(state, &mut group, &saved);
                         group.volumes.extend(volumes);
                         edits.extend((group != *current).then(|| group.into()));
                     }
@@ -459,29 +459,32 @@ fn present_nodes(state: &State, records: &[Record]) -> BTreeMap<NodeId, String> 
     nodes.filter(|it| it.duty != AdminState::Removed).map(|it| (it.id, it.name.clone())).collect()
 }
 
-/// Returns `current` with the names in `saved`, wherever it was adopted without its own.
-fn with_names_of(state: &State, current: &Group, saved: &Group) -> Group {
-    let mut group = current.clone();
+/// Takes the names in `saved`, wherever the group was adopted without its own.
+fn add_names_of(state: &State, group: &mut Group, saved: &Group) {
     if group.name == unlisted::group_name(group.id) && state.wanted.find(&saved.name).is_none() {
         group.name = saved.name.clone();
     }
     for volume in group.volumes.iter_mut().filter(|it| it.name == unlisted::volume_name(it.spec.id))
     {
         let saved = saved.volumes.iter().find(|saved| saved.spec.id == volume.spec.id);
-        if let Some(saved) = saved.filter(|saved| state.wanted.volume(&saved.name).is_err()) {
+        if let Some(saved) = saved.filter(|saved| state.wanted.volume(&saved.name).is_err())
+            && !volume.is_not_called(&saved.name)
+        {
             volume.name = saved.name.clone();
         }
     }
-    group
 }
 
 /// The backup may be all that knows of a fence, if the copies that committed it are lost.
 fn add_fences_of(group: &mut Group, saved: &Group) {
     let saved: HashMap<_, _> = saved.volumes.iter().map(|it| (it.spec.id, &it.fence)).collect();
-    for Volume { spec, fence, hosts, .. } in &mut group.volumes {
-        let Some(saved) = saved.get(&spec.id) else { continue };
-        fence.merge(saved);
-        hosts.retain(|_, epoch| !fence.revoked.contains(*epoch));
+    for volume in &mut group.volumes {
+        let Some(saved) = saved.get(&volume.spec.id) else { continue };
+        volume.fence.merge(saved);
+        volume.hosts.retain(|_, epoch| !volume.fence.revoked.contains(*epoch));
+        if volume.deleted.is_none() && volume.is_not_called(&volume.name) {
+            volume.name = unlisted::volume_name(volume.spec.id);
+        }
     }
 }
 

@@ -75,16 +75,18 @@ pub(crate) async fn undelete(
             Ok(())
         })
     };
-    await_unused(&manager, &name, &group).await?;
+    await_unused(&manager, &name, &group, None).await?;
     change(&manager, &name, plan, format!("volume {former_name} undeleted as {name}")).await?;
     inspect::volume(&manager.state(), &name)
 }
 
 /// To the log and the gateways, this is an undeletion that follows no deletion.
 pub(crate) async fn rename(manager: Manager, old: Name, new: Name) -> Result<VolumeView, Error> {
-    let group = manager.state().wanted.volume(&old)?.0.name.clone();
+    manager.state().versions.require(Version::SNAPSHOTS, "renames")?;
+    let (group, id) =
+        manager.state().wanted.volume(&old).map(|(group, it)| (group.name.clone(), it.spec.id))?;
     await_gateway_statuses(&manager, &old).await;
-    await_unused(&manager, &new, &group).await?;
+    await_unused(&manager, &new, &group, Some(id)).await?;
     let (event, planned) = (format!("volume {old} renamed to {new}"), new.clone());
     let plan = move |state: &State| {
         revise(state, state.wanted.volume(&old)?, |group, volume| {
@@ -94,7 +96,7 @@ pub(crate) async fn rename(manager: Manager, old: Name, new: Name) -> Result<Vol
                 return Err(Error::BeingDeleted(old.clone()));
             }
             check_new(state, &planned, volume.spec.size)?;
-            names::require_unused(state, [&planned].into_iter())?;
+            names::require_free_for(state, Some(volume.spec.id), [&planned].into_iter())?;
             volume.rename(planned.clone());
             Ok(())
         })

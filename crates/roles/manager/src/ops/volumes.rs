@@ -2,7 +2,7 @@
 
 use twinsite_api::admin::{CreateVolume, VolumeView};
 use twinsite_api::{Name, words};
-use twinsite_protocol::types::ids::GroupId;
+use twinsite_protocol::types::ids::{GroupId, VolumeId};
 use twinsite_protocol::types::layout::VolumeSpec;
 
 use super::{await_service, growth, inspect, reason, record};
@@ -28,7 +28,7 @@ pub(crate) async fn create(manager: Manager, request: CreateVolume) -> Result<Vo
         Ok(group)
     };
     check_new(&manager.state(), &name, size_bytes)?;
-    await_unused(&manager, &name, &group).await?;
+    await_unused(&manager, &name, &group, None).await?;
     let _fast_reports = manager.request_fast_reports();
     growth::add_shards_for(&manager, vec![(group, VolumeTotals::default().with(size_bytes))])
         .await?;
@@ -66,9 +66,10 @@ pub(super) async fn await_unused(
     manager: &Manager,
     name: &Name,
     group: &Name,
+    renamed: Option<VolumeId>,
 ) -> Result<(), Error> {
     await_directories(manager).await;
-    let is_unused = names::require_unused(&manager.state(), [name].into_iter());
+    let is_unused = names::require_free_for(&manager.state(), renamed, [name].into_iter());
     if matches!(is_unused, Err(Error::NamesUnheard(_))) {
         // If the volume's own group is down, that says more.
         await_service(manager, group).await?;

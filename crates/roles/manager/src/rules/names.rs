@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use twinsite_api::Name;
 use twinsite_api::admin::AdminState;
 use twinsite_api::sync::Listing;
-use twinsite_protocol::types::ids::{GroupId, NodeId, Site};
+use twinsite_protocol::types::ids::{GroupId, NodeId, Site, VolumeId};
 
 use super::unlisted;
 use crate::catalog::{Group, Volume};
@@ -21,6 +21,15 @@ use crate::state::State;
 /// Fails if one of the names may belong to a volume that the catalog lacks, or has under another.
 pub(crate) fn require_unused<'a>(
     state: &State,
+    names: impl Iterator<Item = &'a Name>,
+) -> Result<(), Error> {
+    require_free_for(state, None, names)
+}
+
+/// Likewise, but a volume that exists may take the name which the gateways have for it.
+pub(crate) fn require_free_for<'a>(
+    state: &State,
+    volume: Option<VolumeId>,
     mut names: impl Iterator<Item = &'a Name>,
 ) -> Result<(), Error> {
     unlisted::require_none(state)?;
@@ -34,7 +43,8 @@ pub(crate) fn require_unused<'a>(
     if let Some(volume) = nameless(state).first() {
         return Err(Error::NameLost(volume.name.clone()));
     }
-    match names.find(|name| state.directories.called(name).any(|it| may_exist(state, it))) {
+    let is_rival = |it: &Listing| Some(it.address.volume) != volume && may_exist(state, it);
+    match names.find(|name| state.directories.called(name).any(is_rival)) {
         Some(name) => Err(Error::NameAtGateway(name.clone())),
         None => match needed_node(state) {
             Some(_) if state.catalog_health.is_leadership_unconfirmed => Err(Error::CatalogDown),

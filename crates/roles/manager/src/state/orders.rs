@@ -7,7 +7,7 @@
 use std::collections::{BTreeSet, HashMap};
 
 use twinsite_api::Name;
-use twinsite_api::sync::wire::{GatewayOrder, NodeOrder, OtherNames, WitnessOrder};
+use twinsite_api::sync::wire::{GatewayOrder, NodeOrder, WitnessOrder};
 use twinsite_api::sync::{ExportChunk, Listing, OrderId, SnapshotNames, Upload};
 use twinsite_protocol::gateway::VolumeAddress;
 use twinsite_protocol::types::config::ConfigId;
@@ -102,18 +102,14 @@ impl Orders {
                 hosts: volume.hosts.clone(),
                 revoked: volume.fence.revoked.clone(),
                 limits: VolumeLimits { own: volume.limit, group: group.limit },
+                logged_name: volume.fence.presence.named,
             };
             let order = match self.is_listed(group.id, shard) {
                 _ if volume.fence.presence.is_deleted() => {
                     GatewayOrder::Withdraw(volume.name.clone(), group.id, id)
                 }
                 true if volume.fence.presence.named.is_some() => {
-                    let others = if volume.has_logged_name() {
-                        OtherNames::Dropped
-                    } else {
-                        OtherNames::Kept
-                    };
-                    GatewayOrder::Revive(volume.name.clone(), listing, others)
+                    GatewayOrder::Revive(volume.name.clone(), listing)
                 }
                 true => GatewayOrder::Publish(volume.name.clone(), listing),
                 false => GatewayOrder::Refresh(volume.name.clone(), listing),

@@ -52,6 +52,36 @@ fn a_gateway_that_misses_a_rename_is_shut_out_and_the_others_stay_attached() {
 }
 
 #[test]
+fn a_gateway_that_misses_a_rename_is_shut_out_although_it_needs_no_attachment() {
+    let lab = Deployment::with_volume(GroupOptions::default());
+    let shown =
+        |volume| lab.world().directory.volumes[volume].revoked.unattached(Default::default());
+    for (from, to) in [("v", "w"), ("w", "v")] {
+        let old = shown(from);
+        lab.client.rename_volume(&name(from), name(to)).unwrap();
+        assert_eq!(
+            [old, shown(to)].map(|it| committed(&lab).revoked.revokes(it, None)),
+            [true, false]
+        );
+    }
+}
+
+#[test]
+fn no_backup_brings_back_a_former_name_and_the_right_one_can_be_given_again() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    let backup = lab.client.back_up_catalog().unwrap();
+    lab.client.rename_volume(&name("v"), name("w")).unwrap();
+    let by_id = name(&format!("volume-{}", lab.client.volume(&name("w")).unwrap().id));
+    lab.lose_catalog(COMMAND_TIMEOUT);
+    for _ in 0..2 {
+        lab.client.restore_catalog(backup.clone()).unwrap();
+        eventually(true, || lab.client.volume(&by_id).is_ok_and(|it| !it.pending));
+    }
+    lab.client.rename_volume(&by_id, name("w")).unwrap();
+    assert_eq!(Vec::from_iter(lab.world().directory.volumes.keys().cloned()), [name("w")]);
+}
+
+#[test]
 fn an_old_catalog_takes_back_no_fence_and_attaches_with_a_live_epoch() {
     let mut lab = Deployment::with_volume(GroupOptions::default());
     let (volume, host) = (name("v"), name("h"));
