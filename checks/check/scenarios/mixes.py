@@ -26,6 +26,8 @@ FAR = [0, 4 << 10, 2 << 20, 16 << 20, (1 << 30) - 16]  # In MiB: each is at or n
 class Mix:
     """The faults of one round. Each method stages one, holds it for a while, and undoes it."""
 
+    DISK_FAULTS = ["full", "full", "nearly-full", "low-space", "hang", "fail-sync", "slow"]
+
     def __init__(self, s, forgetful=(), stops_clocks=False):
         self.s, self.lab, self.rng = s, s.lab, s.rng
         self._busy, self._forgetful, self._stops_clocks = set(), list(forgetful), stops_clocks
@@ -174,7 +176,7 @@ class Mix:
     async def disk(self):
         with self._choose(self.lab.names(role="node")) as names:
             for name in names:
-                kind = self.rng.choice(["full", "full", "nearly-full", "low-space", "hang", "fail-sync", "slow"])
+                kind = self.rng.choice(self.DISK_FAULTS)
                 if kind == "slow":
                     await self.lab.slow_disk(name, **{self.rng.choice(CALLS): self.rng.choice([0.002, 0.02, 0.1])})
                 else:

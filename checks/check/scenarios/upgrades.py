@@ -8,7 +8,7 @@ from pathlib import Path
 from recorder.lab import StagingError
 from recorder.stage import Stage
 
-from . import TWO_COPIES, TWO_SHARDS, scenario
+from . import TWO_COPIES, TWO_SHARDS, heavy, retention, scenario
 from .lanes import set_lanes
 from .mixes import Mix
 from .volatile import add_wide_volume
@@ -91,6 +91,26 @@ async def upgrade_without_survivor(s: Stage) -> None:
         await go_on(s)
 
 
+async def upgrade_then_names(s: Stage) -> None:
+    """Volumes that 0.3 has written are renamed, deleted, cloned and rolled back among faults."""
+    estates = await retention.create_estates(s)
+    for estate in estates:
+        estate.shared, estate.kinds_of_guest = set(estate.names.live), [None, "tcp"]  # The gateways of 0.3's lab have no socket.
+    await begin(s)
+    await upgrade(s)
+    if await s.recover():
+        await retention.names_among_faults(s, estates)
+
+
+async def upgrade_then_heavy(s: Stage) -> None:
+    """Groups that 0.3 has founded get a heavy load among faults."""
+    await heavy.create_groups(s)
+    await begin(s)
+    await upgrade(s)
+    if await s.recover():
+        await heavy.among_faults(s)
+
+
 def register(steps: Steps, suffix: str = "", **layout: str) -> None:
     async def run(s: Stage) -> None:
         await steps(s)
@@ -104,3 +124,5 @@ if "TWINSITE_0_3" in os.environ:
         register(steps)
     register(upgrade_in_resync, "_two_copies", **TWO_COPIES)
     register(upgrade_without_survivor, "_two_shards", **TWO_SHARDS)
+    register(upgrade_then_names)
+    register(upgrade_then_heavy, lab="--poll true")

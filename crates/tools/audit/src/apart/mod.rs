@@ -40,6 +40,9 @@ pub struct Record {
     /// Also read, write and trim with no pause all over this many MiB of each volume.
     #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u64).range(2..=1024))]
     scatter: Option<u64>,
+    /// Also run this many clients for each group at each site, which send 32 blocks at once with no pause.
+    #[arg(long, value_name = "CLIENTS", default_value_t = 0)]
+    deep: u8,
     /// The sites at which to read everything at the end, if any. They must be serving by then.
     #[arg(long, value_name = "SITE", num_args = 0..=2, default_values = ["a", "b"])]
     read_at: Vec<Site>,
@@ -76,6 +79,7 @@ impl Record {
             patterns.extend(
                 self.scatter.iter().flat_map(|_| [Pattern::Scatter, Pattern::Roam, Pattern::Burst]),
             );
+            patterns.extend(std::iter::repeat_n(Pattern::Deep, self.deep.into()));
             let _load = Load::start(&recorder, &groups, &patterns, self.seed);
             thread::sleep(self.duration);
         }

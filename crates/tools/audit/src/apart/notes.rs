@@ -40,7 +40,9 @@ fn apply_line(line: &str, began: SystemTime, history: &mut History) -> Result<()
     };
     let during = time(from)?..time(to)?;
     // A duty for which nothing was recorded could not fail.
-    let tried = history.ops.iter().any(|op| op.start < during.end && during.start < op.end);
+    let is_excuse = whats.iter().all(|what| what.starts_with("gateway-down="));
+    let tried =
+        is_excuse || history.ops.iter().any(|op| op.start < during.end && during.start < op.end);
     ensure!(during.start < during.end && tried, "no request was under way in that time");
     whats.iter().try_for_each(|what| apply_one(what, &during, history))
 }

@@ -18,6 +18,7 @@ pub const BUSY_SECTORS: u64 = 2 * MIB;
 const HOT: Range<u64> = 0..16;
 const CHAINS: Range<u64> = 16..1024;
 const BURST_DEPTH: usize = 16;
+const DEEP_DEPTH: usize = 32;
 const THINK_TIME: Duration = Duration::from_millis(4);
 const BACK_OFF: Duration = Duration::from_millis(25);
 
@@ -38,6 +39,8 @@ pub enum Pattern {
     Roam,
     /// Many small requests at once on one connection, which overlap each other and the chains.
     Burst,
+    /// Many whole blocks at once with no pause, anywhere in the volume, so that lanes are full.
+    Deep,
 }
 
 impl Pattern {
@@ -101,14 +104,18 @@ impl Worker {
                 _ => self.rng.random_range(0..volumes.len()),
             };
             let sectors = recorder.volume(volumes[index]).sectors;
-            let depth = if let Pattern::Burst = self.pattern { BURST_DEPTH } else { 1 };
+            let depth = match self.pattern {
+                Pattern::Burst => BURST_DEPTH,
+                Pattern::Deep => DEEP_DEPTH,
+                _ => 1,
+            };
             if !clients[index].ask_at_once((0..depth).map(|_| self.choose(sectors)).collect()) {
                 thread::sleep(BACK_OFF);
                 continue;
             }
             self.step += 1;
             let think_time = match self.pattern {
-                Pattern::Flood | Pattern::Scatter => continue,
+                Pattern::Flood | Pattern::Scatter | Pattern::Deep => continue,
                 Pattern::Roam => 5 * THINK_TIME,
                 Pattern::Burst => 25 * THINK_TIME,
                 Pattern::Hot | Pattern::Mixed | Pattern::Chain => THINK_TIME,
@@ -151,6 +158,11 @@ impl Worker {
             Pattern::Burst => {
                 let length = self.rng.random_range(1..=24);
                 (self.any_request(), self.somewhere(0..128, length))
+            }
+            Pattern::Deep => {
+                let start = 8 * self.rng.random_range(0..volume_sectors / 8);
+                let is_write = self.rng.random_bool(0.7);
+                (if is_write { Request::Write } else { Request::Read }, start..start + 8)
             }
             Pattern::Roam => {
                 let length = 1 << self.rng.random_range(0..=9);
