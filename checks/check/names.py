@@ -19,7 +19,7 @@ class Names:
     origins: dict[str, tuple[str, str]] = field(default_factory=dict)  # The key and the snapshot that each clone is from.
 
     def listing(self) -> dict[str, list[str]]:
-        found = dict(live=self.live.values(), deleted=self.deleted.values(), snapshots=self.snapshots, locked=self.locked)
+        found = {"live": self.live.values(), "deleted": self.deleted.values(), "snapshots": self.snapshots, "locked": self.locked}
         return {kind: sorted(names) for kind, names in found.items()}
 
     def exports(self) -> dict[str, tuple[str, str | None]]:

@@ -74,7 +74,7 @@ class Estate:
             try:
                 read = await (await host.connect(patience=0)).submit("read", 0, SIZE)
             except ConnectionError as error:
-                read = dict(site=site, result=str(error), t0=t0, t1=self.s.recorder.now())
+                read = {"site": site, "result": str(error), "t0": t0, "t1": self.s.recorder.now()}
             host.drop()
             if read["result"] == "ok" or not is_owed or self.s.recorder.now() > t0 + PATIENCE:
                 return self._add("named-read", **read, export=export, is_owed=is_owed)
@@ -101,7 +101,7 @@ class Estate:
         """No guest may be writing."""
         if len(self.names.snapshots) < MOST_SNAPSHOTS:
             name = self._new_name()
-            await self.take(dict(op="snapshot", name=name, command=f"snapshot create {name} --group {self.group}"), "success")
+            await self.take({"op": "snapshot", "name": name, "command": f"snapshot create {name} --group {self.group}"}, "success")
 
     async def take_some_steps(self) -> None:
         """Stops at the first that fails. After each, both sites are asked for the names that it has affected."""
@@ -155,34 +155,34 @@ class Estate:
         live, deleted, snapshots = (outcome.json()[f"{command[0]}s"] for outcome, command in zip(outcomes, commands))
         if any(it["pending"] for it in live) or any(it["state"] != "ready" for it in snapshots):
             return None
-        found = dict(live=live, deleted=deleted, snapshots=snapshots, locked=[it for it in snapshots if it["locked_until"]])
+        found = {"live": live, "deleted": deleted, "snapshots": snapshots, "locked": [it for it in snapshots if it["locked_until"]]}
         return {kind: sorted(it["name"] for it in them) for kind, them in found.items()}
 
     def _choose(self, spare: str | None) -> Step:
         """With a `spare` name, the step gives that to a volume."""
         names, rng, group, name = self.names, self.s.rng, self.group, spare or self._new_name()
         has_room, key = len(names.live) < MOST_VOLUMES, rng.choice(sorted(names.live))
-        naming = [dict(op="rename", key=key, name=name, command=f"volume rename {names.live[key]} {name}")] * 2
+        naming = [{"op": "rename", "key": key, "name": name, "command": f"volume rename {names.live[key]} {name}"}] * 2
         naming += [self._creation(name)] * has_room
         others = []
         if len(names.live) > 1 and names.live[key] not in names.deleted.values():
-            others += [dict(op="delete", key=key, command=f"volume delete {names.live[key]} --force")] * 3
+            others += [{"op": "delete", "key": key, "command": f"volume delete {names.live[key]} --force"}] * 3
         if names.deleted:
             key, former = rng.choice(sorted(names.deleted.items()))
-            naming += [dict(op="undelete", key=key, name=name, command=f"volume undelete {former} --as {name}")] * 3
-            others.append(dict(op="purge", key=key, command=f"volume purge {former}"))
+            naming += [{"op": "undelete", "key": key, "name": name, "command": f"volume undelete {former} --as {name}"}] * 3
+            others.append({"op": "purge", "key": key, "command": f"volume purge {former}"})
         if origins := sorted(export for export in names.exports() if "@" in export):
             source, snapshot = names.exports()[origin := rng.choice(origins)]
             key = self._new_key(name, self._volumes[source].number)
-            naming += [dict(op="clone", key=key, name=name, source=source, snapshot=snapshot, command=f"volume clone {origin} {name}")] * 2 * has_room
-            others += [dict(op="rollback", snapshot=snapshot, name=name, command=f"group rollback {group} --to {snapshot} --keep-as {name}")] * 3
-            others += [dict(op="drop", snapshot=snapshot, command=f"snapshot delete {snapshot} --group {group}")] * 2
-            others.append(dict(op="lock", snapshot=snapshot, command=f"snapshot lock {snapshot} --group {group} --until 1d"))
+            naming += [{"op": "clone", "key": key, "name": name, "source": source, "snapshot": snapshot, "command": f"volume clone {origin} {name}"}] * 2 * has_room
+            others += [{"op": "rollback", "snapshot": snapshot, "name": name, "command": f"group rollback {group} --to {snapshot} --keep-as {name}"}] * 3
+            others += [{"op": "drop", "snapshot": snapshot, "command": f"snapshot delete {snapshot} --group {group}"}] * 2
+            others.append({"op": "lock", "snapshot": snapshot, "command": f"snapshot lock {snapshot} --group {group} --until 1d"})
         return rng.choice(naming if spare else naming + others)
 
     def _creation(self, name: str) -> Step:
         key = self._new_key(name, next(self.s.recorder.request_ids))
-        return dict(op="create", key=key, name=name, command=f"volume create {name} --group {self.group} --size {SIZE * SECTOR}")
+        return {"op": "create", "key": key, "name": name, "command": f"volume create {name} --group {self.group} --size {SIZE * SECTOR}"}
 
     def _new_name(self) -> str:
         return f"{self.group}-{next(self._numbers)}"

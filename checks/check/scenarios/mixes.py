@@ -26,7 +26,7 @@ FAR = [0, 4 << 10, 2 << 20, 16 << 20, (1 << 30) - 16]  # In MiB: each is at or n
 class Mix:
     """The faults of one round. Each method stages one, holds it for a while, and undoes it."""
 
-    DISK_FAULTS = ["full", "full", "nearly-full", "low-space", "hang", "fail-sync", "slow"]
+    DISK_FAULTS = ("full", "full", "nearly-full", "low-space", "hang", "fail-sync", "slow")
 
     def __init__(self, s, forgetful=(), stops_clocks=False):
         self.s, self.lab, self.rng = s, s.lab, s.rng

@@ -21,7 +21,7 @@ KEEP = 3
 class MixWithRoom(Mix):
     """No disk fills, so nothing may give way."""
 
-    DISK_FAULTS = ["hang", "fail-sync", "slow"]
+    DISK_FAULTS = ("hang", "fail-sync", "slow")
 
 
 async def create_estates(s: Stage, options: str = "", count: int = 6) -> list[Estate]:
@@ -105,7 +105,7 @@ async def names_among_faults_two_copies(s: Stage) -> None:
 async def swap_names(estate: Estate) -> None:
     (one, first), (two, second), _ = estate.names.live.items()
     for key, name in (one, "spare"), (two, first), (one, second):
-        await estate.take(dict(op="rename", key=key, name=name, command=f"volume rename {estate.names.live[key]} {name}"), "success")
+        await estate.take({"op": "rename", "key": key, "name": name, "command": f"volume rename {estate.names.live[key]} {name}"}, "success")
 
 
 async def keep_reading(estate: Estate, seconds: float) -> None:
