@@ -1,15 +1,19 @@
 //! Decides when a thread on the write path busy-polls for work instead of sleeping.
 //!
 //! A wake-up adds about 60 µs to a write, and costs the waker too. Polling avoids that but occupies a
-//! core. A thread therefore polls only just after work or just before a reply is due, and only
+//! core. A thread therefore polls only just after work or just before more is due, and only
 //! while the machine has cores to spare.
 
 mod replies;
+mod rhythm;
 mod scheduling;
 
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use self::replies::Replies;
+use self::rhythm::PERIODS;
+pub use self::rhythm::Rhythm;
 pub use self::scheduling::{wake_patiently, wake_promptly};
 
 /// The polling that each piece of work earns. Under load, that covers the gap until the next.
@@ -37,6 +41,9 @@ const LOSS_SPAN: Duration = Duration::from_millis(200);
 /// than one that has yielded.
 const BACKOFF: Duration = Duration::from_secs(2);
 
+/// A thread follows its process's rhythm for so long after a request has reached the thread itself.
+const FOLLOW_FOR: Duration = Duration::from_millis(25);
+
 /// What has passed through a thread in one piece of work.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Relayed {
@@ -61,6 +68,8 @@ pub struct BusyPoll {
     /// The earliest time at which polling may start.
     not_before: Instant,
     replies: Replies,
+    /// The rhythm of its last arrival, and the time of that.
+    arrival: Option<(&'static Rhythm, Instant)>,
 }
 
 impl BusyPoll {
@@ -74,6 +83,7 @@ impl BusyPoll {
             in_debt_until: not_before,
             not_before,
             replies,
+            arrival: None,
         }
     }
 
@@ -89,11 +99,14 @@ impl BusyPoll {
         self.worked();
     }
 
+    /// Notes that a request has just arrived. A thread that calls it must set the alarm too.
+    pub fn arrived(&mut self, rhythm: &'static Rhythm) {
+        self.arrived_at(Instant::now(), rhythm);
+    }
+
     /// How soon a thread that is about to sleep should wake by itself, and poll.
     pub fn alarm(&self) -> Option<Duration> {
-        let due = self.replies.foresee().filter(|due| self.allowed && self.not_before < due.end)?;
-        let now = Instant::now();
-        (now < due.start).then(|| due.start - now)
+        self.allowed.then(Instant::now).and_then(|now| self.alarm_at(now))
     }
 
     pub fn worked(&mut self) {
@@ -113,6 +126,24 @@ impl BusyPoll {
         now.is_some()
     }
 
+    fn arrived_at(&mut self, now: Instant, rhythm: &'static Rhythm) {
+        // A busy thread writes to nothing that others share.
+        if self.arrival.replace((rhythm, now)).is_none_or(|(_, last)| now - last >= PERIODS.start) {
+            rhythm.note_arrival(now);
+        }
+    }
+
+    fn next_arrival(&self) -> Option<Range<Instant>> {
+        let (rhythm, last) = self.arrival?;
+        rhythm.foresee().filter(|due| due.start < last + FOLLOW_FOR)
+    }
+
+    fn alarm_at(&self, now: Instant) -> Option<Duration> {
+        let foreseen = self.replies.foresee().into_iter().chain(self.next_arrival());
+        let ahead = foreseen.filter(|due| now < due.start && self.not_before < due.end);
+        ahead.map(|due| due.start - now).min()
+    }
+
     fn worked_at(&mut self, now: Instant) {
         let gap = self.idle_since.take().map_or(Duration::ZERO, |since| now - since);
         self.misses = if gap < self.credit { 0 } else { MISSES_MAX.min(self.misses + 1) };
@@ -123,6 +154,7 @@ impl BusyPoll {
         let since = *self.idle_since.get_or_insert(now);
         self.not_before <= now
             && match self.replies.foresee().filter(|due| now < due.end) {
+                _ if self.next_arrival().is_some_and(|due| due.contains(&now)) => true,
                 Some(due) => due.start <= now,
                 None => self.misses < MISSES_MAX && now - since < self.credit,
             }
@@ -202,6 +234,43 @@ mod tests {
     fn uneven_or_slow_replies_are_not_polled_for() {
         assert_eq!(await_replies(&[500, 3000, 1200, 800, 2100]), (0, 0));
         assert_eq!(await_replies(&[10_000]), (0, 0));
+    }
+
+    /// Gives 100 requests to the first `busy` of four lanes in turn, after each of these gaps of µs in turn.
+    /// Lanes wake only by their alarms. Returns how many of the last 50 found their lane polling, and
+    /// for how many µs all lanes polled meanwhile.
+    fn await_requests(gaps: &[u64], busy: usize) -> (usize, usize) {
+        let rhythm = &*Box::leak(Box::default());
+        let (mut lanes, mut now) = ([BusyPoll::new(true); 4], Instant::now());
+        lanes.iter_mut().for_each(|lane| lane.arrived_at(now, rhythm));
+        let (mut found, mut polled) = (0, 0);
+        for (request, gap) in (0..100).zip(gaps.iter().cycle()) {
+            let arrival = now + Duration::from_micros(*gap);
+            for (number, lane) in lanes.iter_mut().enumerate().filter(|_| request >= 50) {
+                let Some(delay) = lane.alarm_at(now) else { continue };
+                let times = (0..).map(|micros| now + delay + Duration::from_micros(micros));
+                polled += times.take_while(|at| *at < arrival && lane.should_poll_at(*at)).count();
+                found += usize::from(number == request % busy && lane.should_poll_at(arrival));
+            }
+            now = arrival;
+            lanes[request % busy].arrived_at(now, rhythm);
+            assert!(!lanes.iter_mut().any(|lane| lane.should_poll_at(now)));
+        }
+        assert!(lanes.iter().all(|lane| lane.alarm_at(now + PERIODS.end).is_none()));
+        (found, polled)
+    }
+
+    #[test]
+    fn steady_requests_find_their_lane_awake_and_only_lanes_in_use_wake() {
+        assert_eq!(await_requests(&[1800], 1), (50, 50 * 110));
+        assert_eq!(await_requests(&[1800], 4), (50, 4 * 50 * 110));
+        assert_eq!(await_requests(&[1750, 1800, 1850, 1780, 1830], 4).0, 50);
+    }
+
+    #[test]
+    fn uneven_or_rare_requests_are_not_polled_for() {
+        assert_eq!(await_requests(&[600, 3000, 1200, 800, 2100], 4), (0, 0));
+        assert_eq!(await_requests(&[10_000], 1), (0, 0));
     }
 
     #[test]

@@ -13,7 +13,7 @@ use tokio::task::coop::unconstrained;
 use tokio::time::{Interval, MissedTickBehavior};
 use twinsite_busy_poll::Relayed;
 use twinsite_protocol::types::time::{Instant, TICK};
-use twinsite_protocol::wire::message::{GroupMessage, Message};
+use twinsite_protocol::wire::message::{GroupMessage, Message, ViewMessage};
 use twinsite_protocol::{Effect, Event, Machine};
 
 use crate::alarm::Alarm;
@@ -39,6 +39,9 @@ pub trait Environment<M: Machine> {
 
     /// Appends the inputs that come with every tick.
     fn tick(&mut self, _inputs: &mut Vec<M::Input>) {}
+
+    /// Called before a turn that brings a request, or an entry from another node.
+    fn arrived(&mut self) {}
 
     /// Called at the start of a turn, with the time that the state machine will be given.
     fn begin_turn(&mut self, _now: Instant, _machine: &M, _network: &mut Network<Message>) {}
@@ -149,6 +152,9 @@ impl<M: Machine, H: Environment<M>> Driver<M, H> {
     }
 
     fn take_turn(&mut self) -> Result<(), H::Error> {
+        if self.events.iter().any(brings_request) {
+            self.environment.arrived();
+        }
         // Leases rely on the clock being read after the events arrived.
         let now = clock::now();
         self.environment.begin_turn(now, &self.machine, &mut self.network);
@@ -204,6 +210,15 @@ impl<M: Machine, H: Environment<M>> Driver<M, H> {
             }
         }
     }
+}
+
+fn brings_request<Input>(event: &Event<Input>) -> bool {
+    let Event::Message(_, Message::Group(_, message)) = event else { return false };
+    matches!(
+        message,
+        GroupMessage::Request(..)
+            | GroupMessage::InView(_, ViewMessage::Append(..) | ViewMessage::Forward(_))
+    )
 }
 
 fn note_relayed(relayed: &mut Relayed, message: &Message) {

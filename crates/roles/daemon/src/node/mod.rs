@@ -29,12 +29,13 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::mem::ManuallyDrop;
 use std::path::PathBuf;
+use std::sync::LazyLock;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use tokio::sync::mpsc;
 use twinsite_api::sync::Contact;
-use twinsite_busy_poll::{BusyPoll, Relayed};
+use twinsite_busy_poll::{BusyPoll, Relayed, Rhythm};
 use twinsite_formats::InForce;
 use twinsite_identity::{Credential, Role};
 use twinsite_net::{Compression, Environment, Network, Options, Port, Revocations, clock};
@@ -207,6 +208,11 @@ impl Environment<Node> for NodeEnvironment {
         });
         self.version.poll(inputs);
         Ok(())
+    }
+
+    fn arrived(&mut self) {
+        static RHYTHM: LazyLock<Rhythm> = LazyLock::new(Rhythm::default);
+        self.busy_poll.arrived(&RHYTHM);
     }
 
     fn begin_turn(&mut self, now: Instant, node: &Node, network: &mut Network<Message>) {
