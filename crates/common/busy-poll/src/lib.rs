@@ -4,6 +4,7 @@
 //! core. A thread therefore polls only just after work or just before more is due, and only
 //! while the machine has cores to spare.
 
+mod chores;
 mod replies;
 mod rhythm;
 mod scheduling;
@@ -11,6 +12,7 @@ mod scheduling;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
+pub use self::chores::{await_chore, note_work};
 use self::replies::Replies;
 use self::rhythm::PERIODS;
 pub use self::rhythm::Rhythm;
