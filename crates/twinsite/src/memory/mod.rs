@@ -1,7 +1,5 @@
 //! The allocator. See `journal/fresh-memory.md`.
 
-mod recycler;
-
 use std::collections::BTreeSet;
 use std::ffi::c_long;
 use std::hint::black_box;
@@ -12,7 +10,7 @@ use rustix::mm::{Advice, madvise};
 
 /// The system's took a quarter of a node's time in a stampede.
 #[global_allocator]
-static ALLOCATOR: recycler::Recycler = recycler::Recycler;
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// `mi_option_purge_delay`, for which the bindings have no name.
 const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
