@@ -49,7 +49,7 @@ pub trait Environment<M: Machine> {
     fn output(&mut self, output: M::Output);
 
     /// Called after the turn's outputs and before its messages are sent. Work started here overlaps
-    /// the sending.
+    /// the sending. The messages of a lone request go first, since it waits longer for the link than for that.
     fn before_sending(&mut self) {}
 
     /// Appends the results of that work, if any are there already. The state machine takes them in
@@ -175,6 +175,10 @@ impl<M: Machine, H: Environment<M>> Driver<M, H> {
     }
 
     fn run_machine(&mut self, now: Instant) {
+        let is_lone_request = matches!(
+            self.events[..],
+            [Event::Message(_, Message::Group(_, GroupMessage::Request(..)))]
+        );
         for event in self.events.drain(..) {
             if let Event::Message(_, message) = &event {
                 note_relayed(&mut self.relayed, message);
@@ -188,7 +192,15 @@ impl<M: Machine, H: Environment<M>> Driver<M, H> {
                 self.environment.output(output);
             }
         }
+        if is_lone_request {
+            self.pass_to_network();
+            self.network.flush();
+        }
         self.environment.before_sending();
+        self.pass_to_network();
+    }
+
+    fn pass_to_network(&mut self) {
         for effect in self.effects.drain(..) {
             match effect {
                 Effect::Dial(peer) => self.network.dial(peer),
