@@ -3,13 +3,14 @@
 //!
 //! A thread does that, since a disk may hang. A ring in memory cannot, and writing to it takes less
 //! time than waking a thread. So there the node writes the usual batch itself, and leaves the thread
-//! whatever is long, must wait, or has failed.
+//! whatever is bulky, must wait, or has failed.
 
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use twinsite_protocol::node::{NodeInput, Record};
+use twinsite_protocol::types::class::{BULK_PART, Class};
 use twinsite_protocol::types::ids::Lsn;
 use twinsite_settings::{DiskFaults, FaultFile};
 
@@ -131,7 +132,7 @@ impl JournalHandle {
         if let Some(context) = &mut self.in_memory
             && context.health.is_untroubled()
             && self.faults.get() == DiskFaults::default()
-            && self.records.iter().map(|(_, record)| record.payload()).sum::<u64>() <= AT_ONCE_MAX
+            && is_light(self.records.iter().map(|(_, record)| record.payload()))
             && let Ok(mut writer) = self.writer.try_lock()
             && writer.received == self.sent
             && !writer.has_batch()
@@ -148,6 +149,13 @@ impl JournalHandle {
         }
         false
     }
+}
+
+/// Whether the node should write records with these payloads itself. Writing bulk would take a fifth of
+/// its time. See `journal/two-queues.md`.
+fn is_light(payloads: impl Iterator<Item = u64> + Clone) -> bool {
+    let bulk = payloads.clone().filter(|bytes| Class::of(*bytes) == Class::Bulk);
+    bulk.sum::<u64>() <= BULK_PART && payloads.sum::<u64>() <= AT_ONCE_MAX
 }
 
 fn run(
@@ -233,4 +241,10 @@ impl JournalWriter {
         }
         Ok(())
     }
+}
+
+#[test]
+fn a_node_writes_many_small_records_itself_but_only_one_of_bulk() {
+    assert!(is_light([4096; 64].into_iter().chain([BULK_PART])));
+    assert!(!is_light([BULK_PART; 2].into_iter()) && !is_light([4096; 129].into_iter()));
 }
