@@ -33,7 +33,8 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [who-goes-first](who-goes-first.md): with lanes, the tail was threads waiting for a core.
 - [full-lanes](full-lanes.md): skew, more lanes, prefetching and handing work over, of which only an assistant for the store paid.
 - [cuts-in-a-lane](cuts-in-a-lane.md): small savings in a node's lane, whose time goes to the kernel and to misses of the cache.
-- [a-lone-write](a-lone-write.md): waking just before a reply is due, and why quiet lanes do not share a core.
+- [what-a-write-costs](what-a-write-costs.md): the calls, copies and stages of a write, and seven changes that were each timed within one run.
+- [a-lone-write](a-lone-write.md): waking just before a reply or a request is due, and why quiet lanes do not share a core.
 - [the-order-of-a-turn](the-order-of-a-turn.md): where a write's time goes under load, and the remedies that failed.
 - [polling-through-stalls](polling-through-stalls.md): why one lost time slice no longer ends the polling.
 - [records-in-place](records-in-place.md): TLS without its own buffers, and where a lane's time goes.

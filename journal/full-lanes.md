@@ -52,7 +52,7 @@ A node has one more thread. Once called it looks for work by itself, so handing 
 Prefetching left the state machine's time as it was, so that row counts as one more run of the row above. The assistant carries about 5% more and takes about 0.2 ms off the median. Its gain in p99 is within the noise.
 The second assistant took the journal off the lanes, but the machine had no core left for it.
 
-These assistants polled, which is what raised the CPU time. The one that was kept naps for 0.15 ms instead. **That form was not in these runs.** With `local_reads`, a read on a full lane waits for the nap.
+These assistants polled, which is what raised the CPU time. The one that was kept naps for 0.15 ms instead. That form was [measured later](what-a-write-costs.md). With `local_reads`, a read on a full lane waits for the nap.
 
 ## Small cuts
 These were judged by `perf` on a busy machine, with two builds side by side and the samples scaled by those of the cipher and the checksums. Such totals vary by 4%.
@@ -61,7 +61,7 @@ The kept ones came to 7% there, and **did not show on the idle machine.**
 | Change | Share of a lane saved | |
 |---|---|---|
 | A view indexes its recent writes only when a volume has a second writer, or ids out of order | 2.2% | |
-| A thread reuses the small blocks that it has freed last | 1.4% | For every role. |
+| A thread reuses the small blocks that it has freed last | 1.4% | [Since deleted.](what-a-write-costs.md) |
 | Writes wait for admission in queues, not in a tree | About 0.7% | |
 | A record's fields are gathered before they are copied; a write is prefetched for its commit, and a slab for the next | About 1% together | |
 | A status report describes 2 groups in a turn, not 16 | None | Reasoned: it added about 0.15 ms to ten turns in a row. |
