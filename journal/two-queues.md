@@ -32,6 +32,22 @@ Against the 2.1 GB/s that fio reached on another day it is 57%. Each byte [is wr
 
 **Filling one volume** with 1 GiB took `qemu-img convert -W` 11.2 s before and 6.0 with the code that was kept, and `nbdcopy` 10.4 and 5.0. That is one run each of the dev profile, on the disk of a busy machine.
 
+## The journal's thread takes bulk
+In memory a lane wrote its own journal, which took a fifth of its time. A batch with more than one part of bulk now goes to the thread, as every batch does on a disk.
+These are single runs of 3 s on 10 Gb/s, from the branch `try-path-cuts`. Times are µs for each part of 32 KiB at one node, in turns of 0.2 to 0.4 ms.
+
+| | MiB/s, of 2,384 | Lanes busy | Receive, open | State machine | Journal | Encode | Seal, send |
+|---|---|---|---|---|---|---|---|
+| The lane writes | 1,525 | 70% | 18.8 | 8.8 | 11.8 | 2.7 | 15.0 |
+| **The thread writes,** and naps between batches | 1,758 | 82% | 21.7 | 9.0 | 0.7 | 2.4 | 14.7 |
+
+**That is 74%, so the target of 85% is still missed.** What remains is mostly the kernel's copies and the cipher. A gateway's lanes were about a fifth busy with turns.
+
+One run of 12 s turned five changes on and off every 0.27 s. The thread gave 5% more, its naps 5%, twice the link's queue 3%, turns of 256 KiB -1%, and a mapped journal -9%.
+The last makes turns shorter, so differences of that size are noise. Only the thread was kept, for its shorter turns. **It was not timed by itself without the naps.**
+
+With eight lanes the same load carried only 305 MiB/s, on lanes that were mostly idle. All these runs were before a gateway's lanes could borrow from its pool of memory side by side, and this load fills that pool.
+
 ## What failed
 - **Pacing**, in the model. It took the queue of bulk in both directions from 5.0 ms to 4.8, and would need a fine timer.
 - **The shortest delay alone** does not protect small writes: see `mixed`. With bulk both ways the directions take turns, so each queue is empty once in every round. Faster growth made that 10 ms in the model.
