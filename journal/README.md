@@ -143,6 +143,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [unheard-nodes](unheard-nodes.md): a node that has not been heard is never spare.
 - [load-balancing](load-balancing.md): Moving copies off hot nodes and lanes.
 - [groups-on-lanes](groups-on-lanes.md): How groups are placed on lanes, while operators see only nodes.
+- [spreading-an-upgraded-node](spreading-an-upgraded-node.md): How the groups of 0.3 come to use all lanes.
 
 ## Being sure
 - [simulator-checks](simulator-checks.md): judging a run in milliseconds, and what a million seeds found.

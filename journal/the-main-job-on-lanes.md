@@ -144,3 +144,4 @@ The series' time limit left out the last runs. A limit of 100 s ended both resyn
 
 **A guess about the upgraded lab, not tested.** Balancing moves only the groups that are busy. The script balances with the first seed, and the measured runs had others, so their busy groups were probably still on the first lane.
 Heat moves in real use too. The remedy would be to spread all old groups over the lanes, busy or not.
+That was [then built](spreading-an-upgraded-node.md).
