@@ -33,7 +33,8 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [who-goes-first](who-goes-first.md): with lanes, the tail was threads waiting for a core.
 - [full-lanes](full-lanes.md): skew, more lanes, prefetching and handing work over, of which only an assistant for the store paid.
 - [cuts-in-a-lane](cuts-in-a-lane.md): small savings in a node's lane, whose time goes to the kernel and to misses of the cache.
-- [a-lone-write](a-lone-write.md): waking just before a reply is due, and why quiet lanes do not share a core.
+- [what-a-write-costs](what-a-write-costs.md): the calls, copies and stages of a write, and seven changes that were each timed within one run.
+- [a-lone-write](a-lone-write.md): waking just before a reply or a request is due, and why quiet lanes do not share a core.
 - [the-order-of-a-turn](the-order-of-a-turn.md): where a write's time goes under load, and the remedies that failed.
 - [polling-through-stalls](polling-through-stalls.md): why one lost time slice no longer ends the polling.
 - [records-in-place](records-in-place.md): TLS without its own buffers, and where a lane's time goes.
@@ -98,7 +99,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [witness-lanes](witness-lanes.md): a witness on several threads, 48,000 shards at a cut, and a survivor at 250,000.
 - [slow-or-dead](slow-or-dead.md): starved nodes, and nodes that keep freezing.
 - [a-thousand-nodes](a-thousand-nodes.md): what the witness and the manager need for a large fleet.
-- [idle-wake-ups](idle-wake-ups.md): what an idle node wakes for.
+- [idle-wake-ups](idle-wake-ups.md): what an idle node wakes for, and why it still beats ten times a second.
 - [waiting-when-unsure](waiting-when-unsure.md): a witness that has restarted waits until somebody vouches for it.
 
 ## Resync
