@@ -33,7 +33,8 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [who-goes-first](who-goes-first.md): with lanes, the tail was threads waiting for a core.
 - [full-lanes](full-lanes.md): skew, more lanes, prefetching and handing work over, of which only an assistant for the store paid.
 - [cuts-in-a-lane](cuts-in-a-lane.md): small savings in a node's lane, whose time goes to the kernel and to misses of the cache.
-- [a-lone-write](a-lone-write.md): waking just before a reply is due, and why quiet lanes do not share a core.
+- [what-a-write-costs](what-a-write-costs.md): the calls, copies and stages of a write, and seven changes that were each timed within one run.
+- [a-lone-write](a-lone-write.md): waking just before a reply or a request is due, and why quiet lanes do not share a core.
 - [the-order-of-a-turn](the-order-of-a-turn.md): where a write's time goes under load, and the remedies that failed.
 - [polling-through-stalls](polling-through-stalls.md): why one lost time slice no longer ends the polling.
 - [records-in-place](records-in-place.md): TLS without its own buffers, and where a lane's time goes.
@@ -144,6 +145,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [unheard-nodes](unheard-nodes.md): a node that has not been heard is never spare.
 - [load-balancing](load-balancing.md): Moving copies off hot nodes and lanes.
 - [groups-on-lanes](groups-on-lanes.md): How groups are placed on lanes, while operators see only nodes.
+- [spreading-an-upgraded-node](spreading-an-upgraded-node.md): How the groups of 0.3 come to use all lanes.
 
 ## Being sure
 - [simulator-checks](simulator-checks.md): judging a run in milliseconds, and what a million seeds found.
@@ -414,6 +416,8 @@ The [known issues](../docs/known-issues.md) say which are open.
 - [New](bugs/new-doctor-passed-where-status-warned.md): `doctor` passed for three faults that the manager knew of.
 - [New](bugs/new-doctor-trusts-a-partial-resync.md): `doctor` said that the witness could be lost while one shard depended on it.
 - [New](bugs/new-gateway-forgotten-at-a-restart.md): A restart of the manager made `status` OK while a volume's only gateway at one site was down.
+- [New](bugs/new-former-names.md): A gateway served a renamed volume under its former name.
+- [New](bugs/new-pauses-blamed-on-a-path.md): Pauses in quick turn were blamed on the path.
 - [New](bugs/new-idle-gateway-with-a-broken-path.md): `status` and `doctor` passed while an idle gateway could not reach its own site's node.
 - [New](bugs/new-last-writes-not-counted.md): The last writes of a survivor that died were never counted as at risk.
 - [New](bugs/new-no-alert-for-advice.md): No metric or alert followed most of the faults for which `status` is not OK.
