@@ -12,10 +12,11 @@ use std::time::Duration;
 use tokio::task::coop::unconstrained;
 use twinsite_busy_poll::Relayed;
 use twinsite_protocol::types::time::Instant;
-use twinsite_protocol::wire::message::{GroupMessage, Message};
+use twinsite_protocol::wire::message::{GroupMessage, Message, ViewMessage};
 use twinsite_protocol::{Effect, Event, Machine};
 
 use crate::alarm::Alarm;
+use crate::run_queue::RunQueue;
 use crate::ticks::Ticks;
 use crate::{Arrival, Network, clock};
 
@@ -40,13 +41,16 @@ pub trait Environment<M: Machine> {
     /// Appends the inputs that come with every tick.
     fn tick(&mut self, _inputs: &mut Vec<M::Input>) {}
 
+    /// Called before a turn that brings a request, or an entry from another node.
+    fn arrived(&mut self) {}
+
     /// Called at the start of a turn, with the time that the state machine will be given.
     fn begin_turn(&mut self, _now: Instant, _machine: &M, _network: &mut Network<Message>) {}
 
     fn output(&mut self, output: M::Output);
 
     /// Called after the turn's outputs and before its messages are sent. Work started here overlaps
-    /// the sending.
+    /// the sending. The messages of a lone request go first, since it waits longer for the link than for that.
     fn before_sending(&mut self) {}
 
     /// Appends the results of that work, if any are there already. The state machine takes them in
@@ -87,6 +91,7 @@ pub async fn drive<M: Machine, H: Environment<M>>(
         alarm: Alarm::default(),
         relayed: Relayed::default(),
         next_rejection_log: Instant(0),
+        run_queue: RunQueue::of_this_thread(),
         inputs,
         events,
         effects,
@@ -113,6 +118,7 @@ struct Driver<M: Machine, H> {
     alarm: Alarm,
     relayed: Relayed,
     next_rejection_log: Instant,
+    run_queue: RunQueue,
     inputs: Vec<M::Input>,
     events: Vec<Event<M::Input>>,
     effects: Vec<Effect<M::Output>>,
@@ -129,6 +135,7 @@ impl<M: Machine, H: Environment<M>> Driver<M, H> {
             self.environment.tick(&mut self.inputs);
             let receiving = self.network.receiving();
             self.events.extend(receiving.map(|(peer, bytes)| Event::Receiving(peer, bytes)));
+            self.events.extend(self.run_queue.long_wait().map(Event::Starved));
         }
         self.events.extend(self.inputs.drain(..).map(Event::Local));
         // The tick comes last, so that no peer is judged silent while its heartbeat is in the batch.
@@ -150,6 +157,9 @@ impl<M: Machine, H: Environment<M>> Driver<M, H> {
     }
 
     fn take_turn(&mut self) -> Result<(), H::Error> {
+        if self.events.iter().any(brings_request) {
+            self.environment.arrived();
+        }
         // Leases rely on the clock being read after the events arrived.
         let now = clock::now();
         self.environment.begin_turn(now, &self.machine, &mut self.network);
@@ -169,6 +179,10 @@ impl<M: Machine, H: Environment<M>> Driver<M, H> {
     }
 
     fn run_machine(&mut self, now: Instant) {
+        let is_lone_request = matches!(
+            self.events[..],
+            [Event::Message(_, Message::Group(_, GroupMessage::Request(..)))]
+        );
         for event in self.events.drain(..) {
             if let Event::Message(_, message) = &event {
                 note_relayed(&mut self.relayed, message);
@@ -182,7 +196,15 @@ impl<M: Machine, H: Environment<M>> Driver<M, H> {
                 self.environment.output(output);
             }
         }
+        if is_lone_request {
+            self.pass_to_network();
+            self.network.flush();
+        }
         self.environment.before_sending();
+        self.pass_to_network();
+    }
+
+    fn pass_to_network(&mut self) {
         for effect in self.effects.drain(..) {
             match effect {
                 Effect::Dial(peer) => self.network.dial(peer),
@@ -205,6 +227,15 @@ impl<M: Machine, H: Environment<M>> Driver<M, H> {
             }
         }
     }
+}
+
+fn brings_request<Input>(event: &Event<Input>) -> bool {
+    let Event::Message(_, Message::Group(_, message)) = event else { return false };
+    matches!(
+        message,
+        GroupMessage::Request(..)
+            | GroupMessage::InView(_, ViewMessage::Append(..) | ViewMessage::Forward(_))
+    )
 }
 
 fn note_relayed(relayed: &mut Relayed, message: &Message) {
