@@ -12,7 +12,7 @@ use std::time::Duration;
 use tokio::task::coop::unconstrained;
 use twinsite_busy_poll::Relayed;
 use twinsite_protocol::types::time::Instant;
-use twinsite_protocol::wire::message::{GroupMessage, Message};
+use twinsite_protocol::wire::message::{GroupMessage, Message, ViewMessage};
 use twinsite_protocol::{Effect, Event, Machine};
 
 use crate::alarm::Alarm;
@@ -41,13 +41,16 @@ pub trait Environment<M: Machine> {
     /// Appends the inputs that come with every tick.
     fn tick(&mut self, _inputs: &mut Vec<M::Input>) {}
 
+    /// Called before a turn that brings a request, or an entry from another node.
+    fn arrived(&mut self) {}
+
     /// Called at the start of a turn, with the time that the state machine will be given.
     fn begin_turn(&mut self, _now: Instant, _machine: &M, _network: &mut Network<Message>) {}
 
     fn output(&mut self, output: M::Output);
 
     /// Called after the turn's outputs and before its messages are sent. Work started here overlaps
-    /// the sending.
+    /// the sending. The messages of a lone request go first, since it waits longer for the link than for that.
     fn before_sending(&mut self) {}
 
     /// Appends the results of that work, if any are there already. The state machine takes them in
@@ -154,6 +157,9 @@ impl<M: Machine, H: Environment<M>> Driver<M, H> {
     }
 
     fn take_turn(&mut self) -> Result<(), H::Error> {
+        if self.events.iter().any(brings_request) {
+            self.environment.arrived();
+        }
         // Leases rely on the clock being read after the events arrived.
         let now = clock::now();
         self.environment.begin_turn(now, &self.machine, &mut self.network);
@@ -173,6 +179,10 @@ impl<M: Machine, H: Environment<M>> Driver<M, H> {
     }
 
     fn run_machine(&mut self, now: Instant) {
+        let is_lone_request = matches!(
+            self.events[..],
+            [Event::Message(_, Message::Group(_, GroupMessage::Request(..)))]
+        );
         for event in self.events.drain(..) {
             if let Event::Message(_, message) = &event {
                 note_relayed(&mut self.relayed, message);
@@ -186,7 +196,15 @@ impl<M: Machine, H: Environment<M>> Driver<M, H> {
                 self.environment.output(output);
             }
         }
+        if is_lone_request {
+            self.pass_to_network();
+            self.network.flush();
+        }
         self.environment.before_sending();
+        self.pass_to_network();
+    }
+
+    fn pass_to_network(&mut self) {
         for effect in self.effects.drain(..) {
             match effect {
                 Effect::Dial(peer) => self.network.dial(peer),
@@ -209,6 +227,15 @@ impl<M: Machine, H: Environment<M>> Driver<M, H> {
             }
         }
     }
+}
+
+fn brings_request<Input>(event: &Event<Input>) -> bool {
+    let Event::Message(_, Message::Group(_, message)) = event else { return false };
+    matches!(
+        message,
+        GroupMessage::Request(..)
+            | GroupMessage::InView(_, ViewMessage::Append(..) | ViewMessage::Forward(_))
+    )
 }
 
 fn note_relayed(relayed: &mut Relayed, message: &Message) {

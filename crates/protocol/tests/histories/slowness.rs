@@ -186,6 +186,30 @@ fn the_preferred_site_wins_if_only_the_link_drops_large_packets() {
 }
 
 #[test]
+#[should_panic = "a second stall"]
+fn known_issue_paths_that_drop_large_packets_are_found_one_after_another() {
+    let (mut cluster, nodes) = (Cluster::in_sync(), [0, 1, 2, 3].map(NodeId));
+    cluster.place(&nodes, &[]);
+    cluster.await_whole(&nodes);
+    Site::BOTH.into_iter().for_each(|site| cluster.write(site, BLOCK, 1));
+    let members = cluster.newest_config().members.clone();
+    for near in members.iter().filter(|it| it.site == Site::A) {
+        for far in members.iter().filter(|it| it.site == Site::B) {
+            cluster.drop_large_messages(near.node, Peer::Node(far.node));
+        }
+        cluster.drop_large_messages(near.node, GATEWAYS[1]);
+    }
+    let tag = cluster.submit(Site::B, BLOCK, 2);
+    cluster.run_for(100);
+    cluster.abandon(Site::B, tag);
+    cluster.run_until("a copy is removed", |it| it.newest_config().members.len() < 4);
+    cluster.run_for(1000);
+    let sent = cluster.now;
+    cluster.write(Site::A, BLOCK, 3);
+    assert!(cluster.now.since(sent) < Duration::from_secs(1), "a second stall");
+}
+
+#[test]
 fn a_witness_that_drops_large_packets_still_arbitrates() {
     for link_is_cut in [true, false] {
         let mut cluster = Cluster::in_sync();
@@ -680,5 +704,18 @@ fn a_pausing_node_is_not_kept_out_beside_a_survivor_that_pauses_too() {
         cluster.run_for(4000);
         let members = if pause == 2 { [A].into() } else { [A, B].into() };
         assert_eq!(cluster.serving_members(), Some(members), "after pause {pause}");
+    }
+}
+
+/// An idle lane commits nothing by which its connection could prove itself, and a node's lanes return together.
+#[test]
+fn pauses_in_quick_turn_are_not_blamed_on_an_idle_path() {
+    let mut cluster = Cluster::in_sync();
+    for (pause, node) in [B, A, B, A].into_iter().enumerate() {
+        cluster.stop(node);
+        cluster.run_for(1200);
+        cluster.resume(node);
+        cluster.run_for(1000);
+        assert_eq!(cluster.serving_members(), Some([A, B].into()), "after pause {pause}");
     }
 }
