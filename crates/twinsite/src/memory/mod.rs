@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ffi::c_long;
 use std::hint::black_box;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
 use rustix::mm::{Advice, madvise};
@@ -51,9 +51,11 @@ pub(crate) fn tend_node() -> io::Result<()> {
 fn keep_ahead() {
     let (mut period, mut writes, mut touched) = (CALM_TOUCH_PERIOD, 0, BTreeSet::new());
     loop {
+        let began = Instant::now();
         twinsite_busy_poll::await_chore(period, IDLE_TOUCH_PERIOD);
+        let slept = began.elapsed().max(period);
         let before = std::mem::replace(&mut writes, own_count("io", "syscw:").unwrap_or(0));
-        let is_busy = writes.saturating_sub(before) as f64 >= BUSY_WRITES * period.as_secs_f64();
+        let is_busy = writes.saturating_sub(before) as f64 >= BUSY_WRITES * slept.as_secs_f64();
         period = if is_busy { TOUCH_PERIOD } else { CALM_TOUCH_PERIOD };
         if is_busy {
             [1, TOUCHED_AHEAD].into_iter().for_each(|len| touch_from_next(len, &mut touched));
@@ -133,10 +135,28 @@ fn own_count(file: &str, label: &str) -> Option<u64> {
 
 #[cfg(test)]
 mod tests {
+    use std::io::Write;
+
+    use super::*;
+
+    #[test]
+    fn the_writes_of_a_long_idleness_do_not_make_a_node_busy() {
+        let (before, mut sink) =
+            (resident_bytes().unwrap(), fs::File::create("/dev/null").unwrap());
+        tend_node().unwrap();
+        for _ in 0..600 {
+            sink.write_all(b"-").unwrap();
+            thread::sleep(Duration::from_millis(1));
+        }
+        while !twinsite_busy_poll::note_work() {}
+        thread::sleep(Duration::from_secs(1));
+        assert!(resident_bytes().unwrap() < before + TOUCHED_AHEAD as u64 / 2);
+    }
+
     #[test]
     #[allow(unsafe_code)]
     fn the_option_is_the_one_that_waits_a_second_by_default() {
         // SAFETY: no test sets an option.
-        assert_eq!(unsafe { libmimalloc_sys::mi_option_get(super::PURGE_DELAY) }, 1000);
+        assert_eq!(unsafe { libmimalloc_sys::mi_option_get(PURGE_DELAY) }, 1000);
     }
 }
