@@ -35,6 +35,11 @@ impl Error {
     pub fn is_full(&self) -> bool {
         matches!(self, Error::Refused { message, .. } if message.contains("database space exceeded"))
     }
+
+    /// Whether another member was quicker to grant the lease, which is no fault of this one.
+    fn is_granted_already(&self) -> bool {
+        matches!(self, Error::Refused { message, .. } if message.contains("lease already exists"))
+    }
 }
 
 /// A blocking client of an etcd cluster. Its clones share the choice of which member to call.
@@ -82,7 +87,7 @@ impl Client {
         let mut choice = self.choice();
         match (&reply, member == choice.member) {
             (Ok(_), false) => choice.spare = Some(member),
-            (Err(_), true) => {
+            (Err(error), true) if !error.is_granted_already() => {
                 choice.member = choice.spare.take().unwrap_or((member + 1) % self.urls.len());
             }
             _ => {}
