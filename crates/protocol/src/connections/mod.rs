@@ -79,6 +79,8 @@ pub(crate) struct Connections {
     woken: VecDeque<GroupId>,
     /// When this process last started, resumed from a pause, withdrew or came back.
     awake_since: Instant,
+    /// Whether it had hardly run between its last two pauses.
+    barely_ran: bool,
     starvation: Starvation,
     withdrawn: bool,
     changes: Vec<Change>,
@@ -102,6 +104,7 @@ impl Connections {
             awaiting_echo: BTreeMap::new(),
             woken: VecDeque::new(),
             awake_since: now,
+            barely_ran: false,
             starvation: Starvation::default(),
             withdrawn: false,
             changes: Vec::new(),
@@ -177,6 +180,10 @@ impl Connections {
         self.rest.end(now);
         if now.since(self.last_tick) > PAUSE_THRESHOLD {
             self.starvation.note_gap(now, self.unplanned_gap(now));
+            // Its only heartbeats before the next pause may go out before the tick.
+            let plea = self.starvation.plea();
+            self.peers.values_mut().for_each(|it| it.own_plea = plea);
+            self.barely_ran = self.has_just_woken();
             self.awake_since = now;
             self.last_tick = now;
         }
@@ -268,6 +275,10 @@ impl Connections {
         self.awake_since
     }
 
+    fn has_just_woken(&self) -> bool {
+        self.last_tick.since(self.awake_since) <= PAUSE_THRESHOLD
+    }
+
     fn connection(&self, peer: Peer) -> Option<&Connection> {
         self.peers.get(&peer)?.connection.as_ref()
     }
@@ -290,13 +301,15 @@ impl Connections {
         // Messages queued for this connection must not be sent on the next one.
         self.outgoing
             .retain(|it| !matches!(it, Outgoing::Send(to, _) | Outgoing::Close(to) if *to == peer));
+        let has_just_woken = self.has_just_woken();
         let Some(state) = self.peers.get_mut(&peer) else { return };
         let was_up = state.connection.take().is_some_and(|connection| connection.up);
         state.pace.note_close(self.last_tick, was_up && !self.withdrawn);
         if was_up {
             state.went_silent = self.last_tick.since(state.last_heard) > ECHO_LATE;
-            state.follows_pause = self.last_tick.since(self.awake_since) <= PAUSE_THRESHOLD;
-            if !state.follows_pause {
+            // One that runs only long enough to connect is never suspected, so its paths must fail.
+            state.follows_pause = has_just_woken && !self.barely_ran;
+            if !has_just_woken {
                 state.lost_at = Some(self.last_tick);
             }
             self.changes.push(Change::Down(peer));

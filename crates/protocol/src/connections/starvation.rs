@@ -35,6 +35,11 @@ const ARREARS_MIN: Duration = Duration::from_millis(250);
 /// The patience is so many times the arrears, so that it grows faster than the silence does.
 const ARREARS_FACTOR: u32 = 6;
 
+/// After a longer gap a process may hold no lease. If such gaps fill so much of the span, it is holding
+/// up its groups, and asks for nothing more. They then go on without it within a request's deadline.
+const LAPSE: Duration = Duration::from_millis(600);
+const LAPSES_MAX: Duration = Duration::from_millis(4200);
+
 #[derive(Default)]
 pub(super) struct Starvation {
     /// When each late gap of the last span ended, the longest first.
@@ -72,7 +77,9 @@ impl Starvation {
     /// What this process asks of its peers.
     pub(super) fn plea(&self) -> Duration {
         let keeps_pausing = self.gaps.get(1).is_some_and(|it| it.1 > LEASE);
-        if keeps_pausing { self.for_arrears() } else { self.patience() }
+        let lapses: Duration = self.gaps.iter().map(|it| it.1).filter(|gap| *gap > LAPSE).sum();
+        let for_arrears = (lapses < LAPSES_MAX).then(|| self.for_arrears());
+        for_arrears.max((!keeps_pausing).then(|| self.for_late_ticks())).unwrap_or_default()
     }
 
     fn for_arrears(&self) -> Duration {

@@ -670,6 +670,27 @@ fn a_node_that_is_starved_suddenly_stays_a_member_until_it_dies() {
     assert_eq!(cluster.serving_members(), Some([A].into()));
 }
 
+/// Its turns are too short to renew a lease, and too frequent for the patience that it asks for to run out.
+#[test]
+fn a_node_that_is_too_starved_to_serve_is_removed_before_a_write_fails() {
+    for node in [A, B] {
+        for (wait, turn) in [(790, 5), (900, 30), (1200, 5), (2000, 5), (3000, 30)] {
+            let (mut cluster, mut writes) = (Cluster::in_sync(), Vec::new());
+            cluster.starve(node, 500);
+            cluster.run_for(150);
+            for _ in 0..25_000 / wait {
+                writes.push(cluster.submit(Site::A, BLOCK, 1));
+                writes.push(cluster.submit(Site::B, 8..16, 1));
+                cluster.starve(node, wait);
+                cluster.run_for(turn);
+            }
+            let failed = writes.iter().filter(|it| cluster.outcome(**it) == Some(false)).count();
+            assert_eq!(failed, 0, "{node:?} had {turn} ms in every {wait}");
+            assert_eq!(cluster.outcome(writes[writes.len() / 2]), Some(true));
+        }
+    }
+}
+
 #[test]
 fn a_failover_is_prompt_after_starvation_has_passed_and_beside_short_waits() {
     let mut cluster = Cluster::in_sync();
