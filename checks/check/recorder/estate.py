@@ -31,7 +31,6 @@ class Estate:
         self._round, self._numbers = 0, itertools.count()
         self._volumes: dict[str, Volume] = {}
         self._in_doubt: Step | None = None
-        self.kinds_of_guest = [None, *KINDS]
         self.shared: set[str] = set()  # The keys of the volumes whose guests need a seat.
 
     async def create(self, options: str) -> None:
@@ -47,7 +46,7 @@ class Estate:
         guests = []
         live = list(self.names.live.items())
         for key, name in self.s.rng.sample(live, len(live) // 2 if has_grants else len(live)):  # Only a closed volume can be renamed.
-            kind = self.s.rng.choice(self.kinds_of_guest) if has_grants else None
+            kind = self.s.rng.choice([None, *KINDS]) if has_grants else None
             if has_grants and not kind:
                 await self.s.command("volume", "release", name, expect=None)
             place = Unrecorded(self.s), "guest", self.s.gateway(self.s.rng.choice("ab")), replace(self._volumes[key], export=name)
@@ -57,7 +56,8 @@ class Estate:
 
     async def _write(self, guest: Host, stop: asyncio.Event) -> None:
         """Goes on after errors. Only a guest with a grant reconnects, since nothing can stop any other."""
-        while not stop.is_set() and (guest.is_connected or type(guest) is not Host):
+        task = asyncio.current_task()  # In Python 3.11, `wait_for` can swallow its cancellation.
+        while not (stop.is_set() or task.cancelling()) and (guest.is_connected or type(guest) is not Host):
             write = {}
             with contextlib.suppress(ConnectionError):
                 connection = await guest.connect(patience=0)

@@ -29,6 +29,7 @@ async def upgrade(s: Stage, sites: str = "ab") -> None:
     await s.lab.power_loss(*s.lab.names())
     await s.load.stop()
     s.lab.install(s.binary)
+    await s.lab.renew_settings()
     for node in s.lab.names(role="node"):
         set_lanes(s, node, 2, 4)
     names = [name for site in (*sites, "witness") for name in s.lab.names(site)]
@@ -95,7 +96,7 @@ async def upgrade_then_names(s: Stage) -> None:
     """Volumes that 0.3 has written are renamed, deleted, cloned and rolled back among faults."""
     estates = await retention.create_estates(s)
     for estate in estates:
-        estate.shared, estate.kinds_of_guest = set(estate.names.live), [None, "tcp"]  # The gateways of 0.3's lab have no socket.
+        estate.shared = set(estate.names.live)
     await begin(s)
     await upgrade(s)
     if await s.recover():
