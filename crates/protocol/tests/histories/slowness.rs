@@ -186,6 +186,30 @@ fn the_preferred_site_wins_if_only_the_link_drops_large_packets() {
 }
 
 #[test]
+#[should_panic = "a second stall"]
+fn known_issue_paths_that_drop_large_packets_are_found_one_after_another() {
+    let (mut cluster, nodes) = (Cluster::in_sync(), [0, 1, 2, 3].map(NodeId));
+    cluster.place(&nodes, &[]);
+    cluster.await_whole(&nodes);
+    Site::BOTH.into_iter().for_each(|site| cluster.write(site, BLOCK, 1));
+    let members = cluster.newest_config().members.clone();
+    for near in members.iter().filter(|it| it.site == Site::A) {
+        for far in members.iter().filter(|it| it.site == Site::B) {
+            cluster.drop_large_messages(near.node, Peer::Node(far.node));
+        }
+        cluster.drop_large_messages(near.node, GATEWAYS[1]);
+    }
+    let tag = cluster.submit(Site::B, BLOCK, 2);
+    cluster.run_for(100);
+    cluster.abandon(Site::B, tag);
+    cluster.run_until("a copy is removed", |it| it.newest_config().members.len() < 4);
+    cluster.run_for(1000);
+    let sent = cluster.now;
+    cluster.write(Site::A, BLOCK, 3);
+    assert!(cluster.now.since(sent) < Duration::from_secs(1), "a second stall");
+}
+
+#[test]
 fn a_witness_that_drops_large_packets_still_arbitrates() {
     for link_is_cut in [true, false] {
         let mut cluster = Cluster::in_sync();
@@ -629,6 +653,44 @@ fn starved_nodes_slow_down_and_do_not_split_but_still_outlive_each_other() {
     cluster.stop(B);
     cluster.run_for(5000);
     assert_eq!(cluster.serving_members(), Some([A].into()));
+}
+
+#[test]
+fn a_node_that_is_starved_suddenly_stays_a_member_until_it_dies() {
+    let mut cluster = Cluster::in_sync();
+    let whole = cluster.newest_config();
+    for wait in [450, 1500, 2500, 2000] {
+        cluster.starve(B, wait);
+        cluster.run_for(150);
+    }
+    assert!(is_served(&mut cluster, Site::A));
+    assert_eq!(cluster.newest_config(), whole);
+    cluster.stop(B);
+    cluster.run_for(5000);
+    assert_eq!(cluster.serving_members(), Some([A].into()));
+}
+
+#[test]
+fn a_failover_is_prompt_after_starvation_has_passed_and_beside_short_waits() {
+    let mut cluster = Cluster::in_sync();
+    cluster.starve(B, 450);
+    for _ in 0..110 {
+        cluster.run_for(50);
+        cluster.starve(B, 50);
+    }
+    cluster.stop(B);
+    cluster.run_for(2000);
+    assert_eq!(cluster.serving_members(), Some([A].into()));
+}
+
+#[test]
+fn a_founder_that_hears_of_its_placement_late_is_not_removed() {
+    let (mut cluster, all) = (Cluster::without_a_group(), [A, B, SPARE_A, SPARE_B]);
+    cluster.place_at(&all[..3], &all, &[]);
+    cluster.run_for(2500);
+    assert!(cluster.witness_config().is_none_or(|it| it.has(SPARE_B)));
+    cluster.place(&all, &[]);
+    cluster.await_members(&all);
 }
 
 /// A survivor that pauses fails its hosts' requests, which a second member spares them.
