@@ -48,6 +48,21 @@ No request failed in the first two rows. Other work shared that core, so their l
 
 A founding member could also hear of its placement over a second after the others, with nobody starved. It now gets 2 s more. That was not measured by itself.
 
+## A node that hardly runs
+In a history, one node of two ran for 5 or 30 ms in every 0.55 to 3.7 s, and both sites kept writing. Two rules kept it a member although it never held a lease, so every write failed for as long as that lasted.
+
+- *It asked for patience without end*, on the ground of its arrears. It now stops once gaps of over 0.6 s fill 4.2 of the last 10 s, and says so in its first heartbeat after the gap.
+  With 5 s a write failed. With 3 s it was removed in the history of a sudden starvation that passes.
+- *Each connection that its pause ended was excused*, and 30 ms were enough to connect again before it was suspected. A close is now excused only if the process had run for 0.4 s before that pause.
+
+| Of 52 patterns | Those in which a write fails |
+|---|---|
+| The node is starved | 0 |
+| It is frozen, so that the kernel tells it nothing | 2, at 0.79 s, for 8 writes |
+| It is starved, and its peer was for 0.5 s just before | 22, for up to 6 writes at a site |
+
+In all of those it is then removed. In the last row the peer's own patience has to run out first, which takes 10 s.
+
 ## An idle node
 This was before [it was halved](idle-wake-ups.md#towards-03). With one lane and 23 sockets, a node took 1.9% of a core, nearly all of it in waking up.
 
