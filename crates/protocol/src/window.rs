@@ -39,6 +39,10 @@ impl Window {
         self.in_flight
     }
 
+    pub(crate) fn limit(&self) -> u64 {
+        self.limit
+    }
+
     pub(crate) fn has_room(&self) -> bool {
         self.in_flight < self.limit
     }
@@ -60,10 +64,15 @@ impl Window {
 
     /// Releases bytes whose answer took `took`, and adjusts the limit.
     pub(crate) fn complete(&mut self, bytes: u64, took: Duration) {
+        self.complete_within(bytes, took, self.target_latency);
+    }
+
+    /// The same for an answer that has a `target` of its own, if that is the shorter.
+    pub(crate) fn complete_within(&mut self, bytes: u64, took: Duration, target: Duration) {
         if took > VERY_LATE {
             self.limit = self.limit.saturating_sub(4 * bytes);
             self.recovery_bytes = self.limit;
-        } else if took > self.target_latency {
+        } else if took > self.target_latency.min(target) {
             self.limit = self.limit.saturating_sub(bytes / 2);
         } else if self.recovery_bytes > 0 {
             self.recovery_bytes = self.recovery_bytes.saturating_sub(bytes);

@@ -320,7 +320,7 @@ impl OpenView {
         let committed_elsewhere = theirs().flatten().map(|it| it.committed.min(ours)).max();
         self.established |= everywhere.is_some();
         self.service.note_queueing(cx, &self.others);
-        self.service.release(cx, everywhere.unwrap_or_default());
+        self.service.release(cx, everywhere.unwrap_or_default(), &self.others);
         let mut limit =
             everywhere.map(|it| it.min(recorded)).max(committed_elsewhere).unwrap_or_default();
         if mutants::active(Mutant::CommitAlone) {

@@ -181,7 +181,7 @@ impl Service {
 
     /// Gives the node's windows back what the writes up to `durable` took. The windows are for the disk
     /// and the link, so a survivor's wait for its recorder must neither fill nor shrink them.
-    pub(super) fn release(&mut self, cx: &mut Cx, durable: Index) {
+    pub(super) fn release(&mut self, cx: &mut Cx, durable: Index, others: &[NodeId]) {
         let is_local = cx.durable.at_risk.is_exposed();
         while let Some((_, done)) =
             self.numbered.get_mut(self.released).filter(|it| it.0 <= durable)
@@ -191,7 +191,9 @@ impl Service {
             cx.shared.writes.unrecorded += done.cost;
             match done.class {
                 Class::Small => {
-                    cx.shared.writes.small.complete(done.cost, cx.now.since(done.at));
+                    let to = |node: &NodeId| cx.shared.connections.round_trip(Peer::Node(*node));
+                    let round_trip = || others.iter().filter_map(to).max().unwrap_or_default();
+                    cx.shared.writes.complete_small(done.cost, cx.now.since(done.at), round_trip);
                     if !is_local {
                         cx.shared.writes.bulk.observe(cx.now.since(done.at));
                     }
@@ -204,12 +206,12 @@ impl Service {
         }
     }
 
-    fn acknowledge(&mut self, cx: &mut Cx) {
+    fn acknowledge(&mut self, cx: &mut Cx, others: &[NodeId]) {
         let committed = cx.durable.log.committed().index;
         if let Some((_, bytes)) = self.inherited.take_if(|(end, _)| *end <= committed) {
             cx.shared.writes.unrecorded -= bytes;
         }
-        self.release(cx, committed);
+        self.release(cx, committed, others);
         while let Some((index, mut done)) =
             self.numbered.pop_front_if(|(index, _)| *index <= committed)
         {
@@ -352,7 +354,7 @@ impl OpenView {
         self.release_writes(cx);
         let due = self.order.forget_old(cx.now, cx.durable.log.committed().index);
         due.into_iter().for_each(|due| cx.wake_at(due + delay));
-        self.service.acknowledge(cx);
+        self.service.acknowledge(cx, &self.others);
         self.drop_given_up(cx);
         let service = &self.service;
         if may_serve {
