@@ -64,6 +64,9 @@ impl Machine for WitnessProcess {
             | Event::Disconnected(peer)
             | Event::Message(peer, _)
             | Event::Receiving(peer, _) => self.give(now, self.count.of_peer(peer), event),
+            Event::Starved(waited) => {
+                self.count.all().for_each(|lane| self.give(now, lane, Event::Starved(waited)))
+            }
             Event::Tick => self.count.all().for_each(|lane| self.give(now, lane, Event::Tick)),
             Event::Local(WitnessInput::Saved(last)) => self.handle_saved(now, last),
             Event::Local(input) => {
@@ -75,13 +78,17 @@ impl Machine for WitnessProcess {
     }
 
     fn poll(&mut self, now: Instant, effects: &mut Vec<Effect<WitnessOutput>>) {
+        self.poll_groups(now, usize::MAX, effects);
+    }
+
+    fn poll_groups(&mut self, now: Instant, most: usize, effects: &mut Vec<Effect<WitnessOutput>>) {
         let (mut due, mut made) = (VecDeque::from_iter(self.count.all()), Vec::new());
         while let Some(lane) = due.pop_front() {
             let (witness, inbox) = &mut self.lanes[usize::from(lane.0)];
             if self.rng.chance(PROMPT_MAIL) {
                 inbox.drain(..).for_each(|mail| witness.receive(now, mail));
             }
-            witness.poll(now, &mut made);
+            witness.poll_groups(now, most, &mut made);
             for effect in made.drain(..) {
                 match effect {
                     Effect::Local(WitnessOutput::Post(all)) => {
@@ -99,6 +106,10 @@ impl Machine for WitnessProcess {
                 }
             }
         }
+    }
+
+    fn has_backlog(&self) -> bool {
+        self.lanes.iter().any(|(it, _)| it.has_backlog())
     }
 
     fn take_rejections(&mut self) -> BTreeMap<Peer, Rejection> {
