@@ -10,7 +10,6 @@ use twinsite_protocol::types::store::Unencoded;
 use super::ballast::Ballast;
 use super::journal_writer::JournalJob;
 use super::lock;
-use super::pace::Pace;
 use super::paced_writer::PacedWriter;
 use super::threads::Context;
 use crate::checkpoint::Checkpoint;
@@ -55,26 +54,17 @@ pub(super) struct Checkpointer {
     pub(super) ballast: Ballast,
 }
 
-/// What a checkpoint learns from the one before it.
-#[derive(Default)]
-struct LastSave {
-    /// What that wrote besides data, for each byte of data.
-    overhead: f64,
-    /// The length of its last burst.
-    burst: f64,
-}
-
 impl Checkpointer {
     pub(super) fn run(self, mut context: Context) -> Result<(), DiskError> {
         let (mut saved_at, mut changed_at) = (Instant::now(), Instant::now());
         let (mut unsaved, mut rest, mut took) = (0, POLL_INTERVAL, Duration::ZERO);
-        let mut last = LastSave::default();
+        let mut overhead = 0.0;
         let (mut lap, mut scrub_at) = (FileScrub::default(), Instant::now() + REST_BETWEEN_LAPS);
         while !context.is_stopped() {
             match self.frozen.recv_timeout(rest) {
                 Ok((frozen, state)) => {
                     let began = Instant::now();
-                    self.save(&mut context, frozen, state, &mut last)?;
+                    self.save(&mut context, frozen, state, &mut overhead)?;
                     (saved_at, took) = (Instant::now(), began.elapsed());
                     self.ballast.restore();
                 }
@@ -129,12 +119,13 @@ impl Checkpointer {
         Ok(REST_BETWEEN_LAPS)
     }
 
+    /// `overhead` is what the last checkpoint wrote besides data, for each byte of data.
     fn save(
         &self,
         context: &mut Context,
         mut frozen: FrozenStore,
         state: Unencoded,
-        last: &mut LastSave,
+        overhead: &mut f64,
     ) -> Result<(), DiskError> {
         // Until the state is dropped, the node must copy each replica that it changes.
         let encoded = state.encode();
@@ -144,7 +135,7 @@ impl Checkpointer {
         drop(flushed);
         frozen.learn_of_damage(&lock(&self.store));
         let data_bytes = frozen.data_bytes() as f64;
-        context.backpressure.start((data_bytes * (1.0 + last.overhead)) as u64);
+        context.backpressure.start((data_bytes * (1.0 + *overhead)) as u64);
         while lock(&self.store).has_stale_reads() {
             if context.is_stopped() {
                 return Ok(());
@@ -152,12 +143,9 @@ impl Checkpointer {
             std::thread::sleep(Duration::from_millis(1));
         }
         let (mut checkpoint, began) = (Checkpoint::new(point, frozen, encoded), Instant::now());
-        let pace = Pace::new(&context.backpressure, began, last.burst);
-        let mut writer = PacedWriter::new(&mut context.disk, pace);
-        checkpoint.save(&mut writer)?;
-        last.burst = writer.burst();
+        checkpoint.save(&mut PacedWriter::new(&mut context.disk, &context.backpressure))?;
         let written = context.backpressure.written() as f64 / data_bytes.max(1.0);
-        last.overhead = (written - 1.0).clamp(0.0, OVERHEAD_MAX);
+        *overhead = (written - 1.0).clamp(0.0, OVERHEAD_MAX);
         context.backpressure.finish();
         context.report_losses(checkpoint.losses());
         // Update the store first, because the journal may request the next checkpoint at once.
@@ -210,7 +198,7 @@ mod tests {
             to_points.send(ReplayPoint::first(Geometry::TINY, NodeId(0), 0)).unwrap();
             let frozen = lock(&saver.store).begin_checkpoint();
             let state = Unencoded::new(Default::default);
-            saver.save(&mut threads.context(), frozen, state, &mut LastSave::default()).unwrap();
+            saver.save(&mut threads.context(), frozen, state, &mut 0.0).unwrap();
         };
         let volume = ImageId { group: GroupId(0), volume: VolumeId(0) };
         let piece = Piece { offset: 0, content: Content::Data(vec![1; 8 << 10].into()) }.into();

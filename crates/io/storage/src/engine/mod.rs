@@ -16,7 +16,6 @@ mod backpressure;
 mod ballast;
 mod checkpointer;
 mod journal_writer;
-mod pace;
 mod paced_writer;
 mod performer;
 mod readers;

@@ -1,10 +1,78 @@
-//! Sends a checkpoint's writes at its [`Pace`], so that they add little latency to the journal.
+//! Paces a checkpoint's writes, so that they add little latency to the journal.
+//!
+//! A journal write queues behind whatever the disk has been given already. The checkpoint therefore
+//! gives the disk one short **burst** at a time, and spreads them over most of the time that the journal's
+//! free space lasts. See `journal/steady-checkpoints.md`.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use super::pace::Pace;
+use super::backpressure::CheckpointBackpressure;
 use crate::disk::{Disk, DiskError, FileDisk, FileId, ReadDisk};
+
+/// The least and the most bytes in a burst.
+const BURST_MIN: f64 = (64 << 10) as f64;
+const BURST_MAX: f64 = (4 << 20) as f64;
+
+/// A burst is as short as keeps up, but differs from the last by at most this factor. So the checkpoint
+/// does not catch up after a delay just when the journal does.
+const CHANGE_MAX: f64 = 1.05;
+
+/// The factor once the journal is about to wait.
+const URGENT_GROWTH: f64 = 1.5;
+
+/// The journal's speed is averaged over about this long.
+const MEMORY: Duration = Duration::from_millis(100);
+
+/// However slowly the journal fills, a checkpoint writes fast enough to end in this time, within these
+/// bounds on its bytes a second.
+const IDLE_LENGTH: Duration = Duration::from_secs(2);
+const IDLE_SPEED_MIN: f64 = 20e6;
+const IDLE_SPEED_MAX: f64 = 100e6;
+
+/// Chooses the lengths of the bursts, and the pauses between them.
+struct Pace<'a> {
+    backpressure: &'a CheckpointBackpressure,
+    /// When the last burst ended, and the journal's free space then.
+    ended: Instant,
+    room: u64,
+    /// When the current burst was due to begin.
+    began: Instant,
+    /// The bytes that the journal has taken lately, and in how many seconds.
+    recent: (f64, f64),
+    burst: f64,
+}
+
+impl<'a> Pace<'a> {
+    fn new(backpressure: &'a CheckpointBackpressure, now: Instant) -> Pace<'a> {
+        let (room, recent) = (backpressure.room(), (0.0, MEMORY.as_secs_f64() / 8.0));
+        Pace { backpressure, ended: now, room, began: now, recent, burst: BURST_MIN }
+    }
+
+    /// Ends a burst, and returns the pause before the next.
+    fn end_burst(&mut self, now: Instant) -> Duration {
+        let (room, passed) = (self.backpressure.room(), (now - self.ended).as_secs_f64());
+        let (taken, kept) =
+            (self.room.saturating_sub(room), (-passed / MEMORY.as_secs_f64()).exp());
+        self.recent = (kept * self.recent.0 + taken as f64, kept * self.recent.1 + passed);
+        let took = now.saturating_duration_since(self.began);
+        let (change, pause) = match self.backpressure.even_rate() {
+            _ if self.backpressure.is_urgent() => (URGENT_GROWTH, Duration::ZERO),
+            None => (1.0, Duration::ZERO),
+            Some(rate) => {
+                let in_time = self.backpressure.total() as f64 / IDLE_LENGTH.as_secs_f64();
+                let speed = (rate * self.recent.0 / self.recent.1)
+                    .max(in_time.clamp(IDLE_SPEED_MIN, IDLE_SPEED_MAX));
+                let allowed = self.burst / speed;
+                let change = (took.as_secs_f64() / allowed).clamp(1.0 / CHANGE_MAX, CHANGE_MAX);
+                (change, Duration::from_secs_f64(allowed).saturating_sub(took))
+            }
+        };
+        self.burst = (self.burst * change).clamp(BURST_MIN, BURST_MAX);
+        (self.ended, self.room, self.began) = (now, room, now + pause);
+        pause
+    }
+}
 
 /// A [`Disk`] that sends its writes in bursts, and reports the checkpoint's progress.
 pub(super) struct PacedWriter<'a> {
@@ -16,13 +84,16 @@ pub(super) struct PacedWriter<'a> {
 }
 
 impl<'a> PacedWriter<'a> {
-    pub(super) fn new(disk: &'a mut FileDisk, pace: Pace<'a>) -> PacedWriter<'a> {
-        PacedWriter { disk, pace, queued: 0, files: BTreeSet::new() }
-    }
-
-    /// The length that its bursts have reached.
-    pub(super) fn burst(&self) -> f64 {
-        self.pace.burst
+    pub(super) fn new(
+        disk: &'a mut FileDisk,
+        backpressure: &'a CheckpointBackpressure,
+    ) -> PacedWriter<'a> {
+        PacedWriter {
+            disk,
+            pace: Pace::new(backpressure, Instant::now()),
+            queued: 0,
+            files: BTreeSet::new(),
+        }
     }
 }
 
@@ -87,5 +158,52 @@ impl Disk for PacedWriter<'_> {
 
     fn any_name(&mut self) -> Result<Option<String>, DiskError> {
         self.disk.any_name()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::backpressure::Pressure;
+    use super::*;
+
+    const ROOM: f64 = 128e6;
+
+    /// Saves 100 MB beside a journal that takes 150 MB a second, on a disk where the burst with each
+    /// number takes `latency`. Returns the share of the room that was used, and the longest burst.
+    fn save(latency: impl Fn(u32) -> Duration) -> (f64, f64) {
+        let (backpressure, start) = (CheckpointBackpressure::default(), Instant::now());
+        backpressure.set_room(ROOM as u64);
+        backpressure.start(100_000_000);
+        let (mut pace, mut now, mut longest) = (Pace::new(&backpressure, start), start, 0f64);
+        for number in (0..).take_while(|_| backpressure.written() < 100_000_000) {
+            backpressure.advance(pace.burst as u64);
+            longest = longest.max(pace.burst);
+            now += latency(number);
+            backpressure.set_room((ROOM - 150e6 * (now - start).as_secs_f64()) as u64);
+            assert!(backpressure.pressure() < Pressure::FULL);
+            now += pace.end_burst(now);
+        }
+        (1.0 - backpressure.room() as f64 / ROOM, longest)
+    }
+
+    #[test]
+    fn a_checkpoint_is_spread_evenly_and_a_delay_brings_no_long_burst() {
+        for micros in [20, 1000] {
+            let latency =
+                |number| Duration::from_micros(if number == 200 { 50_000 } else { micros });
+            let (used, longest) = save(latency);
+            assert!((0.6..0.75).contains(&used) && longest < 300e3, "{used}, {longest}");
+        }
+    }
+
+    #[test]
+    fn a_journal_that_must_wait_soon_gets_the_longest_bursts() {
+        let (backpressure, now) = (CheckpointBackpressure::default(), Instant::now());
+        backpressure.set_room(ROOM as u64);
+        backpressure.start(100_000_000);
+        let mut pace = Pace::new(&backpressure, now);
+        backpressure.set_room(ROOM as u64 / 2);
+        assert!((0..11).all(|_| pace.end_burst(now).is_zero()));
+        assert_eq!(pace.burst, BURST_MAX);
     }
 }
