@@ -149,6 +149,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 
 ## Being sure
 - [simulator-checks](simulator-checks.md): judging a run in milliseconds, and what a million seeds found.
+- [a-million-seeds](a-million-seeds.md): the campaign for 0.4, a faster simulator, and two stricter checks.
 - [checking-membership](checking-membership.md): every interleaving of the real code, within bounds.
 - [audit-checks-a-record](audit-checks-a-record.md): linearizability from outside, without a search.
 - [testing-the-claims](testing-the-claims.md): destroying a site whenever `status` or `doctor` allows it.

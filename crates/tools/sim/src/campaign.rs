@@ -38,6 +38,8 @@ pub struct Options {
     pub local_reads: bool,
     /// Whether every volume and group has a limit that bursts of requests exceed.
     pub limits: bool,
+    /// Whether processes are told during a storm that they have waited long for a core.
+    pub starved: bool,
     /// Whether the operator takes and deletes snapshots.
     pub snapshots: bool,
     /// Whether the operator also rolls groups back to those, and clones them.

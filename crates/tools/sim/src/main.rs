@@ -69,6 +69,11 @@ struct Arguments {
     // `journal/floods-and-limits.md`.
     #[arg(long)]
     limits: bool,
+    /// Tell processes during a storm that they have waited long for a core, so that they are patient with peers.
+    // It is off because patient processes split less often. Turn it on after a change to suspicion or
+    // leases. See `journal/a-million-seeds.md`.
+    #[arg(long)]
+    starved: bool,
     /// Have the operator take and delete snapshots.
     // This adds P11 to any scenario. It is off so that groups without snapshots are simulated too.
     // Turn it on after a change to the store, resync or the scrub. See `journal/snapshots.md`.
@@ -104,6 +109,7 @@ fn main() -> ExitCode {
         record_at_sibling,
         local_reads,
         limits,
+        starved,
         snapshots,
         restores,
         bug,
@@ -119,6 +125,7 @@ fn main() -> ExitCode {
         record_at_sibling,
         local_reads,
         limits,
+        starved,
         snapshots,
         restores,
         bug,

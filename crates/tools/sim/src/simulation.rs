@@ -74,6 +74,9 @@ impl Simulation {
         world.has_local_reads = options.local_reads;
         world.has_limits = options.limits;
         world.has_crowded_turns = true;
+        if options.starved && scenario.is_stormy() {
+            world.starves_until = scenario.storm.end;
+        }
         if options.upgrade {
             world.begin_upgrade(scenario.storm.end);
         }

@@ -101,6 +101,13 @@ fn every_promise_holds_through_an_upgrade() {
 }
 
 #[test]
+fn every_promise_holds_while_starved_processes_are_patient() {
+    let summary = sweep(0..SEEDS / 20, Options { starved: true, ..Options::default() }, 20);
+    assert_eq!(summary.failed(), 0, "{summary}");
+    assert!(summary.reach.seeds("process Starved") > 0, "{}", summary.reach);
+}
+
+#[test]
 fn a_sibling_that_records_gives_up_no_more_than_it_says() {
     for family in [Family::Availability, Family::WitnessStorms] {
         let summary = sweep(0..SEEDS / 20, Options { record_at_sibling: true, ..only(family) }, 20);
@@ -351,7 +358,9 @@ fn every_deliberate_bug_is_caught() {
             | Mutant::IgnoreVoidCover
             | Mutant::NoteOnlyLoggedWrites
             | Mutant::PassWaitingWrites => Family::HotBlocks,
-            Mutant::LockOnlyByWriting => Family::Locks,
+            Mutant::LockOnlyByWriting | Mutant::TakeAfterStaleRead | Mutant::ReviveAttachment => {
+                Family::Locks
+            }
             Mutant::IgnoreStamp => Family::Failovers,
             Mutant::OutlivePromotion => Family::LostTakeovers,
             Mutant::IgnoreDeficit => Family::Slowness,

@@ -62,6 +62,7 @@ pub(crate) struct World {
     pub(crate) has_local_reads: bool,
     pub(crate) has_limits: bool,
     pub(crate) has_crowded_turns: bool,
+    pub(crate) starves_until: Time,
     /// Only a calm world has them.
     pub(crate) turns: Option<turns::Turns>,
     /// What the witnesses' wall clocks showed when the run began, had they always been as now.
@@ -185,6 +186,7 @@ impl World {
             has_local_reads: false,
             has_limits: false,
             has_crowded_turns: false,
+            starves_until: Time::ZERO,
             turns: None,
             wall_origin: WallTime(1 << 40),
             agenda: Agenda::default(),

@@ -30,6 +30,9 @@ const TICKS_PER_STATUS: u32 = 8;
 /// The share of turns that other groups have nearly used up, as they do in a stampede.
 const CROWDED_TURNS: f64 = 0.05;
 
+/// With this share of its ticks, a process is patient for about a quarter of the time.
+const STARVED_TICKS: f64 = 0.001;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Death {
     /// Its sockets close and the kernel keeps what it wrote.
@@ -265,6 +268,12 @@ impl World {
         let process = self.process(peer);
         if process.program.as_ref().is_some_and(|it| it.rests(process.clock.read(now))) {
             return;
+        }
+        if now < self.starves_until && self.rng.chance(STARVED_TICKS) {
+            let waited = self.rng.within(ms(100)..=ms(600));
+            trace!(self, "process", "{} has waited {waited:?} for a core", Name(peer));
+            self.coverage.count(Mark::new("process", "Starved"));
+            self.handle(peer, Event::Starved(waited));
         }
         self.report_long_messages(peer);
         self.deliver(peer, Event::Tick);
