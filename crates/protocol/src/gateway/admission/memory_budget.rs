@@ -31,6 +31,9 @@ const RESERVE_PARTS: u64 = 512;
 /// The most bytes that may be set aside. It is more than the pool lends at one time.
 pub(super) const SET_ASIDE_MAX: u64 = 128 << 20;
 
+/// How many of a lane's waiters, the oldest first, keep trying and are known to the other lanes.
+pub(super) const FOREMOST_WAITERS: usize = 8;
+
 type Borrower = (GroupId, Class);
 
 /// The memory that a process's lanes share. Clones share it.
@@ -159,9 +162,12 @@ impl MemoryBudget {
         }
     }
 
-    /// Tells the other lanes who waits here. Each waiter must have tried since the last call.
+    /// Tells the other lanes who waits here. The foremost must have tried since the last call.
     pub(super) fn post_waiters(&mut self) {
         if std::mem::replace(&mut self.is_waiting, !self.refused.is_empty()) || self.is_waiting {
+            self.refused.sort_unstable_by_key(|&((group, _), since)| (since, group));
+            self.refused.dedup();
+            self.refused.truncate(FOREMOST_WAITERS);
             self.pool.loans().waiting.entry(self.lane).or_default().clone_from(&self.refused);
             self.refused.clear();
         }

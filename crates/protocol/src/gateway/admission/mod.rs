@@ -29,12 +29,12 @@ mod rate_limits;
 mod tests;
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::{BTreeSet, BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use self::aging::Aging;
 use self::inflight_limit::{AdmissionStamp, InflightLimit};
-use self::memory_budget::MemoryBudget;
+use self::memory_budget::{FOREMOST_WAITERS, MemoryBudget};
 pub(super) use self::memory_budget::Pool;
 use self::queue_limit::Surroundings;
 use self::queue_timeout::QueueTimeout;
@@ -69,6 +69,9 @@ pub(super) struct Admission {
     queues: Map<usize, VecDeque<Waiter>>,
     /// The flows whose queues may have room that they lacked at the last turn.
     stirred: ReadyQueue<usize>,
+    /// The flows that have been refused memory since the last tick, by their requests' places in the queue.
+    /// Another lane may free some at any time. But if all tried in every turn, thousands would stop the lane.
+    short_of_memory: BTreeSet<(Instant, usize)>,
     /// It is empty between turns, and is kept for its capacity.
     due: BinaryHeap<Reverse<(Instant, usize)>>,
 }
@@ -282,6 +285,7 @@ impl Admission {
             let oldest = queue.iter().map(|waiter| waiter.request.since).min();
             oldest.inspect(|since| self.flows[*flow].aging.see(now, *since)).is_some()
         });
+        self.short_of_memory.clear();
         self.stirred.extend(self.queues.keys().copied());
     }
 
@@ -310,15 +314,15 @@ impl Admission {
         while let Some(flow) = self.stirred.pop() {
             self.queues.get_index_of(&flow).into_iter().for_each(|it| self.offer_next(now, it));
         }
-        while let Some(Reverse((_, queue))) = self.due.pop() {
+        let mut refused = BTreeSet::new();
+        while let Some(queue) = self.next_due(now, refused.len() < FOREMOST_WAITERS) {
             let Some(place) = self.next_in(now, queue) else { continue };
             let waiter @ Waiter { connection, request, at_head } = self.queues[queue][place];
             if self.is_blocked(request) {
                 self.enqueue(now, waiter);
             } else {
                 let Some(permit) = self.issue(now, request, at_head) else {
-                    // Another lane may free memory at any time.
-                    self.stirred.push(request.flow);
+                    refused.insert((at_head, request.flow));
                     continue;
                 };
                 permits.push((connection, permit));
@@ -326,7 +330,20 @@ impl Admission {
             self.queues[queue].remove(place);
             self.offer_next(now, queue);
         }
+        self.short_of_memory.extend(refused);
         self.memory_budget.post_waiters();
+    }
+
+    /// The queue with the oldest request that its flow has room for.
+    fn next_due(&mut self, now: Instant, may_be_short_of_memory: bool) -> Option<usize> {
+        while may_be_short_of_memory
+            && let Some(&(at_head, flow)) = self.short_of_memory.first()
+            && self.due.peek().is_none_or(|Reverse((first, _))| at_head < *first)
+        {
+            self.short_of_memory.pop_first();
+            self.queues.get_index_of(&flow).into_iter().for_each(|it| self.offer_next(now, it));
+        }
+        self.due.pop().map(|Reverse((_, queue))| queue)
     }
 
     fn offer_next(&mut self, now: Instant, queue: usize) {

@@ -172,3 +172,29 @@ fn stall_a_group(large: Kind) {
         running = permit;
     }
 }
+
+/// A few groups have used the pool up, and a thousand others wait for it in the order of their numbers.
+fn crowd() -> (Admission, Vec<Permit>) {
+    let mut admission = Admission::default();
+    let holders = Vec::from_iter((0..).map_while(|group| admission.try_now(10 * group, LARGE)));
+    for n in 100..1100 {
+        assert!(admission.ask_aged(n, 10 * n, LARGE, 60, Instant(n)).is_none());
+    }
+    assert!(admission.admitted().is_empty());
+    (admission, holders)
+}
+
+#[test]
+fn a_crowd_that_waits_for_memory_gets_it_in_order_and_does_not_try_in_every_turn() {
+    let (mut admission, mut holders) = crowd();
+    let mut served = Vec::new();
+    while let Some(permit) = holders.pop() {
+        assert!(admission.stirred.is_empty());
+        admission.finish(permit);
+        for (ConnectionId(n), permit) in admission.admitted() {
+            served.push(n);
+            holders.push(permit);
+        }
+    }
+    assert!(served.into_iter().eq(100..1100));
+}
