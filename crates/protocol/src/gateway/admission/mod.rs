@@ -50,6 +50,9 @@ use crate::types::time::Instant;
 use crate::util::ready_queue::ReadyQueue;
 use crate::util::tables::Map;
 
+/// A tick has about so many of the waiting flows try again, in turn.
+const FLOWS_PER_TICK: usize = 256;
+
 /// The requests that wait for a permit, and the resources that admitted requests hold.
 #[derive(Default)]
 pub(super) struct Admission {
@@ -57,6 +60,7 @@ pub(super) struct Admission {
     memory_budget: MemoryBudget,
     flows: Map<FlowKey, FlowState>,
     resuming: bool,
+    ticks: usize,
     /// How far the clock that all gateways can read is ahead of this one's, in microseconds. It wraps.
     common_offset: u64,
     recent_groups: RecentGroups,
@@ -69,7 +73,7 @@ pub(super) struct Admission {
     queues: Map<usize, VecDeque<Waiter>>,
     /// The flows whose queues may have room that they lacked at the last turn.
     stirred: ReadyQueue<usize>,
-    /// The flows that have been refused memory since the last tick, by their requests' places in the queue.
+    /// The flows that have been refused memory, by their requests' places in the queue.
     /// Another lane may free some at any time. But if all tried in every turn, thousands would stop the lane.
     short_of_memory: BTreeSet<(Instant, usize)>,
     /// It is empty between turns, and is kept for its capacity.
@@ -285,8 +289,11 @@ impl Admission {
             let oldest = queue.iter().map(|waiter| waiter.request.since).min();
             oldest.inspect(|since| self.flows[*flow].aging.see(now, *since)).is_some()
         });
-        self.short_of_memory.clear();
-        self.stirred.extend(self.queues.keys().copied());
+        self.ticks = self.ticks.wrapping_add(1);
+        let period = self.queues.len().div_ceil(FLOWS_PER_TICK).next_power_of_two();
+        let is_due = |flow: &usize| flow % period == self.ticks % period;
+        self.short_of_memory.retain(|(_, flow)| !is_due(flow));
+        self.stirred.extend(self.queues.keys().copied().filter(is_due));
     }
 
     pub(super) fn is_overdue(&self, now: Instant, address: VolumeAddress, demand: Demand) -> bool {

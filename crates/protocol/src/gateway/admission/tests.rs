@@ -187,6 +187,15 @@ fn crowd() -> (Admission, Vec<Permit>) {
 #[test]
 fn a_crowd_that_waits_for_memory_gets_it_in_order_and_does_not_try_in_every_turn() {
     let (mut admission, mut holders) = crowd();
+    let mut tried = BTreeSet::new();
+    for _ in 0..4 {
+        admission.tick(NOW);
+        let flows = Vec::from_iter(std::iter::from_fn(|| admission.stirred.pop()));
+        assert!(flows.len() <= FLOWS_PER_TICK);
+        tried.extend(flows);
+    }
+    admission.stirred.extend(tried);
+    assert!(admission.admitted().is_empty());
     let mut served = Vec::new();
     while let Some(permit) = holders.pop() {
         assert!(admission.stirred.is_empty());
