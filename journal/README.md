@@ -44,6 +44,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [one-flow-control](one-flow-control.md): **An attempt that did not ship.** One flow control in place of 21 mechanisms.
 - [floods-and-limits](floods-and-limits.md): a flood waits in its own sockets, and an operator's limits fail nothing.
 - [short-queues](short-queues.md): one rule for what a flow has in flight, and how it tells noise from a queue.
+- [a-convoy-at-the-pool](a-convoy-at-the-pool.md): why a survivor carried little after a backlog, and collapsed in 12,000 groups.
 - [floods-and-storms](floods-and-storms.md): thousands of handshakes, overload, and a short window that did not ship.
 - [lanes-in-one-process](lanes-in-one-process.md): a node runs several whole state machines behind one port.
 - [gateway-lanes](gateway-lanes.md): a gateway's lanes own whole shards, and what a request costs there.

@@ -194,7 +194,8 @@ fn a_crowd_that_waits_for_memory_gets_it_in_order_and_does_not_try_in_every_turn
         assert!(flows.len() <= FLOWS_PER_TICK);
         tried.extend(flows);
     }
-    admission.stirred.extend(tried);
+    assert_eq!(tried.len(), 1000);
+    admission.stirred.extend(tried.into_iter());
     assert!(admission.admitted().is_empty());
     let mut served = Vec::new();
     while let Some(permit) = holders.pop() {

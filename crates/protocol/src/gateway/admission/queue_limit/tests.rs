@@ -121,3 +121,23 @@ fn delay_that_a_flow_does_not_cause_hardly_holds_it_back() {
         assert!(backlogs.iter().all(|it| *it < 1.5) && backlogs.iter().sum::<f64>() < 20.0 * 0.4);
     }
 }
+
+#[test]
+fn the_flows_that_wait_share_what_a_busy_lane_lets_them_queue() {
+    for waiting_flows in [1, 4, 16] {
+        let (mut limit, mut stamps) = (InflightLimit::new(false), Vec::new());
+        for now in (0..450).map(|round| Instant(2000 * round)) {
+            let (common_time, is_alone, unhindered) = (now, false, 1 << 20);
+            let surroundings = Surroundings { common_time, is_alone, unhindered, waiting_flows };
+            // The path serves eight in a round, so the rest are a queue.
+            for stamp in stamps.drain(..stamps.len().min(8)) {
+                limit.release(now, Some(surroundings), BLOCK, stamp);
+            }
+            while limit.has_room(now) {
+                stamps.push(limit.take(now, BLOCK));
+            }
+        }
+        let together = waiting_flows * stamps.len() as u64 * BLOCK;
+        assert!((1 << 20..3 << 20).contains(&together), "{waiting_flows}: {together}");
+    }
+}
