@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::{Duration, SystemTime};
 
-use rcgen::{KeyPair, SubjectPublicKeyInfo};
+use rcgen::SubjectPublicKeyInfo;
 use rustls::RootCertStore;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, UnixTime};
@@ -71,7 +71,7 @@ pub struct Parts {
 impl Parts {
     /// Also returns the public key, for which the certificates have yet to be issued.
     pub fn generate() -> Result<(Parts, String), Error> {
-        let key = KeyPair::generate()?;
+        let key = crate::authority::generate_key()?;
         Ok((Parts { key: key.serialize_pem(), certificates: String::new() }, key.public_key_pem()))
     }
 

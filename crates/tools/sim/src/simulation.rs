@@ -73,6 +73,7 @@ impl Simulation {
         world.records_at_siblings = options.record_at_sibling;
         world.has_local_reads = options.local_reads;
         world.has_limits = options.limits;
+        world.has_crowded_turns = true;
         if options.upgrade {
             world.begin_upgrade(scenario.storm.end);
         }
@@ -370,6 +371,9 @@ impl Simulation {
                 (0..5).for_each(|_| self.clients.burst(&mut world.rng, world.now));
             }
             Notice::Held(_) => {}
+            Notice::RollsBack(node, group, mark) => {
+                p11_rollbacks::on_decision(evidence, node, group, mark)
+            }
             Notice::Copies(node, copies) => self.take_copies(node, copies)?,
             Notice::Sealed(node, group, seal) => _ = evidence.seals.insert((node, group, seal)),
             Notice::Unsealed(node, group) => {

@@ -2,15 +2,15 @@
 //! replaces, and ends every older connection. The other checkers take it for a write of every sector.
 
 use twinsite_protocol::gateway::ConnectionId;
-use twinsite_protocol::types::ids::GroupId;
+use twinsite_protocol::types::ids::{GroupId, NodeId};
 use twinsite_protocol::types::snapshot::SnapshotMark;
-use twinsite_protocol::types::status::ReplicaStatus;
+use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 
 use super::{Verdict, require, unless};
 use crate::agenda::NEVER;
 use crate::coverage::Mark;
 use crate::evidence::sector::{Value, sectors};
-use crate::evidence::{Evidence, Request};
+use crate::evidence::{Commit, Evidence, Request};
 use crate::world::World;
 
 pub(crate) fn on_copy(world: &mut World, evidence: &mut Evidence, copy: &ReplicaStatus) {
@@ -21,6 +21,29 @@ pub(crate) fn on_copy(world: &mut World, evidence: &mut Evidence, copy: &Replica
             rollback.began.get_or_insert(world.now);
         }
     }
+    let is_current = copy.config.as_ref() == Some(evidence.membership(copy.group).newest());
+    if !is_current || copy.state != ReplicaState::Serving || copy.is_rolling_back {
+        return;
+    }
+    let own = evidence.snapshots.rollbacks.values_mut().filter(|it| it.group == copy.group);
+    for commits in own.filter_map(|it| it.commits.get_mut(&copy.placement.shard)) {
+        let fences = copy.fences.iter().map(|(volume, it)| (*volume, it.last_fence));
+        commits
+            .entry(timeline)
+            .or_insert_with(|| Commit { at: world.now, fences: fences.collect() });
+    }
+}
+
+/// A node has put the end of a rollback into its log.
+pub(crate) fn on_decision(
+    evidence: &mut Evidence,
+    node: NodeId,
+    group: GroupId,
+    mark: SnapshotMark,
+) {
+    let shard = evidence.placement(group, node).shard;
+    let rollback = evidence.snapshots.rollbacks.get_mut(&mark.order).expect("it has been ordered");
+    rollback.commits.entry(shard).or_default();
 }
 
 /// Once one shard has rolled back, no other serves without having done so.
@@ -91,19 +114,23 @@ pub(crate) fn on_completed(
     Ok(())
 }
 
-/// Whether a rollback may have come after the connection's guest began.
+/// Whether the connection's shard has carried out a rollback since its guest began. A guest with a grant
+/// for which the manager has vouched is as old as what that had heard.
 pub(crate) fn may_have_ended(evidence: &Evidence, id: ConnectionId) -> bool {
-    let guest = evidence.connections.guest(id);
-    let group = evidence.history.volume(guest.volume).address.group;
-    // One that the manager has vouched for is as old as what that had heard.
-    let mut own =
-        evidence.connections.all.iter().filter(|it| it.guest == evidence.connections.get(id).guest);
-    let is_vouched = own.any(|it| it.is_vouched) && !guest.is_anonymous();
-    evidence.snapshots.rollbacks.values().filter(|it| it.group == group).any(|it| {
-        let was_promoted =
-            evidence.membership(group).newest().id.timeline != it.order.config.timeline;
-        it.ended.is_none_or(|at| at >= guest.started) || is_vouched || was_promoted
-    })
+    let connections = &evidence.connections;
+    let guest = connections.guest(id);
+    let own = connections.all.iter().filter(|it| it.guest == connections.get(id).guest);
+    let heard = own.filter_map(|it| it.voucher).next().filter(|_| !guest.is_anonymous());
+    let is_later = |commit: &Commit| {
+        commit.fences.get(&guest.volume).is_some_and(|fence| {
+            commit.at >= guest.started || heard.is_some_and(|it| it.number < *fence)
+        })
+    };
+    let address = evidence.history.volume(guest.volume).address;
+    let timeline = evidence.membership(address.group).newest().id.timeline;
+    let rollbacks = evidence.snapshots.rollbacks.values().filter(|it| it.group == address.group);
+    let mut decided = rollbacks.filter_map(|it| it.commits.get(&address.shard));
+    decided.any(|commits| !commits.contains_key(&timeline) || commits.values().any(is_later))
 }
 
 /// Only the operator's consent to an older image can leave some shards rolled back and others not.
