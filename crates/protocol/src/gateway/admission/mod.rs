@@ -34,8 +34,8 @@ use std::time::Duration;
 
 use self::aging::Aging;
 use self::inflight_limit::{AdmissionStamp, InflightLimit};
-use self::memory_budget::{FOREMOST_WAITERS, MemoryBudget};
 pub(super) use self::memory_budget::Pool;
+use self::memory_budget::{FOREMOST_WAITERS, MemoryBudget};
 use self::queue_limit::Surroundings;
 use self::queue_timeout::QueueTimeout;
 pub(super) use self::rate_limits::GroupBuckets;
