@@ -59,6 +59,9 @@ The wait for the recorder alone uses up the target. The rest is a queue at the l
 Neither remedy became the default. More polling lanes [slow `peak` down](how-many-lanes.md) where both sites share 32 cores, and the run that was to test that for the gateway's alone was void.
 So were those of longer lists, of long rounds, and of a witness that saves at most every 150 µs. None of those was kept. The witness's cores are the price of its eight lanes, which a [stampede](witness-lanes.md) needs.
 
+**The collapse is eased, and not shown to be gone.** With all three changes, 12,000 groups ran only on a busy machine, where a gateway's lane got about a third of a core. Two runs of the dev profile carried 17,000 and 15,000 of 250,000,
+and 674,000 and 765,000 of a million writes failed. With only the first change, one had carried 1,700. No function took over 6% of the gateway's lanes. The likely costs are reading ahead, the check of each late write's host, and the pool's lock.
+
 The generator takes a polling thread for each share of the *offered* rate, up to one a core at each site. At five times the limit it therefore competes with the lanes, which may be part of that figure.
 
 Flow control is still several mechanisms. The removal of the windows was not tried.
