@@ -28,3 +28,12 @@ so a fleet on separate machines would have met that timeout too. New keys are on
 Each keeper starts a session, and Linux can share the cores equally among sessions. On a full machine the link then gets no more than one node does.
 We tried leaving a large lab's nodes in the caller's session, at nice 10 (branch `try-nodes-in-one-session`).
 Beside a compiler in that session, 160 nodes then had 287 needless removals in their import. With a session each they had none.
+It was not tried on a quiet machine, where it should help.
+
+## What is left
+**The target is missed.** With the new keys, 1,000 nodes on 32 quiet cores imported 12,000 volumes in 16.6 s, with 110 needless arbitrations. 500 nodes had 30.
+We stopped both runs there, so no load has run on more than 200 nodes. [docs/scale.md](../docs/scale.md) has the figures.
+
+- All 30, and 73 of the 110, were disputes between the sites. That points to the link, which the nodes starve in the burst. It was not traced.
+- A loaded node takes 3.5% of a core on a busy machine. Its profile is flat, and halving the load saved little, so it presumably pays for waking up with cold caches.
+  `--group-size 48` gives each of 1,000 nodes three partners instead of seven, and was not run.
