@@ -51,3 +51,8 @@ The reads of `rolling_restart_on_a_full_link` waited for three things. Each row 
 | **It holds bulk for 250 ms after any change of route, and a waiting node sends only its limit again** | None over 0.3 in ten |
 
 At each change of view the far copies' routes close later and open sooner than the near ones. The gateway sent a MiB or more to each in that moment, which no node's window knew of.
+
+## A disk that has become a little slow
+The test of a long overload on 100 Mb/s got 12 errors while other programs kept its disk busy. A lane with no small writes aimed for 20 ms above the shortest latency that it had ever seen, and made an exception only above 100 ms.
+So syncs of 20 to 100 ms took its window down to 64 KiB. In the model, syncs of 60 ms left 8% of that link used. Such a lane's latency now never takes the window below one batch of 1 MiB, and the model uses over 70%.
+That this was the cause of the errors is inferred, since the test recorded no sync times.

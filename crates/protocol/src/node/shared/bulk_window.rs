@@ -207,7 +207,8 @@ impl BulkWindow {
             is_beyond_noise => error(latency, target, is_beyond_noise),
         };
         if now.since(self.last_small) >= SMALL_MEMORY {
-            return link.min(lane(self.base.shortest + LANE_QUEUE_ALONE));
+            let lane = lane(self.base.shortest + LANE_QUEUE_ALONE);
+            return if self.limit < LIMIT_BATCH { link } else { link.min(lane) };
         }
         // This target covers the link too, so a short queue there must not slow the recovery from late writes.
         let lane = lane(base + LANE_QUEUE.max(base / 4));

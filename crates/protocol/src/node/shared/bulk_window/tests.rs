@@ -191,6 +191,14 @@ fn bulk_that_is_alone_fills_the_link_although_its_disk_is_uneven() {
     assert!(model.run().used > 0.7);
 }
 
+/// A batch of 1 MiB for each sync would fill this link of 100 Mb/s.
+#[test]
+fn bulk_that_is_alone_fills_a_narrow_link_although_its_disk_has_become_slower() {
+    let disk = |now| if now < SECOND { 500 } else { 60_000 };
+    let outcome = Model { disk, has_small_writes: false, ..link([1, 0], 12) }.run();
+    assert!(outcome.used > 0.7, "{outcome:?}");
+}
+
 #[test]
 fn a_full_lane_has_a_long_queue_only_if_it_has_no_small_writes() {
     let model = Model { lane_bytes_per_us: 300, ..link([1, 0], 1250) };
