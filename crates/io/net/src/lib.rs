@@ -25,6 +25,7 @@ mod open;
 mod port;
 mod ready;
 mod revocations;
+mod run_queue;
 mod stream;
 mod ticks;
 mod tls;

@@ -26,6 +26,7 @@ use twinsite_protocol::node::Diverged;
 use twinsite_protocol::types::config::{Config, Seal, TailLimit};
 use twinsite_protocol::types::extent::Piece;
 use twinsite_protocol::types::ids::{GatewayId, GroupId, Lsn, NodeId, Peer, WitnessId};
+use twinsite_protocol::types::snapshot::SnapshotMark;
 use twinsite_protocol::types::status::{Arbitration, GroupStatus, ReplicaStatus};
 use twinsite_protocol::types::store::ImageId;
 use twinsite_protocol::types::time::WallTime;
@@ -60,6 +61,7 @@ pub(crate) struct World {
     pub(crate) records_at_siblings: bool,
     pub(crate) has_local_reads: bool,
     pub(crate) has_limits: bool,
+    pub(crate) has_crowded_turns: bool,
     /// Only a calm world has them.
     pub(crate) turns: Option<turns::Turns>,
     /// What the witnesses' wall clocks showed when the run began, had they always been as now.
@@ -110,6 +112,8 @@ pub(crate) enum Notice {
     Saved(NodeId, Diverged),
     /// A joiner has added these pieces to its staged layer.
     Staged(NodeId, ImageId, Vec<Piece>),
+    /// A node has logged that the rollback which keeps this snapshot takes place.
+    RollsBack(NodeId, GroupId, SnapshotMark),
     Copies(NodeId, Vec<ReplicaStatus>),
     /// A node's store has made a staged layer part of its image.
     Admitted(NodeId, GroupId),
@@ -180,6 +184,7 @@ impl World {
             records_at_siblings: false,
             has_local_reads: false,
             has_limits: false,
+            has_crowded_turns: false,
             turns: None,
             wall_origin: WallTime(1 << 40),
             agenda: Agenda::default(),
