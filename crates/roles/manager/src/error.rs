@@ -141,6 +141,11 @@ pub(crate) enum Error {
     )]
     NameAtGateway(Name),
     #[error(
+        "group {group} has not committed the renaming of volume {volume}, so a gateway may still \
+         serve it as {name}; choose another name, or try again once that group serves"
+    )]
+    NameNotYetFree { name: Name, volume: Name, group: Name },
+    #[error(
         "no gateway has reported since this manager started, and the nodes' reports do not show \
          that the name is unused; start a gateway"
     )]

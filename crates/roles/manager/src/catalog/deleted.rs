@@ -86,6 +86,7 @@ impl Volume {
     /// This also undeletes it.
     pub(crate) fn rename(&mut self, name: Name) {
         self.fence.presence = self.next_presence(Some(NameHash::of(name.as_str())));
+        self.former_names.extend(self.deleted.is_none().then(|| self.name.clone()));
         (self.name, self.deleted, self.fence_pending) = (name, None, true);
         let epoch = self.next_epoch();
         self.fence.revoked.add_renaming(epoch);

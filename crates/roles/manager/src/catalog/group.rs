@@ -130,6 +130,9 @@ pub(crate) struct Volume {
     /// The hosts whose detachment is part of the pending change to `fence`.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub detaching: BTreeSet<Name>,
+    /// The names that the same change takes from it. Until then a gateway may serve it under those.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub former_names: BTreeSet<Name>,
     /// Set once the shard has committed a deletion that keeps the data. `deleted_in` orders the purge.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub deleted: Option<Deleted>,
@@ -379,6 +382,7 @@ impl Volume {
             fence: FencePolicy::default(),
             fence_pending: false,
             detaching: BTreeSet::new(),
+            former_names: BTreeSet::new(),
         }
     }
 

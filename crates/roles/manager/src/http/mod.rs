@@ -126,6 +126,7 @@ fn status_of(error: &Error) -> StatusCode {
         | NotAdopted { .. }
         | UnvouchedSurvivor(_)
         | NameAtGateway(_)
+        | NameNotYetFree { .. }
         | NamesUnknown
         | Upgrade(_)
         | Joining(_)

@@ -49,7 +49,7 @@ pub(crate) fn follow(state: &State, group: &Group) -> Option<Group> {
             }
             let volume = &mut changed.get_or_insert_with(|| group.clone()).volumes[at];
             deleted::follow(state, group, volume, policy.presence);
-            let Volume { fence, fence_pending, hosts, detaching, .. } = volume;
+            let Volume { fence, fence_pending, hosts, detaching, former_names, .. } = volume;
             // The log may have an earlier detachment of the same name, which the catalog had forgotten.
             let names = detaching.iter().filter(|name| !hosts.contains_key(*name));
             let outranked =
@@ -67,6 +67,7 @@ pub(crate) fn follow(state: &State, group: &Group) -> Option<Group> {
             if confirms && policy.includes(fence) {
                 *fence_pending = false;
                 detaching.clear();
+                former_names.clear();
             }
         }
     }

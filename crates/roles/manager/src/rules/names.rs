@@ -30,7 +30,7 @@ pub(crate) fn require_unused<'a>(
 pub(crate) fn require_free_for<'a>(
     state: &State,
     volume: Option<VolumeId>,
-    mut names: impl Iterator<Item = &'a Name>,
+    names: impl Iterator<Item = &'a Name>,
 ) -> Result<(), Error> {
     unlisted::require_none(state)?;
     if needs_a_gateway(state) {
@@ -43,8 +43,17 @@ pub(crate) fn require_free_for<'a>(
     if let Some(volume) = nameless(state).first() {
         return Err(Error::NameLost(volume.name.clone()));
     }
+    let names = BTreeSet::from_iter(names);
+    for group in state.wanted.groups() {
+        for other in group.volumes.iter().filter(|it| Some(it.spec.id) != volume) {
+            if let Some(name) = other.former_names.iter().find(|it| names.contains(it)) {
+                let [name, volume, group] = [name, &other.name, &group.name].map(Name::clone);
+                return Err(Error::NameNotYetFree { name, volume, group });
+            }
+        }
+    }
     let is_rival = |it: &Listing| Some(it.address.volume) != volume && may_exist(state, it);
-    match names.find(|name| state.directories.called(name).any(is_rival)) {
+    match names.into_iter().find(|name| state.directories.called(name).any(is_rival)) {
         Some(name) => Err(Error::NameAtGateway(name.clone())),
         None => match needed_node(state) {
             Some(_) if state.catalog_health.is_leadership_unconfirmed => Err(Error::CatalogDown),

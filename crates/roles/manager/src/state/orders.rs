@@ -87,6 +87,7 @@ impl Orders {
 
     /// Sends `volumes` to the gateways. Only a copy in service shows that the catalog has forgotten no
     /// detachment, so until one of its shard has been heard, they get no new volume or attachment.
+    /// Nor do they get a name that the log lacks, since the catalog could forget it.
     pub(super) fn list(&mut self, group: &Group, volumes: &[Volume]) {
         let placements = Vec::from_iter(group.possible_members().copied());
         for volume in volumes {
@@ -104,7 +105,7 @@ impl Orders {
                 limits: VolumeLimits { own: volume.limit, group: group.limit },
                 logged_name: volume.fence.presence.named,
             };
-            let order = match self.is_listed(group.id, shard) {
+            let order = match self.is_listed(group.id, shard) && volume.former_names.is_empty() {
                 _ if volume.fence.presence.is_deleted() => {
                     GatewayOrder::Withdraw(volume.name.clone(), group.id, id)
                 }

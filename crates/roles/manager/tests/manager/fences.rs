@@ -67,6 +67,23 @@ fn a_gateway_that_misses_a_rename_is_shut_out_although_it_needs_no_attachment() 
 }
 
 #[test]
+fn a_rename_frees_one_name_and_publishes_the_other_only_once_it_is_committed() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    let served = |lab: &Deployment| Vec::from_iter(lab.world().directory.volumes.keys().cloned());
+    lab.restart_manager(SHORT);
+    lab.world().commits_stall = true;
+    assert_refused(lab.client.rename_volume(&name("v"), name("w")), "has not committed");
+    lab.restart_manager(SHORT);
+    assert_refused(lab.create_volume("v", 1 << 20), "may still serve it as v");
+    eventually(Vec::new(), || served(&lab));
+
+    lab.world().commits_stall = false;
+    eventually(vec![name("w")], || served(&lab));
+    lab.restart_manager(COMMAND_TIMEOUT);
+    lab.create_volume("v", 1 << 20).unwrap();
+}
+
+#[test]
 fn no_backup_brings_back_a_former_name_and_the_right_one_can_be_given_again() {
     let mut lab = Deployment::with_volume(GroupOptions::default());
     let backup = lab.client.back_up_catalog().unwrap();

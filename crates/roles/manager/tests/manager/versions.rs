@@ -62,6 +62,17 @@ fn finalising_waits_for_every_process_that_any_manager_has_heard() {
 }
 
 #[test]
+fn no_volume_is_renamed_before_the_upgrade_is_finalised() {
+    let mut lab = Deployment::in_mid_upgrade();
+    lab.create_group("g", Default::default()).unwrap();
+    lab.create_volume("v", 1 << 20).unwrap();
+    assert_refused(lab.client.rename_volume(&name("v"), name("w")), "18 is needed for renames");
+    lab.upgrade_the_last();
+    lab.finalize(&[]).unwrap();
+    lab.client.rename_volume(&name("v"), name("w")).unwrap();
+}
+
+#[test]
 fn an_older_build_that_turns_up_afterwards_is_told_to_stop() {
     let mut lab = Deployment::new(1);
     eventually(NEW, || lab.in_force());
