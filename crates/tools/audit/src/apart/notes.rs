@@ -40,7 +40,7 @@ fn apply_line(line: &str, began: SystemTime, history: &mut History) -> Result<()
     };
     let during = time(from)?..time(to)?;
     // A duty for which nothing was recorded could not fail.
-    let is_excuse = whats.iter().all(|what| what.starts_with("gateway-down="));
+    let is_excuse = !whats.is_empty() && whats.iter().all(|what| what.starts_with("gateway-down="));
     let tried =
         is_excuse || history.ops.iter().any(|op| op.start < during.end && during.start < op.end);
     ensure!(during.start < during.end && tried, "no request was under way in that time");
@@ -118,6 +118,12 @@ mod tests {
         );
         assert_eq!(broken("101 104.5 isolated=b isolated=a@h # neither").unwrap(), []);
         assert_eq!(broken("101 114 serves@g").unwrap(), [Promise::ShortStall]);
+    }
+
+    #[test]
+    fn only_an_excuse_may_fall_between_requests() {
+        assert!(broken("104 105 gateway-down=a").is_ok());
+        assert!(broken("104 105 gateway-down=a serves").is_err() && broken("104 105").is_err());
     }
 
     #[test]
