@@ -24,14 +24,18 @@ async def moves(s: Stage) -> int:
 
 
 async def strike_moves(s: Stage) -> None:
-    """Faults begin once a move has begun. Nothing may be lost, and every move must end."""
     await s.command("load-balancing", "on", "--threshold", 100)
     await s.command("resync", "cap", s.rng.choice(["4MiB/s", "32MiB/s"]))
     s.load.start()
+    await strike_moves_as_they_begin(s)
+
+
+async def strike_moves_as_they_begin(s: Stage) -> None:
+    """Faults begin once a move has begun. Nothing may be lost, and every move must end."""
     deadline = s.recorder.now() + 60
     while not await moves(s):
         if s.recorder.now() > deadline:
-            raise StagingError("no copy has moved because of its load")
+            raise StagingError("no copy has moved")
         await sleep(0.2)
     for _ in range(2):
         await (await Mix(s).run(s.rng.uniform(6, 12)))

@@ -6,9 +6,10 @@ from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 from recorder.lab import StagingError
+from recorder.sectors import MIB
 from recorder.stage import Stage
 
-from . import TWO_COPIES, TWO_SHARDS, heavy, retention, scenario
+from . import TWO_COPIES, TWO_SHARDS, balancing, heavy, retention, scenario
 from .lanes import set_lanes
 from .mixes import Mix
 from .volatile import add_wide_volume
@@ -23,13 +24,13 @@ async def begin(s: Stage) -> None:
     await s.must_serve("ab", hold=2)
 
 
-async def upgrade(s: Stage, sites: str = "ab") -> None:
+async def upgrade(s: Stage, sites: str = "ab", keeps_settings: bool = True) -> None:
     """The power fails everywhere, and again in the upgrade of each node. Only `sites` and the witness's return."""
     await s.lab.crash(*filter(s.lab.faults.runs, s.lab.names()))
     await s.lab.power_loss(*s.lab.names())
     await s.load.stop()
     s.lab.install(s.binary)
-    await s.lab.renew_settings()
+    await s.lab.renew_settings(addresses_only=keeps_settings)
     for node in s.lab.names(role="node"):
         set_lanes(s, node, 2, 4)
     names = [name for site in (*sites, "witness") for name in s.lab.names(site)]
@@ -98,7 +99,7 @@ async def upgrade_then_names(s: Stage) -> None:
     for estate in estates:
         estate.shared = set(estate.names.live)
     await begin(s)
-    await upgrade(s)
+    await upgrade(s, keeps_settings=False)  # Its guests need the gateways' sockets.
     if await s.recover():
         await retention.names_among_faults(s, estates)
 
@@ -110,6 +111,18 @@ async def upgrade_then_heavy(s: Stage) -> None:
     await upgrade(s)
     if await s.recover():
         await heavy.among_faults(s)
+
+
+async def upgrade_then_spread(s: Stage) -> None:
+    """Many groups that 0.3 has founded leave the first lane among faults, unasked."""
+    for number in range(36):
+        name, is_loaded = f"old{number}-", number % 9 == 0
+        await s.create_group(name, "ab"[number % 2], volumes=int(is_loaded))
+        await s.fill(await s.create_volume(f"{name}idle", name, size=MIB), range(MIB))
+    await begin(s)
+    await s.command("resync", "cap", "4MiB/s")
+    await upgrade(s)
+    await balancing.strike_moves_as_they_begin(s)
 
 
 def register(steps: Steps, suffix: str = "", **layout: str) -> None:
@@ -126,4 +139,5 @@ if "TWINSITE_0_3" in os.environ:
     register(upgrade_in_resync, "_two_copies", **TWO_COPIES)
     register(upgrade_without_survivor, "_two_shards", **TWO_SHARDS)
     register(upgrade_then_names)
+    register(upgrade_then_spread)
     register(upgrade_then_heavy, lab="--poll true")
