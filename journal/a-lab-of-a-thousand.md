@@ -13,7 +13,7 @@ Figures are single runs. Those of under 1,000 nodes are of the dev profile, on a
 | Paths tried for unused nodes | 62 for each, chosen anew whenever a node started. 130 nodes opened 7,400 connections while they started. | Five for each in a large fleet, and always the same |
 
 The link takes four files for a connection, and a cut doubles the connections: 160 nodes reached 10,400 files.
-So there is a process of the link for every 64 nodes a site. Each has an equal share of the pairs and of the speed.
+So a larger lab has several processes of the link. Each has an equal share of the pairs and of the speed.
 A wire in shared memory would let one pair use the whole speed, and was not built.
 
 ## Keys
@@ -28,12 +28,20 @@ so a fleet on separate machines would have met that timeout too. New keys are on
 Each keeper starts a session, and Linux can share the cores equally among sessions. On a full machine the link then gets no more than one node does.
 We tried leaving a large lab's nodes in the caller's session, at nice 10 (branch `try-nodes-in-one-session`).
 Beside a compiler in that session, 160 nodes then had 287 needless removals in their import. With a session each they had none.
-It was not tried on a quiet machine, where it should help.
+In one session of their own (`try-nodes-in-one-session-2`), they still lost to the machine's other work: imports took over a minute. Neither was tried on a quiet machine.
+
+With 200 nodes on six cores, an import closed only connections that pass through the link, while handshakes inside a site went on. So the link is what falls behind.
+It now has a process for every eight nodes a site, where it had one for 64. Two imports each, in turn, on a very busy machine:
+
+| Processes of the link | Connections closed in the first second | Needless arbitrations |
+|---|---|---|
+| 2 | 593, 468 | 288, 3 |
+| 13 | 258, 54 | 62, 5 |
 
 ## What is left
 **The target is missed.** With the new keys, 1,000 nodes on 32 quiet cores imported 12,000 volumes in 16.6 s, with 110 needless arbitrations. 500 nodes had 30.
 We stopped both runs there, so no load has run on more than 200 nodes. [docs/scale.md](../docs/scale.md) has the figures.
 
-- All 30, and 73 of the 110, were disputes between the sites. That points to the link, which the nodes starve in the burst. It was not traced.
+- All 30, and 73 of the 110, were disputes between the sites. Those runs had a process of the link for every 64 nodes a site.
 - A loaded node takes 3.5% of a core on a busy machine. Its profile is flat, and halving the load saved little, so it presumably pays for waking up with cold caches.
   `--group-size 48` gives each of 1,000 nodes three partners instead of seven, and was not run.

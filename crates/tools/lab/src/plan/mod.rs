@@ -56,9 +56,12 @@ impl Default for Topology {
 /// `journal/how-many-lanes.md`.
 const LANES_ON_A_SHARED_DISK: u8 = 2;
 
-/// A process of the link carries the connections of so many nodes a site. Each node has a dozen or
-/// two, and each of those takes four files. See `journal/a-lab-of-a-thousand.md`.
-const NODES_PER_LINK: u16 = 64;
+/// One process of the link has enough files for so many nodes a site.
+const NODES_ON_ONE_LINK: u16 = 64;
+
+/// A larger lab has a process for every so many. On a full machine each gets no more time than a node
+/// does, and a link that falls behind looks like a cut. See `journal/a-lab-of-a-thousand.md`.
+const NODES_PER_LINK: u16 = 8;
 
 impl Topology {
     /// The lanes of each node if the nodes share half of this machine's cores and the disk under `dir`,
@@ -76,7 +79,8 @@ impl Topology {
     }
 
     fn links(self) -> u16 {
-        self.nodes_per_site.div_ceil(NODES_PER_LINK)
+        let nodes = self.nodes_per_site;
+        if nodes <= NODES_ON_ONE_LINK { 1 } else { nodes.div_ceil(NODES_PER_LINK) }
     }
 }
 
