@@ -65,3 +65,37 @@ and 674,000 and 765,000 of a million writes failed. With only the first change, 
 The generator takes a polling thread for each share of the *offered* rate, up to one a core at each site. At five times the limit it therefore competes with the lanes, which may be part of that figure.
 
 Flow control is still several mechanisms. The removal of the windows was not tried.
+
+## Runs at the window
+A second look at the crowd found no step whose cost grows with the number of waiting flows. With 12,000 groups, admission took about 10% of the gateway's lanes and reading ahead 3 to 5%.
+Lookups in tables took about a fifth, and the rest was spread thin. Nearly every write that was sent to the node succeeded.
+
+The cost is that of visiting a group for a single write. The figures below are single runs of the dev profile on a busy machine, where a lane got about 0.7 of a core.
+They come from `CUT_AT=-3 scripts/bench-stampede`, edited to use `--lanes 1` and three generator threads. Costs are the lanes' CPU time for each write that succeeded, until the last answer.
+
+| Without runs | Gateway, node in µs |
+|---|---|
+| 100 groups with a backlog of seconds | 15, 13 |
+| 3,000 groups, 512 writes in flight and no backlog | 37, 48 |
+| 3,000 groups with a backlog | 44 to 61, 27 to 34 |
+
+A backlog could share that cost among a group's writes. But each answer frees room for one request in the window, and the next of thousands of queues sends one.
+On the branch `try-window-runs`, a queue of small requests that has waited for the window sends about 64 KiB in its turn. The window is exceeded by about that much.
+**It is not merged,** because the overload tests had not yet been run on it. Nor was it measured with 12,000 groups, or with more than one lane.
+
+Each pair below ran at the same time, with 60,000 a second offered to 3,000 groups for 11 s. The counts include the warm-up.
+
+| Remedy | Succeeded | Failed | Gateway, node in µs |
+|---|---|---|---|
+| None (`56754aca`) | 216,000 | 441,000 | 61, 33 |
+| **Runs at the window**, with unrelated changes merged | 306,000 | 345,000 | 44, 21 |
+| None | 213,000 | 447,000 | 59, 34 |
+| Runs after any wait of 20 ms, and a permit that holds 60 KiB for the requests behind it (`try-followers-room`) | 291,000 | 363,000 | 39, 20 |
+
+The larger permit showed no gain alone (45 µs against 44, in turn), and was not kept. It may matter more where four lanes share the pool.
+
+**The gateway still carries less the more it is offered.** To refuse a write it must read it and answer. In the two seconds in which it refused 110,000 a second, it carried 3,400 in place of 13,000.
+With runs the worst two seconds had 7,800 in place of 17,000. Once the budget for reading ahead has run out, one overdue request also fails its connection's whole backlog.
+
+Runs make a lap of the waiting queues longer. A light group waits for that lap only while a crowd has used up the window's reserve. Its latency there was not measured.
+Two costs of waiting remain: the check of a late write's host, and a connection's look every 100 ms at whether its request is overdue. Neither was measured alone.
