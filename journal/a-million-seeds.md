@@ -2,6 +2,19 @@
 
 The aim was a million fresh seeds, over all modes and with groups of up to eight shards. [simulator-checks](simulator-checks.md) has the earlier campaigns.
 
+## The count
+**The aim was missed.** 342,520 seeds ran, from 1,100,000,000 up, in 6.7 core-hours. A million take about 20. Batches took the modes and families in turn, and 31,850 seeds had `--lanes 4` or `8`.
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| `8cf4d705` | 60,030 | 0 |
+| `f11de363` | 39,920 | 0 |
+| `fadfc7ac` | 75,340 | 2 |
+| `9a4887f6` | 45,800 | 0 |
+| `77922c52` | 40,710 | 0 |
+| `5cd994eb` | 75,930 | 0 |
+| `76d7e265` | 4,790 | 0 |
+
 ## Making seeds cheaper
 The profile is flat. The largest single costs were copying (9%), the allocator (10%), checksums (5%), and recovery, which decoded each zero of a checkpoint's padding as a step (4 to 8%).
 These are CPU seconds on one thread, of single runs side by side on a busy machine. Each column has the same number of events in every row.
