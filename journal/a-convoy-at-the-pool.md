@@ -81,7 +81,7 @@ They come from `CUT_AT=-3 scripts/bench-stampede`, edited to use `--lanes 1` and
 
 A backlog could share that cost among a group's writes. But each answer frees room for one request in the window, and the next of thousands of queues sends one.
 On the branch `try-window-runs`, a queue of small requests that has waited for the window sends about 64 KiB in its turn. The window is exceeded by about that much.
-**It is not merged,** because the overload tests had not yet been run on it. Nor was it measured with 12,000 groups, or with more than one lane.
+**It is not merged,** because it delays light groups (see below). It was not measured with 12,000 groups, or with more than one lane.
 
 Each pair below ran at the same time, with 60,000 a second offered to 3,000 groups for 11 s. The counts include the warm-up.
 
@@ -97,5 +97,6 @@ The larger permit showed no gain alone (45 µs against 44, in turn), and was not
 **The gateway still carries less the more it is offered.** To refuse a write it must read it and answer. In the two seconds in which it refused 110,000 a second, it carried 3,400 in place of 13,000.
 With runs the worst two seconds had 7,800 in place of 17,000. Once the budget for reading ahead has run out, one overdue request also fails its connection's whole backlog.
 
-Runs make a lap of the waiting queues longer. A light group waits for that lap only while a crowd has used up the window's reserve. Its latency there was not measured.
+Runs make a lap of the waiting queues longer. That is probably why they fail the simulator's `the_old_backlogs_of_many_groups_do_not_starve_a_group_that_has_none`.
+Beside 40 backlogs, a light group has a p99 of 575 ms, and the limit is 500. The test passes without runs. Shorter runs were not tried.
 Two costs of waiting remain: the check of a late write's host, and a connection's look every 100 ms at whether its request is overdue. Neither was measured alone.
