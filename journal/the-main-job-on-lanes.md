@@ -145,3 +145,22 @@ The series' time limit left out the last runs. A limit of 100 s ended both resyn
 **A guess about the upgraded lab, not tested.** Balancing moves only the groups that are busy. The script balances with the first seed, and the measured runs had others, so their busy groups were probably still on the first lane.
 Heat moves in real use too. The remedy would be to spread all old groups over the lanes, busy or not.
 That was [then built](spreading-an-upgraded-node.md).
+
+## The series for the release
+[Its rows](../docs/performance/runs.csv) are of `76d7e265`, on two machines: one for the seeds 9171 to 9173, and one for the rest. There was time for only one round beside the earlier releases.
+- The first version carried more than 0.3 on `peak`, `database` and `mixed`.
+- One run at 100,000 had a p99 of 14.6 ms with no cores taken, straight after an overloaded run of 0.3. The floors of that machine's first minutes were high too, at 2.8 to 3.8 ms. It was not traced.
+
+These single runs are of `5cd994eb`, with at most 0.04 cores taken. Lists are the p99 of the steady load in each second, in ms.
+
+| Case | Result |
+|---|---|
+| `flood 50000 2048` | 8.4 2.3 2.2 2.6 4.1 4.0 4.0 4.3 2.5 2.2, and 150,803 a second for the flood |
+| `kill 150000`, a site's only node | 33 3.5 3.4 1107 1804 2097 1904 1317 914 518 22 16, and a stall of 1,220 |
+| `surge 40000 560000` | 189,032 beside 39,955. The worst second had 312. |
+| `surge 40000 1460000` | 176,616 beside 39,954, and 1,049,106 unsent. The worst second had 1,653. |
+| `survivor` with eight lanes | 249,963 at 12.1/71.5/137 |
+| A survivor in 12,000 groups | 136,483 at 3804/8456/9345, and 2,753 errors |
+| Listings under 100,000 on 12,000 volumes, with two snapshots a group | `volume list` 300 ms, `volume top --json` 133, and all the other commands under 70 |
+
+With 24 snapshots a group, the listings' set-up twice ran out of time. One `snapshot create --all` of 602 groups took 4 to 8 s on a busy machine.
