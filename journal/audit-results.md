@@ -79,6 +79,11 @@ The machine had 32 cores and was often overloaded with other work, and the labs'
 | `ef86b67` | That one as it is now, and `former_survivor_unreadable*` | 8401 | 127,195 | None | |
 | `ef86b67` | `snapshots_*`, `rolling_upgrade_*` and `former_survivor_unreadable` | 8402, 8403 | 878,636 | None | |
 | `e4e41a3` | The ten new ones, and 20 of upgrades, overload, fencing and credentials | 8404 | 973,571 | 1 | B11 |
+| `76d7e265` | All 368, seven of them from the real 0.3 | 10201 | 11,267,269 | 10 | **B5**, B7, B11, D13, D17, D23, D32 |
+| `76d7e265` | `upgrade_then_spread`, which is new | 10202, 10203 | 317,455 | None | |
+| `76d7e265` | Four trials of one round of `restart_without_link_one_whole_log`, with added waits, which are not in the tree | 1, 2 | 21,155 | None | |
+| `b030050d` | Seven upgrades, six of them on the settings that 0.3 wrote | 10204 | 522,861 | None | |
+| `b030050d` | Four of pauses, a cut and etcd, which the later fixes touch | 10205 | 102,165 | None | |
 
 The twelve that failed at first were all known: `copy_lacks_blocks`, `survivor_short_rollback`, `survivor_last_batch_rot`, `survivor_and_witness_old_disks`,
 `survivor_old_witness_empty_disk`, `standby_out_of_touch_old_disk`, `ex_survivor_meets_old_witness`, `crossed_shards_cut`, `crossed_shards_one_after_other`,
@@ -212,6 +217,19 @@ With seed 8401, on a dev build, six failed, each only in the check that is expec
   The scenario now expects that, a refusal at every later step, and the old version in force after each.
 - `former_survivor_unreadable` could pass although no read had met its unreadable stretch. That now counts as not staged. With seed 8401, 3,557 reads met it.
 - The volatile scenarios record how many unsynced bytes they undid, and do not demand any. The three new ones undid 33 to 67 MB each.
+
+With seed 10201, on a dev build with 16 jobs and a load average of 55 to 380, seven failed only in the check that is expected to object: those six, and `mix_promotions_two_shards`. Three more failed, and their scenarios were not changed.
+- **In `restart_without_link_one_whole_log`, two promotions each lost writes that a disk at the other site still had.** Both had asked for `--accept-older-image`, and the manager logged that the whole copy kept what it gave up.
+  In those two rounds the pause for copying the disks lasted 0.7 to 0.9 s, so a node lost its witness. The last whole copy then cannot show that it was not omitted, and waits, as the promises say.
+  The scenario promoted a site at random. `status` called both sites' images of unknown age, although the other three copies had resigned to the whole one. That is **not fixed**, and is now a known issue.
+  With 0.7 s added to the pause, the group waited in both trials, and promoting the whole copy's site lost nothing. With 0.2 s added before the crash instead, both passed.
+- **In `mix_two_copies_standby` and `mix_three_shards_standby`, five requests took 10.0 to 14.6 s,** with no fault staged meanwhile. Each was a read of 28 MiB, or came behind about as much on its connection.
+  The load average was over 100. Flushes, which a gateway answers by itself, took a median of 0.12 and 0.13 s, as long as small writes did. The recorder takes at most 256 KiB from a socket in a turn,
+  and 113 turns of 0.12 s are 13.6 s. That points to the recorder, but the gateways' metrics were not kept.
+
+Two changed fault tests had a second reading, and both were tightened.
+- `upgrade()` still had 0.3's folders and credentials first opened among losses of power. But it no longer ran any process on 0.3's settings. Those are now kept, with the link's new addresses.
+- A `gateway-down` note between requests excuses only connections that were open in that time, so the audit is as strict as before. But the same change had let a note pass that says nothing.
 
 The 37 reproductions of the defects of 0.2 were also run on `6d1d918`, and 34 found their defect absent. Four of those speak an old format and would pass for that reason, so they were ported, and passed again.
 The three that fail are known: a site that [returns alone](bugs/L11-sites-disagree-after-a-rollback.md), a resync of 23 MB/s when each read takes 100 us, and the [first save of a dirty map](bugs/H14-long-cut-swells-survivor.md), which passes with the witness nearby.
