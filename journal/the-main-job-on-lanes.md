@@ -164,3 +164,13 @@ These single runs are of `5cd994eb`, with at most 0.04 cores taken. Lists are th
 | Listings under 100,000 on 12,000 volumes, with two snapshots a group | `volume list` 300 ms, `volume top --json` 133, and all the other commands under 70 |
 
 With 24 snapshots a group, the listings' set-up twice ran out of time. One `snapshot create --all` of 602 groups took 4 to 8 s on a busy machine.
+
+## The release, in turn with `8cf4d705`
+`scripts/bench-series` with seeds 9281 to 9283. The hypervisor took 0.4 and 0.6 cores from the second runs of `c8991f16` at 200,000 and 400,000, and at most 0.12 from the others. No request failed.
+
+| | `8cf4d705` | `c8991f16` |
+|---|---|---|
+| p99 over the floor's at 100,000 | 1.33, 1.39, 1.28 | 1.26, 1.41, 1.41 |
+| The same at 200,000 | 2.48, 2.31, 2.55 | 1.95, 3.24, 2.04 |
+| Carried of 400,000, in thousands | 288, 279, 279 | 305, 255, 275 |
+| A survivor, in thousands | 224, 176, 182 | 219, 183, 211 |

@@ -22,6 +22,7 @@ struct Fixture {
     last_known: LastKnown,
     copies: Vec<ReplicaStatus>,
     witness_status: Option<GroupStatus>,
+    is_vouched_for: true,
     just_served: &'static [Site],
 }
 
@@ -43,6 +44,7 @@ fn fixture(copies_per_site: u8, shards: u16, members: &str) -> Fixture {
         last_known: LastKnown::new(&config),
         copies: Vec::new(),
         witness_status: None,
+        is_vouched_for: true,
         just_served: &[],
     }
 }
@@ -134,6 +136,7 @@ impl Fixture {
             missing: Vec::new(),
             diverged: Vec::new(),
             meter: None,
+            is_vouched_for: true,
             just_served: self.just_served,
             now: Moment::ZERO,
         })
