@@ -22,7 +22,6 @@ struct Fixture {
     last_known: LastKnown,
     copies: Vec<ReplicaStatus>,
     witness_status: Option<GroupStatus>,
-    is_vouched_for: true,
     just_served: &'static [Site],
 }
 
@@ -44,7 +43,6 @@ fn fixture(copies_per_site: u8, shards: u16, members: &str) -> Fixture {
         last_known: LastKnown::new(&config),
         copies: Vec::new(),
         witness_status: None,
-        is_vouched_for: true,
         just_served: &[],
     }
 }
