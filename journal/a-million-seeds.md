@@ -15,6 +15,8 @@ The aim was a million fresh seeds, over all modes and with groups of up to eight
 | `5cd994eb` | 75,930 | 0 |
 | `76d7e265` | 4,790 | 0 |
 
+The campaign then went on to 438,760 seeds, on `76d7e265` and `8961e596`. One more failed, and has not been traced: in 1100379195, a large write took 0.53 s at a departure.
+
 ## Making seeds cheaper
 The profile is flat. The largest single costs were copying (9%), the allocator (10%), checksums (5%), and recovery, which decoded each zero of a checkpoint's padding as a step (4 to 8%).
 These are CPU seconds on one thread, of single runs side by side on a busy machine. Each column has the same number of events in every row.

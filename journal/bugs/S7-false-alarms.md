@@ -16,6 +16,6 @@ the loss of that site would stop their hosts until somebody attaches them, which
 **Review.** An independent review found that `attachments` only warned, so that `doctor` still exited with 0, and made it fail. It saw each test fail without its fix,
 and added `a_new_copy_is_not_missed_until_it_has_had_time_to_connect`.
 
-## A witness that was about to be reminded
-Two tests of `claims` failed because `status` advised `witness waiting`. That advice came whenever the witness in charge was unsure of a group, even one that the catalog knows and vouches for within 0.25 s.
-Such a group now only waits for the witness. We did not trace why the tests had begun to meet that moment.
+## Advice to ask a witness that is down
+The advice for a group without a witness had come to name `witness waiting`, which cannot work while the witness is down or hung. Two tests of `claims` failed on it, and the command was taken out.
+We first blamed the advice for a witness that waits for the catalog. Changing that did not help, and was undone.

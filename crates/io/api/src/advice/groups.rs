@@ -277,8 +277,7 @@ fn remedy(problem: Problem, groups: &[&GroupView]) -> String {
         ),
         Problem::NeedsWitness => format!(
             "Get the witness, or the other site, within reach of {}: until then nobody may serve \
-             {them}. A witness that has restarted may also need to reach the manager, as \
-             `twinsite witness waiting --config FILE` shows on its machine.",
+             {them}. A witness that has restarted may also need to reach the manager.",
             nodes(Condition::Waiting)
         ),
         Problem::NeedsNodes => format!(

@@ -168,9 +168,7 @@ impl GroupHealth<'_> {
             Some(ReplicaState::Waiting(Wait::Members(members))) => names(members),
             Some(ReplicaState::Waiting(Wait::OtherSite)) => vec!["link".to_owned()],
             Some(ReplicaState::Waiting(Wait::Witness)) => match self.witness_status {
-                Some(witness_status) if witness_status.is_unsure => {
-                    vec![if self.is_vouched_for { "witness" } else { "catalog" }.to_owned()]
-                }
+                Some(witness_status) if witness_status.is_unsure => vec!["catalog".to_owned()],
                 Some(witness_status) if !witness_status.waiting_for.is_empty() => {
                     names(&witness_status.waiting_for)
                 }

@@ -33,8 +33,6 @@ pub(crate) struct GroupHealth<'a> {
     fleet: &'a Fleet,
     group: &'a Group,
     last_known: Option<&'a LastKnown>,
-    /// Whether the catalog knows the group, and so vouches for it to any witness that is unsure.
-    is_vouched_for: bool,
     /// The status of each copy whose node's report is fresh.
     copies: Vec<&'a ReplicaStatus>,
     /// The group's status according to the best-placed witness whose report is fresh.
@@ -132,8 +130,6 @@ impl<'a> GroupHealth<'a> {
             fleet: &state.fleet,
             group,
             last_known: state.last_known_states.get(&group.id),
-            is_vouched_for: state.wanted.get(group.id).is_some()
-                && state.last_known_states.contains_key(&group.id),
             copies: copies.map(|copy| copy.status).collect(),
             witness_status: witness.and_then(|(_, witness_status)| witness_status),
             missing: group.holders().map(|it| it.node).filter(is_missing).collect(),

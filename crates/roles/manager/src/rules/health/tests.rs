@@ -134,7 +134,6 @@ impl Fixture {
             missing: Vec::new(),
             diverged: Vec::new(),
             meter: None,
-            is_vouched_for: true,
             just_served: self.just_served,
             now: Moment::ZERO,
         })
