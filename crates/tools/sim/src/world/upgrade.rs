@@ -18,7 +18,6 @@ use crate::coverage::Mark;
 use crate::topology::{Name, site_of};
 use crate::trace::trace;
 
-const OLD: Version = Version(Version::NEWEST.0 - 1);
 const NEW: Version = Version::NEWEST;
 
 pub(super) struct Upgrade {
@@ -38,7 +37,8 @@ impl World {
     /// The operator tries to finalise from some time before `latest`.
     pub(crate) fn begin_upgrade(&mut self, latest: Time) {
         let deaf = self.rng.chance(0.5).then(|| self.rng.one_of(&Site::BOTH));
-        self.upgrade = Some(Upgrade { in_force: OLD, builds: BTreeMap::new(), deaf });
+        let in_force = self.rng.one_of(&[Version::FIRST, Version(NEW.0 - 1)]);
+        self.upgrade = Some(Upgrade { in_force, builds: BTreeMap::new(), deaf });
         let delay = self.rng.within(Time::ZERO..=latest);
         self.after(delay, Happening::Upgrade(UpgradeStep::Finalize));
     }
