@@ -10,16 +10,16 @@ use serde_json::{Value, json};
 use crate::harness::nbd::TRIM;
 use crate::harness::{Expect, KIB, Lab, MIB, TWINSITE, noise};
 
-fn update_command(lab: &Lab) -> String {
+pub(crate) fn update_command(lab: &Lab) -> String {
     format!("backup update kept --group g --gateway {}", lab.gateway("b"))
 }
 
-fn update(lab: &Lab) -> Value {
+pub(crate) fn update(lab: &Lab) -> Value {
     lab.report(&update_command(lab))
 }
 
 #[track_caller]
-fn expect_same(lab: &Lab, image: &str, export: &str) {
+pub(crate) fn expect_same(lab: &Lab, image: &str, export: &str) {
     lab.run("qemu-img", &format!("check kept/{image}.qcow2")).succeeds();
     lab.run("qemu-img", &format!("compare kept/{image}.qcow2 {}", lab.uri("a", export))).succeeds();
 }

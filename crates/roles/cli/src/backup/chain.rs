@@ -2,10 +2,13 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
-use std::path::PathBuf;
+use std::fs::File;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 
+use super::damage;
 use super::qcow2::{Extent, Reader};
 
 /// Gives `take` each cluster that is not all zeros, in order and in the size of the last image's. The
@@ -15,11 +18,11 @@ pub(super) fn read(
     mut take: impl FnMut(u64, &[u8]) -> Result<()>,
 ) -> Result<()> {
     let cluster = chain.iter().map(|(_, extent)| extent.cluster()).max().unwrap_or_default();
-    let damaged = |image: usize| format!("{} is damaged", chain[image].0.display());
+    let damaged = |image: usize| damage::note(&chain[image].0);
     let place = |image, offset: u64| Reverse((offset / cluster * cluster, image));
     let (mut readers, mut next) = (Vec::new(), BinaryHeap::new());
     for (image, (path, extent)) in chain.iter().enumerate() {
-        readers.push(Reader::open(path, *extent).with_context(|| damaged(image))?);
+        readers.push(Reader::open(open(path)?, *extent).with_context(|| damaged(image))?);
         next.push(place(image, 0));
     }
     let mut data = vec![0; cluster as usize];
@@ -40,4 +43,14 @@ pub(super) fn read(
         }
     }
     Ok(())
+}
+
+/// A lack of permission or of descriptors is no damage.
+pub(super) fn open(image: &Path) -> Result<File> {
+    match File::open(image) {
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            Err(error).context(damage::note(image))
+        }
+        opened => opened.with_context(|| format!("cannot open {}", image.display())),
+    }
 }

@@ -14,8 +14,8 @@ use twinsite_extents::sync_folder;
 use twinsite_protocol::types::fence::Access;
 use twox_hash::XxHash3_64;
 
-use super::chain;
-use super::qcow2::Extent;
+use super::qcow2::{self, Extent};
+use super::{chain, damage};
 
 const INDEX: &str = "backup.json";
 const FORMAT: u64 = 1;
@@ -68,6 +68,18 @@ pub(super) fn image_name(point: usize, volume: &Name) -> String {
 
 pub(super) fn merged_name(point: usize, volume: &Name) -> String {
     format!("{point}/{volume}.merged")
+}
+
+impl Image {
+    pub(super) fn empty(access: Access, size_bytes: u64) -> Image {
+        let extent = Extent::empty(size_bytes);
+        Image { access, is_increment: false, is_finished: false, is_merged: false, extent }
+    }
+
+    /// The name by which its header refers to the image beneath it.
+    pub(super) fn backing(&self, point: usize, volume: &Name) -> Option<String> {
+        self.is_increment.then(|| format!("../{}", image_name(point - 1, volume)))
+    }
 }
 
 impl Point {
@@ -155,8 +167,31 @@ impl Folder {
         }
         chain
     }
+
+    /// Whether an increment may be built on the volume's newest point. It reads no data.
+    pub(super) fn is_sound(&self, volume: &Name) -> bool {
+        let is_sound = |(path, extent): &(PathBuf, Extent)| {
+            let found = fs::File::open(path).and_then(|file| file.metadata());
+            found.is_ok_and(|it| it.len() == extent.file_bytes) && !damage::is_noted(path)
+        };
+        let chain = self.chain(self.newest_number(), volume);
+        !chain.is_empty() && chain.iter().all(is_sound)
+    }
+
+    /// Checks every byte of a finished image, and notes what it finds.
+    pub(super) fn verify(&self, point: &Point, volume: &Name) -> Result<()> {
+        let (path, image) = (self.file(point, volume), point.volumes[volume]);
+        verify_data(&path, image.extent)?;
+        let backing = image.backing(point.number, volume);
+        qcow2::check_layout(&chain::open(&path)?, image.extent, backing.as_deref())
+            .with_context(|| damage::note(&path))?;
+        // A note that stays only costs a whole copy.
+        _ = damage::forget(&path);
+        Ok(())
+    }
 }
 
-pub(super) fn verify(path: &Path, extent: Extent) -> Result<()> {
+/// Checks what a restore needs of an image.
+pub(super) fn verify_data(path: &Path, extent: Extent) -> Result<()> {
     chain::read(&[(path.into(), extent)], |_, _| Ok(()))
 }

@@ -1,7 +1,10 @@
 //! `twinsite backup`. It gets snapshots from the manager and their data from a gateway, as any host could.
 
 mod chain;
+mod copier;
+mod damage;
 mod folder;
+mod locks;
 mod prune;
 mod qcow2;
 mod restore;
@@ -110,9 +113,12 @@ pub(crate) fn run(target: &Target, Args { command, format }: Args) -> Result<()>
             format.print(&json!({"dropped": dropped}), |_| said)
         }
         Command::List { folder } => list(&Folder::open(&folder)?, format),
-        Command::Verify { folder } => verify(&Folder::open(&folder)?, format),
+        Command::Verify { folder } => {
+            let (folder, _lock) = locks::to_read(&folder)?;
+            verify(&folder, format)
+        }
         Command::Restore { folder, choice, route } => {
-            let (folder, client) = (Folder::open(&folder)?, target.client()?);
+            let ((folder, _lock), client) = (locks::to_read(&folder)?, target.client()?);
             let restored = restore::run(&client, &route.gateway(), &folder, &choice, bar())?;
             let said = format!(
                 "Restored {} into group {}.",
@@ -147,17 +153,17 @@ fn list(folder: &Folder, format: Format) -> Result<()> {
 
 fn verify(folder: &Folder, format: Format) -> Result<()> {
     let files = Vec::from_iter(folder.points.iter().flat_map(|point| {
-        point.volumes.iter().map(|(volume, image)| (folder.file(point, volume), image.extent))
+        point.volumes.iter().map(move |(volume, image)| (point, volume, image.extent.file_bytes))
     }));
-    let bar = progress::bar(format, BAR, files.iter().map(|(_, extent)| extent.file_bytes).sum());
-    let flaws = Vec::from_iter(files.iter().filter_map(move |(path, extent)| {
-        let flaw = folder::verify(path, *extent).err();
-        bar.inc(extent.file_bytes);
+    let bar = progress::bar(format, BAR, files.iter().map(|(.., bytes)| bytes).sum());
+    let flaws = Vec::from_iter(files.iter().filter_map(move |(point, volume, bytes)| {
+        let flaw = folder.verify(point, volume).err();
+        bar.inc(*bytes);
         flaw.map(|error| format!("{error:#}"))
     }));
     ensure!(
         flaws.is_empty(),
-        "{}\nLater points build on earlier ones, so begin a new folder.",
+        "{}\nLater points build on earlier ones. Run `twinsite backup update` to get a sound one.",
         flaws.join("\n")
     );
     format.print(&json!({"verified": files.len()}), |_| {

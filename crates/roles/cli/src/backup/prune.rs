@@ -10,14 +10,14 @@ use anyhow::{Context, Result};
 use indicatif::ProgressBar;
 use twinsite_extents::sync_folder;
 
-use super::chain;
 use super::folder::{Folder, Image, image_name, merged_name};
 use super::qcow2::{Extent, Writer};
-use super::update::lock;
+use super::{chain, damage, locks};
 
 /// Returns the numbers of the points that it has dropped.
 pub(super) fn run(path: &Path, keep: NonZeroUsize, bar: ProgressBar) -> Result<Vec<usize>> {
-    let (mut folder, _lock) = lock(path, &Folder::open(path)?.group)?;
+    let (Folder { group, .. }, _readers) = locks::to_prune(path)?;
+    let (mut folder, _lock) = locks::to_change(path, &group)?;
     let surplus = folder.points.len().saturating_sub(keep.get());
     let Some(first) = folder.points.get(surplus).cloned() else { return Ok(Vec::new()) };
     let images = path.join(first.number.to_string());
@@ -41,6 +41,7 @@ pub(super) fn run(path: &Path, keep: NonZeroUsize, bar: ProgressBar) -> Result<V
             let whole = Image { is_increment: false, is_merged: true, extent, ..image };
             folder.points[surplus].volumes.insert(volume.clone(), whole);
             folder.save()?;
+            damage::forget(&merged)?;
         }
         if (image.is_increment || image.is_merged) && merged.exists() {
             fs::rename(merged, path.join(image_name(first.number, &volume)))?;
@@ -48,6 +49,12 @@ pub(super) fn run(path: &Path, keep: NonZeroUsize, bar: ProgressBar) -> Result<V
         bar.set_position(began + image.extent.size_bytes);
     }
     sync_folder(&images)?;
+    // The points that go may be the only sound ones.
+    let first = folder.points[surplus].clone();
+    for volume in first.volumes.keys().filter(|_| surplus > 0) {
+        bar.set_message(format!("Verifying {volume}"));
+        folder.verify(&first, volume).context("no point was dropped")?;
+    }
     let dropped = folder.points.drain(..surplus).map(|point| point.number).collect();
     folder.save()?;
     // An earlier run may have left some behind.

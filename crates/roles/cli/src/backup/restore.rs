@@ -3,6 +3,9 @@
 //! Each is filled under a name that only this restore uses, and renamed once all are whole. So no guest
 //! starts on half a disk, and a second run knows its own work.
 
+use std::path::PathBuf;
+use std::slice;
+
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 use serde::Serialize;
@@ -13,7 +16,10 @@ use twinsite_protocol::types::fence::Access;
 use twox_hash::XxHash3_64;
 
 use super::folder::{self, Folder};
+use super::qcow2::Extent;
 use super::{REQUEST_BYTES, REQUESTS, chain};
+
+const SECTOR: usize = 512;
 
 #[derive(Debug, clap::Args)]
 pub(super) struct Choice {
@@ -58,26 +64,37 @@ pub(super) fn run(
         point.volumes.iter().filter(|it| chosen.is_empty() || chosen.contains(it.0))
     {
         let name: Name = format!("{volume}{suffix}").parse()?;
-        ensure!(
-            existing.iter().all(|it| it.name != name),
-            "volume {name} exists; delete it, or give --suffix"
-        );
-        ensure!(
-            gateway.open(name.as_str()).is_err(),
-            "the gateway at {} has a volume {name} that the manager lacks, so it is of another deployment",
-            gateway.address
-        );
         let task = format!("{} {volume} {group} {name}", point.snapshot);
         let draft: Name =
             format!("restoring-{:016x}", XxHash3_64::oneshot(task.as_bytes())).parse()?;
         plan.push((name, draft, image, folder.chain(number, volume)));
     }
     gateway.reach()?;
+    let restored = Vec::from_iter(plan.iter().map(|(name, ..)| name.clone()));
+    let find = |name: &Name| existing.iter().find(|it| it.name == *name);
+    let was_interrupted = plan.iter().any(|(_, draft, ..)| find(draft).is_some());
+    for (name, draft, image, chain) in &plan {
+        match find(name) {
+            Some(found) => ensure!(
+                was_interrupted
+                    && find(draft).is_none()
+                    && (&found.group, found.size_bytes) == (group, image.extent.size_bytes)
+                    && holds(gateway.open(name.as_str())?, chain)?,
+                "volume {name} exists; delete it, give --suffix, or choose the others with --volume"
+            ),
+            None => ensure!(
+                gateway.open(name.as_str()).is_err(),
+                "the gateway at {} has a volume {name} that the manager lacks, so it is of another deployment",
+                gateway.address
+            ),
+        }
+    }
+    plan.retain(|(name, ..)| find(name).is_none());
     let files = || plan.iter().flat_map(|(.., chain)| chain);
     bar.set_length(2 * files().map(|(_, extent)| extent.file_bytes).sum::<u64>());
     for (path, extent) in files() {
         bar.set_message(format!("Verifying {}", path.display()));
-        folder::verify(path, *extent).context("nothing has been restored")?;
+        folder::verify_data(path, *extent).context("nothing has been restored")?;
         bar.inc(extent.file_bytes);
     }
     let mut written_bytes = 0;
@@ -115,13 +132,34 @@ pub(super) fn run(
         })?;
     }
     for (name, draft, ..) in &plan {
-        client.rename_volume(draft, name.clone()).with_context(|| {
-            format!(
-                "cannot name volume {name} (run this again, with --volume for each that is missing)"
-            )
-        })?;
+        let renamed = client.rename_volume(draft, name.clone());
+        renamed.with_context(|| format!("cannot name volume {name} (run this again to go on)"))?;
     }
-    Ok(Restored { restored: plan.into_iter().map(|(name, ..)| name).collect(), written_bytes })
+    Ok(Restored { restored, written_bytes })
+}
+
+/// Whether a volume holds just what the chain does.
+fn holds(mut volume: Export, chain: &[(PathBuf, Extent)]) -> Result<bool> {
+    let digest = |sum: &mut u64, offset: u64, data: &[u8]| {
+        let sectors = (offset..).step_by(SECTOR).zip(data.chunks(SECTOR));
+        for (at, sector) in sectors.filter(|(_, sector)| sector.iter().any(|byte| *byte != 0)) {
+            *sum = sum.wrapping_add(XxHash3_64::oneshot_with_seed(at, sector));
+        }
+    };
+    let (mut expected, mut found, mut at) = (0, 0, 0);
+    chain::read(chain, |offset, data| {
+        digest(&mut expected, offset, data);
+        Ok(())
+    })?;
+    while at < volume.size {
+        let (run, is_zeros) = volume.map(at..volume.size)?.swap_remove(0);
+        at = run.end;
+        if !is_zeros {
+            at = volume.size.min(run.start + REQUESTS as u64 * REQUEST_BYTES);
+            digest(&mut found, run.start, &volume.read(slice::from_ref(&(run.start..at)))?[0]);
+        }
+    }
+    Ok(found == expected)
 }
 
 /// The volume that is being filled.

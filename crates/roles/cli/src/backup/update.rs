@@ -1,7 +1,6 @@
 //! Adds a point to a backup, or goes on with the one that was interrupted.
 
-use std::fs::{self, File, TryLockError};
-use std::ops::Range;
+use std::fs;
 use std::path::Path;
 use std::time::SystemTime;
 
@@ -14,12 +13,15 @@ use twinsite_api::words::NOT_IN_SNAPSHOT;
 use twinsite_extents::{create_private_folder, sync_folder};
 use twinsite_nbd_client::{Export, Gateway};
 
-use super::folder::{Folder, Image, Point, image_name};
+use super::copier::Copier;
+use super::folder::{Folder, Image, Point, image_name, verify_data};
 use super::qcow2::{Extent, Writer};
-use super::{REQUEST_BYTES, REQUESTS};
+use super::{damage, locks};
 
 /// A crash costs at most about this much copying.
 const SAVE_BYTES: u64 = 64 << 20;
+/// QEMU joins the `../POINT/` of each image of a chain into one path, of at most 4,096 bytes.
+const CHAIN_MAX: usize = 400;
 
 #[derive(Serialize)]
 pub(super) struct Updated {
@@ -40,7 +42,7 @@ pub(super) fn run(
 ) -> Result<Updated> {
     let (snapshots, volumes) = (client.snapshots(Some(&group))?, client.volumes(Some(&group))?);
     gateway.reach()?;
-    let (mut folder, _lock) = lock(path, &group)?;
+    let (mut folder, _lock) = locks::to_change(path, &group)?;
     let can_go_on = |point: &Point| {
         snapshots.iter().any(|it| it.name == point.snapshot && it.state == SnapshotState::Ready)
             && volumes.iter().filter(|it| point.has(it)).count() == point.volumes.len()
@@ -51,7 +53,9 @@ pub(super) fn run(
                 .any(|(name, image)| !image.is_finished && is_newer(gateway, name, &point.snapshot))
     };
     let resumed = folder.unfinished.as_ref().is_some_and(can_go_on);
-    if !resumed {
+    if resumed {
+        drop_unsound(&mut folder)?;
+    } else {
         begin(client, gateway, &mut folder, &volumes)?;
     }
     let point = folder.unfinished.clone().expect("it has been begun");
@@ -79,7 +83,10 @@ pub(super) fn run(
         copied_whole,
     };
     folder.obsolete.extend(folder.points.last().map(|it| it.snapshot.clone()));
-    folder.points.push(point);
+    folder.points.push(point.clone());
+    if let Some(volume) = point.volumes.keys().find(|volume| !folder.is_sound(volume)) {
+        bail!("a file of volume {volume} is missing or damaged (run this again to copy it anew)");
+    }
     folder.save()?;
     delete_obsolete(client, &mut folder)
         .context("the point is complete, but the last one's snapshot is left")?;
@@ -92,22 +99,23 @@ fn is_newer(gateway: &Gateway, volume: &Name, snapshot: &Name) -> bool {
     opened.is_err_and(|error| error.root_cause().to_string().contains(NOT_IN_SNAPSHOT))
 }
 
-pub(super) fn lock(path: &Path, group: &Name) -> Result<(Folder, File)> {
-    let name = path.display();
-    let lock = create_private_folder(path).and_then(|()| File::open(path));
-    let lock = lock.with_context(|| format!("cannot use {name} as a folder"))?;
-    match lock.try_lock() {
-        Err(TryLockError::WouldBlock) => bail!("another command is updating {name}"),
-        locked => locked.with_context(|| format!("cannot lock {name}"))?,
+/// Forgets each image of the unfinished point that could not be restored, so that it is copied again.
+fn drop_unsound(folder: &mut Folder) -> Result<()> {
+    let mut point = folder.unfinished.clone().expect("it is being resumed");
+    for (volume, image) in point.volumes.clone() {
+        let path = folder.file(&point, &volume);
+        let verify = || match image.is_finished {
+            true => folder.verify(&point, &volume),
+            false if image.extent.end == 0 => Ok(()),
+            false => verify_data(&path, Writer::open(&path, image.extent)?.sync()?),
+        };
+        if image.is_increment && !folder.is_sound(&volume) || verify().is_err() {
+            point.volumes.insert(volume, Image::empty(image.access, image.extent.size_bytes));
+        }
     }
-    let found = Folder::find(path)?;
-    ensure!(
-        found.is_some() || !Folder::has_files(path)?,
-        "{name} holds no backup, and is not empty"
-    );
-    let folder = found.unwrap_or_else(|| Folder::new(path, group.clone()));
-    ensure!(folder.group == *group, "{name} is a backup of group {}", folder.group);
-    Ok((folder, lock))
+    create_private_folder(&folder.path.join(point.number.to_string()))?;
+    folder.unfinished = Some(point);
+    folder.save()
 }
 
 fn begin(
@@ -116,13 +124,7 @@ fn begin(
     folder: &mut Folder,
     volumes: &[VolumeView],
 ) -> Result<()> {
-    let image = |volume: &VolumeView| {
-        let (access, extent) = (volume.access, Extent::empty(volume.size_bytes));
-        (
-            volume.name.clone(),
-            Image { access, is_increment: false, is_finished: false, is_merged: false, extent },
-        )
-    };
+    let image = |it: &VolumeView| (it.name.clone(), Image::empty(it.access, it.size_bytes));
     let point = Point {
         number: folder.newest_number() + 1,
         created: humantime::format_rfc3339_millis(SystemTime::now()).to_string(),
@@ -179,13 +181,12 @@ fn copy(
     bar: &ProgressBar,
 ) -> Result<u64> {
     let export = format!("{volume}@{}", point.snapshot);
-    let (source, mut changes) = (gateway.open(&export)?, changes(gateway, folder, point, volume));
+    let source = gateway.open(&export)?;
+    let (base, mut changes) = changes(gateway, folder, point, volume).unzip();
     ensure!(point.has(&client.volume(volume)?), "another volume has taken its name");
     let (path, mut image) =
         (folder.path.join(image_name(point.number, volume)), point.volumes[volume]);
-    if (image.is_increment, image.extent.size_bytes) != (changes.is_some(), source.size)
-        || !is_there(&path, image.extent)
-    {
+    if (image.is_increment, image.extent.size_bytes) != (changes.is_some(), source.size) {
         (image.is_increment, image.extent) = (changes.is_some(), Extent::empty(source.size));
     }
     let mut save = |extent, is_finished| {
@@ -207,16 +208,8 @@ fn copy(
         }
         Ok(())
     };
-    let (writer, is_increment) = (Writer::open(&path, image.extent)?, image.is_increment);
-    let mut copier = Copier {
-        source,
-        writer,
-        is_increment,
-        queue: Vec::new(),
-        queued_to: at,
-        read_bytes: 0,
-        on_progress,
-    };
+    damage::forget(&path)?;
+    let mut copier = Copier::new(source, base, Writer::open(&path, image.extent)?, on_progress);
     while at < size {
         for (run, has_changed) in
             changes.as_mut().map_or(Ok(vec![(at..size, true)]), |it| it.map(at..size))?
@@ -227,95 +220,23 @@ fn copy(
             }
         }
     }
-    copier.flush()?;
-    let Copier { writer, read_bytes, .. } = copier;
-    let backing = is_increment.then(|| format!("../{}", image_name(point.number - 1, volume)));
-    save(writer.finish(backing.as_deref())?, true).map(|()| read_bytes)
+    let (writer, read_bytes) = copier.finish()?;
+    save(writer.finish(image.backing(point.number, volume).as_deref())?, true).map(|()| read_bytes)
 }
 
-fn is_there(path: &Path, extent: Extent) -> bool {
-    path.metadata().is_ok_and(|it| it.len() >= extent.file_bytes)
-}
-
-/// What has changed since the last point, if the folder and that point's snapshot both still have the
-/// volume, and it had the same name then.
-fn changes(gateway: &Gateway, folder: &Folder, point: &Point, volume: &Name) -> Option<Export> {
-    let export = format!("{volume}@{}", point.snapshot);
+/// The volume at the last point, and what has changed since. The folder and that point's snapshot must
+/// both still have the volume, under the same name.
+fn changes(
+    gateway: &Gateway,
+    folder: &Folder,
+    point: &Point,
+    volume: &Name,
+) -> Option<(Export, Export)> {
     let Point { number, snapshot, ids, .. } = folder.points.last()?;
     let has_base = ids.get(volume) == point.ids.get(volume)
-        && folder.chain(*number, volume).iter().all(|(path, extent)| is_there(path, *extent))
-        && gateway.open(&format!("{volume}@{snapshot}")).is_ok();
-    has_base.then(|| gateway.open_changes(&export, snapshot.as_str()).ok())?
-}
-
-struct Copier<F> {
-    source: Export,
-    writer: Writer,
-    is_increment: bool,
-    /// Reads that have not been sent. Each is of whole clusters, but for the volume's last.
-    queue: Vec<Range<u64>>,
-    queued_to: u64,
-    read_bytes: u64,
-    on_progress: F,
-}
-
-impl<F: FnMut(&Writer) -> Result<()>> Copier<F> {
-    /// Only in a long run is it worth asking where the holes are.
-    fn copy(&mut self, mut run: Range<u64>) -> Result<()> {
-        let cluster = self.writer.extent.cluster();
-        while run.end - run.start > REQUEST_BYTES {
-            for (part, is_zeros) in self.source.map(run.clone())? {
-                let zeros = part.start.next_multiple_of(cluster)..part.end / cluster * cluster;
-                if is_zeros && !zeros.is_empty() {
-                    self.read(part.start..zeros.start)?;
-                    self.zero(zeros)?;
-                }
-                run.start = part.end;
-                self.read(part)?;
-            }
-        }
-        self.read(run)
-    }
-
-    fn zero(&mut self, bytes: Range<u64>) -> Result<()> {
-        self.queued_to = bytes.end;
-        if self.is_increment {
-            self.flush()?;
-            bytes
-                .step_by(self.writer.extent.cluster() as usize)
-                .try_for_each(|it| self.writer.add(it, None))?;
-        }
-        Ok(())
-    }
-
-    /// Leaves out the clusters that have been dealt with.
-    fn read(&mut self, bytes: Range<u64>) -> Result<()> {
-        let cluster = self.writer.extent.cluster();
-        self.queued_to = self.queued_to.max(bytes.start / cluster * cluster);
-        while self.queued_to < bytes.end {
-            let start = self.queued_to;
-            self.queued_to = bytes.end.min(start + REQUEST_BYTES).next_multiple_of(cluster);
-            self.queue.push(start..self.queued_to.min(self.source.size));
-            if self.queue.len() == REQUESTS {
-                self.flush()?;
-            }
-        }
-        Ok(())
-    }
-
-    fn flush(&mut self) -> Result<()> {
-        let (queue, cluster) =
-            (std::mem::take(&mut self.queue), self.writer.extent.cluster() as usize);
-        for (mut data, bytes) in self.source.read(&queue)?.into_iter().zip(queue) {
-            self.read_bytes += data.len() as u64;
-            data.resize(data.len().next_multiple_of(cluster), 0);
-            for (offset, data) in bytes.step_by(cluster).zip(data.chunks(cluster)) {
-                let data = data.iter().any(|byte| *byte != 0).then_some(data);
-                if data.is_some() || self.is_increment {
-                    self.writer.add(offset, data)?;
-                }
-            }
-        }
-        (self.on_progress)(&self.writer)
-    }
+        && folder.chain(*number, volume).len() < CHAIN_MAX
+        && folder.is_sound(volume);
+    let base = has_base.then(|| gateway.open(&format!("{volume}@{snapshot}")).ok())??;
+    let changes = gateway.open_changes(&format!("{volume}@{}", point.snapshot), snapshot.as_str());
+    Some((base, changes.ok()?))
 }

@@ -3,6 +3,10 @@
 //! The header and the L1 table come first, then each L2 table before its data, and the reference
 //! counts last. Every cluster is used once.
 
+mod frame;
+#[cfg(test)]
+mod tests;
+
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -12,14 +16,13 @@ use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
+use self::frame::Frame;
+
 /// The flag of an entry whose cluster has a reference count of one.
 const COPIED: u64 = 1 << 63;
 /// The L2 entry of a cluster that reads as zeros, whatever the backing file has.
 const ZEROS: u64 = 1;
 const L1_ENTRIES_MAX: u64 = 4 << 20;
-const HEADER_LEN: u32 = 104;
-const BACKING_FORMAT_EXTENSION: u32 = 0xe279_2aca;
-const BACKING_NAME_AT: usize = 128;
 
 /// How much of an image has been written.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -142,45 +145,10 @@ impl Writer {
 
     /// Only now does the file get a header, so no tool takes a part of an image for the whole.
     pub(super) fn finish(mut self, backing: Option<&str>) -> io::Result<Extent> {
-        let cluster = self.extent.cluster();
-        let table_bytes = |blocks: u64| (8 * blocks).next_multiple_of(cluster);
-        let total = |blocks| (self.extent.file_bytes + table_bytes(blocks)) / cluster + blocks;
-        let blocks = (1..u64::MAX)
-            .find(|it| it * cluster / 2 >= total(*it))
-            .expect("they count themselves too");
-        let (total, ones) = (total(blocks), 1_u16.to_be_bytes().repeat(cluster as usize / 2));
-        let table_at = self.allocate(table_bytes(blocks));
-        for block in 0..blocks {
-            let (at, len) = (self.allocate(cluster), cluster.min(2 * total - block * cluster));
-            self.file.write_all_at(&ones[..len as usize], at)?;
-            write_table(&self.file, table_at + 8 * block, &[at])?;
-        }
-        self.file.set_len(self.extent.file_bytes)?;
-        self.file
-            .write_all_at(&self.header(backing, table_at, table_bytes(blocks) / cluster), 0)?;
+        let frame = Frame { extent: self.extent, backing };
+        self.extent.file_bytes = frame.file_bytes();
+        frame.clusters().try_for_each(|(at, bytes)| self.file.write_all_at(&bytes, at))?;
         self.sync()
-    }
-
-    fn header(&self, backing: Option<&str>, counts_at: u64, counts_clusters: u64) -> Vec<u8> {
-        let mut header = vec![0; BACKING_NAME_AT];
-        let mut put = |at: usize, field: &[u8]| header[at..][..field.len()].copy_from_slice(field);
-        put(0, b"QFI\xfb\0\0\0\x03");
-        put(20, &self.extent.cluster().ilog2().to_be_bytes());
-        put(24, &self.extent.size_bytes.to_be_bytes());
-        put(36, &(self.extent.tables() as u32).to_be_bytes());
-        put(40, &self.extent.cluster().to_be_bytes());
-        put(48, &counts_at.to_be_bytes());
-        put(56, &(counts_clusters as u32).to_be_bytes());
-        put(96, &u16::BITS.ilog2().to_be_bytes());
-        put(100, &HEADER_LEN.to_be_bytes());
-        if let Some(name) = backing {
-            put(8, &(BACKING_NAME_AT as u64).to_be_bytes());
-            put(16, &(name.len() as u32).to_be_bytes());
-            put(104, &BACKING_FORMAT_EXTENSION.to_be_bytes());
-            put(108, b"\0\0\0\x05qcow2");
-            header.extend(name.bytes());
-        }
-        header
     }
 }
 
@@ -196,8 +164,7 @@ pub(super) struct Reader {
 }
 
 impl Reader {
-    pub(super) fn open(path: &Path, extent: Extent) -> Result<Reader> {
-        let file = File::open(path)?;
+    pub(super) fn open(file: File, extent: Extent) -> Result<Reader> {
         ensure!(file.metadata()?.len() == extent.file_bytes, "its length is wrong");
         let tables = used(read_table(&file, extent.cluster(), extent.tables())?, 0, extent.span());
         Ok(Reader { file, extent, tables, clusters: Vec::new(), checksum: 0 })
@@ -230,6 +197,31 @@ impl Reader {
             self.checksum.wrapping_add(hash(offset, (entry != ZEROS).then_some(buffer)));
         Ok(())
     }
+}
+
+/// Checks every byte that a [`Reader`] does not depend on, but QEMU may. All of those follow from which
+/// clusters the image has.
+pub(super) fn check_layout(file: &File, extent: Extent, backing: Option<&str>) -> Result<()> {
+    let (cluster, mut end) = (extent.cluster(), Extent::empty(extent.size_bytes).file_bytes);
+    let tables = read_table(file, cluster, (end - cluster) / 8)?;
+    let mut expect_next = |entry: u64| {
+        ensure!(entry == end | COPIED, "one of its tables is wrong");
+        end += cluster;
+        Ok(())
+    };
+    for at in tables.into_iter().filter(|entry| *entry != 0) {
+        expect_next(at)?;
+        let entries = read_table(file, at, cluster / 8)?.into_iter();
+        entries.filter(|entry| ![0, ZEROS].contains(entry)).try_for_each(&mut expect_next)?;
+    }
+    let frame = Frame { extent: Extent { file_bytes: end, ..extent }, backing };
+    ensure!(frame.file_bytes() == extent.file_bytes, "one of its tables is wrong");
+    let mut found = vec![0; cluster as usize];
+    frame.clusters().try_for_each(|(at, expected)| {
+        file.read_exact_at(&mut found, at)?;
+        ensure!(found == expected, "its header or its reference counts are wrong");
+        Ok(())
+    })
 }
 
 fn used(table: Vec<u64>, start: u64, step: u64) -> Vec<(u64, u64)> {
