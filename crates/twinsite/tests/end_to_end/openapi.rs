@@ -87,6 +87,30 @@ fn every_operation_exists_admits_whom_it_says_and_answers_as_it_says() {
 }
 
 #[test]
+fn every_operation_refuses_an_unknown_option_and_an_unknown_field() {
+    let lab = lab();
+    lab.add_volume("v", "g", "a", "1MiB");
+    lab.admin("snapshot create snapshot --group g").succeeds();
+    let body = "-H content-type:application/json -d";
+    for (template, item) in committed()["paths"].as_object().unwrap() {
+        let path =
+            template.replace("{group}", "g").replace("{volume}", "v").replace(['{', '}'], "");
+        for (method, _) in item.as_object().unwrap().iter().filter(|it| it.1.is_object()) {
+            let (status, reply) = call(&lab, "token", method, &format!("{path}?pretend=true"));
+            assert_eq!(status, 400, "{method} {path}: {reply}");
+            assert_eq!(reply["error"], r#"this request has no option "pretend""#);
+            let (status, reply) =
+                call(&lab, "token", method, &format!(r#"{path} {body} {{"pretend":true}}"#));
+            assert_eq!(status, 400, "{method} {path}: {reply}");
+        }
+    }
+    let snapshot = format!("/v1/groups/g/snapshots/snapshot {body} {{}}");
+    assert_eq!(call(&lab, "token", "delete", &snapshot).0, 200);
+    assert_eq!(call(&lab, "token", "delete", "/v1/volumes/v?purge=true&dry_run=true").0, 400);
+    assert_eq!(call(&lab, "token", "delete", "/v1/volumes/v?purge=true").0, 200);
+}
+
+#[test]
 fn a_misspelt_field_is_refused_and_lists_take_a_limit() {
     let lab = lab();
     let create = |body: Value| {

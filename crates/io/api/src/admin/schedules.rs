@@ -40,6 +40,7 @@ impl fmt::Display for ScheduleRule {
 
 /// A request to set, change or remove a schedule.
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+#[schemars(extend("required" = ["name", "rule"]))]
 pub struct SetSchedule {
     pub name: Name,
     /// Null removes the schedule, and leaves its snapshots.

@@ -3,13 +3,14 @@
 use aide::axum::ApiRouter;
 use axum::extract::{ConnectInfo, Request, State};
 use axum::http::HeaderValue;
+use axum::middleware::map_request;
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router};
 use tower_service::Service;
 use twinsite_api::LeaderState;
 
-use super::Caller;
 use super::openapi::described_routes;
+use super::{Caller, unexpected};
 use crate::error::Error;
 use crate::leadership::{Leader, Leadership};
 
@@ -19,7 +20,7 @@ type Pick = fn(&Leader) -> &Router;
 /// leader's routes that `pick` selects.
 pub(super) fn routes(leadership: Leadership, pick: Pick) -> Router {
     Router::new()
-        .nest("/v1", own_routes().into())
+        .nest("/v1", own_routes().route_layer(map_request(unexpected::refuse)).into())
         .fallback(async move |State(leadership), request| forward(leadership, pick, request).await)
         .with_state(leadership)
 }

@@ -10,6 +10,7 @@ mod plain;
 mod strict;
 mod sync;
 mod tls;
+mod unexpected;
 mod versions;
 
 use std::sync::Arc;

@@ -32,6 +32,10 @@ macro_rules! described_routes {
 pub(super) use described_routes;
 
 pub(super) async fn document() -> Json<Value> {
+    Json(generate())
+}
+
+pub(super) fn generate() -> Value {
     aide::generate::reset_context();
     let routes = admin::routes_that_need_reports().merge(admin::immediate_routes());
     let routes = routes.merge(dispatch::own_routes().with_state(Leadership::without_leader()));
@@ -59,7 +63,7 @@ pub(super) async fn document() -> Json<Value> {
             item["parameters"] = parameters.into();
         }
     }
-    Json(document)
+    document
 }
 
 fn path_parameter(name: &str) -> Value {
