@@ -22,6 +22,11 @@ pub(crate) struct Node {
 }
 
 impl Node {
+    /// A longer id would pass for a lane of another node. A stored record that has one is ignored.
+    pub(crate) fn has_valid_id(&self) -> bool {
+        self.id == self.id.disk()
+    }
+
     pub(crate) fn removal(&self) -> Option<Removal> {
         let (revision, removed) = (self.removal_revision, self.duty == AdminState::Removed);
         (removed || revision > 0).then_some(Removal { revision, removed })

@@ -91,6 +91,11 @@ pub(crate) async fn add(manager: Manager, request: AddNode) -> Result<Nodes, Err
     let AddNode { name, id, site, rack, host } = request;
     let (duty, removal_revision) = (AdminState::InService, 0);
     let node = Node { id, name: name.to_string(), site, rack, host, duty, removal_revision };
+    if !node.has_valid_id() {
+        return Err(Error::Malformed(format!("a node's id is at most {}", u32::MAX)));
+    } else if node.rack.iter().chain(&node.host).any(|it| it.contains(char::is_control)) {
+        return Err(Error::Malformed("a rack or host may have no control character".to_owned()));
+    }
     change(&manager, format!("{name} added to site {site}"), move |state| {
         let alike = state.fleet.nodes().iter().filter(|it| it.id == id || it.name == node.name);
         let mut duty = AdminState::InService;

@@ -202,6 +202,9 @@ impl State {
             Edit::Remove(Key::HostSet(name)) => drop(self.host_sets.remove(&name)),
             Edit::Put(Record::Maintenance(maintenance)) => self.maintenance = maintenance,
             Edit::Remove(Key::Maintenance) => self.maintenance = Maintenance::default(),
+            Edit::Put(Record::Node(node)) if !node.has_valid_id() => {
+                tracing::warn!("the record of node {} is ignored: its id is too large", node.name);
+            }
             Edit::Put(Record::Node(node)) => {
                 node.removal().into_iter().for_each(|it| self.removals.insert(node.id, it));
                 if node.duty == AdminState::Removed {
