@@ -149,7 +149,11 @@ fn list(sets: &[HostSetView]) -> String {
     let rows = sets.iter().map(|set| {
         let groups = some_of(set.groups.iter().map(Name::as_str));
         let new_groups = if set.gets_new_groups { "yes" } else { "no" }.to_owned();
-        let hosts = Vec::from_iter(set.hosts.iter().map(Name::as_str)).join(", ");
+        let show = |host: &Name| match set.shut_out.contains(host) {
+            true => format!("{host} (shut out)"),
+            false => host.to_string(),
+        };
+        let hosts = Vec::from_iter(set.hosts.iter().map(show)).join(", ");
         [set.name.to_string(), groups, new_groups, hosts]
     });
     table(["SET", "GROUPS", "NEW GROUPS", "HOSTS"], rows)

@@ -15,7 +15,7 @@ use twinsite_settings::NodeEntry;
 use crate::COMMAND_TIMEOUT;
 use crate::catalog::{COMMIT_TIMEOUT, Catalog, CatalogError, Edit, Group, Record};
 use crate::error::Error;
-use crate::rules::reconcile;
+use crate::rules::{attachments, reconcile};
 use crate::state::{Moment, State};
 
 /// The shortest interval at which a waiting command checks the state.
@@ -125,8 +125,10 @@ impl Manager {
     ) -> Result<T, Error> {
         let (manager, mut catalog) = (self.clone(), self.lock_catalog().await?);
         let work = tokio::task::spawn_blocking(move || {
-            let (edits, outcome) = plan(&manager.state())?;
+            let (mut edits, outcome) = plan(&manager.state())?;
             if !edits.is_empty() {
+                let sets = Vec::from_iter(attachments::unsaved_exclusions(&manager.state()));
+                edits.splice(..0, sets.into_iter().map(|set| Edit::Put(Record::HostSet(set))));
                 manager.commit(&mut **catalog, &edits)?;
                 manager.update(|state| edits.into_iter().for_each(|edit| state.apply(edit)));
             }

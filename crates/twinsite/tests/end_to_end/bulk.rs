@@ -72,6 +72,30 @@ fn new_volumes_groups_and_members_inherit_an_attachment() {
 }
 
 #[test]
+fn a_host_that_was_detached_from_all_of_its_set_stays_out_until_it_is_added_again() {
+    let lab = Lab::with_volume("1MiB");
+    let (one, both) = (json!(["a-gateway-0"]), json!(["a-gateway-0", "b-gateway-0"]));
+    let hosts_after = |commands: &[&str], volume: &str| {
+        commands.iter().for_each(|command| drop(lab.admin(command).succeeds()));
+        field(&lab, volume, "hosts")
+    };
+    let attach = "group attach g --hosts rack";
+    assert_eq!(hosts_after(&["hosts add rack a-gateway-0 b-gateway-0", attach], "v"), both);
+    lab.admin("volume detach v --host b-gateway-0").succeeds();
+    assert_eq!(hosts_after(&["volume delete v", "volume create w --group g --size 1M"], "w"), one);
+    assert_eq!(hosts_after(&["volume undelete v"], "v"), one);
+    assert_eq!(hosts_after(&["group detach g --hosts rack", attach], "w"), one);
+    assert_eq!(hosts_after(&["snapshot create s --group g", "volume clone w@s c"], "c"), one);
+    assert_eq!(lab.report("hosts list")["host_sets"][0]["shut_out"], json!(["b-gateway-0"]));
+
+    assert_eq!(hosts_after(&["hosts add rack b-gateway-0"], "v"), both);
+    let delete_and_undelete = ["volume delete v --force", "volume undelete v"];
+    assert_eq!(hosts_after(&delete_and_undelete, "v"), both);
+    lab.admin("volume detach v --host b-gateway-0").succeeds();
+    assert_eq!(hosts_after(&["volume create x --group g --size 1M"], "x"), both);
+}
+
+#[test]
 fn a_host_that_leaves_its_last_set_is_fenced() {
     let lab = lab("");
     for set in ["rack", "spare"] {

@@ -10,6 +10,9 @@ use crate::Name;
 pub struct HostSetView {
     pub name: Name,
     pub hosts: Vec<Name>,
+    /// Those of its hosts that were detached from all its volumes. They get none until they are added again.
+    #[serde(default)]
+    pub shut_out: Vec<Name>,
     /// The groups that are attached to it.
     pub groups: Vec<Name>,
     /// Whether a new group is attached to it too.

@@ -436,6 +436,10 @@ impl Volume {
         self.detaching.contains(host)
     }
 
+    pub(crate) fn was_ever_detached_from(&self, host: &Name) -> bool {
+        self.fence.revoked.last_detachment(NameHash::of(host.as_str())).0 > 0
+    }
+
     /// Whether the volume is older than 0.4, and nobody has chosen its access.
     pub(crate) fn is_shared_by_default(&self) -> bool {
         self.fence.access == AccessSetting::default()

@@ -15,6 +15,9 @@ pub(crate) struct HostSet {
     /// Whether it covers a group that is not among the `exceptions`.
     pub covers_by_default: bool,
     pub exceptions: BTreeSet<GroupId>,
+    /// Those of its hosts that were once detached from all its volumes, and have not been added since.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub shut_out: BTreeSet<Name>,
 }
 
 impl HostSet {
@@ -24,7 +27,13 @@ impl HostSet {
             hosts: BTreeSet::new(),
             covers_by_default: false,
             exceptions: BTreeSet::new(),
+            shut_out: BTreeSet::new(),
         }
+    }
+
+    /// The hosts to which it passes volumes.
+    pub(crate) fn admitted(&self) -> impl Iterator<Item = &Name> {
+        self.hosts.difference(&self.shut_out)
     }
 
     pub(crate) fn covers(&self, group: GroupId) -> bool {

@@ -23,6 +23,7 @@ pub(crate) fn list(state: &State) -> Vec<HostSetView> {
     let view = |set: &HostSet| HostSetView {
         name: set.name.clone(),
         hosts: set.hosts.iter().cloned().collect(),
+        shut_out: attachments::current(state, set).shut_out.into_iter().collect(),
         groups: covered(state, set).map(|group| group.name.clone()).collect(),
         gets_new_groups: set.covers_by_default,
     };
@@ -75,7 +76,7 @@ struct Effect {
 
 fn plan(state: &State, name: &Name, change: &HostSetChange) -> Result<(Vec<Edit>, Effect), Error> {
     let before = match (state.host_sets.get(name), change) {
-        (Some(set), _) => set.clone(),
+        (Some(set), _) => attachments::current(state, set),
         (None, HostSetChange::Add { .. }) => HostSet::new(name.clone()),
         (None, _) => return Err(Error::NoSuchHostSet(name.clone())),
     };
@@ -154,6 +155,13 @@ fn apply(
             named.set_cover(None, false);
             named.set_cover(ids.as_ref(), true);
         }
+    }
+    match change {
+        HostSetChange::Add { hosts, .. } | HostSetChange::Remove { hosts } => {
+            after.shut_out.retain(|host| !hosts.contains(host));
+        }
+        HostSetChange::Attach { .. } => named.hosts = before.admitted().cloned().collect(),
+        HostSetChange::Detach { .. } => {}
     }
     Ok((after, named))
 }

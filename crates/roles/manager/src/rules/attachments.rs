@@ -43,28 +43,37 @@ pub(crate) fn hosts_of_sets<'a>(
     sets: impl IntoIterator<Item = &'a HostSet>,
     group: GroupId,
 ) -> BTreeSet<&'a Name> {
-    sets.into_iter().filter(|set| set.covers(group)).flat_map(|set| &set.hosts).collect()
+    sets.into_iter().filter(|set| set.covers(group)).flat_map(HostSet::admitted).collect()
+}
+
+/// The sets that have to shut out a further host, because it is detached from all that they cover.
+/// Each change of the catalog saves these first, since it may remove the volumes that show it.
+///
+/// It goes by the volumes and not by commands. A set may be from a backup that is older than a host's
+/// removal, which the volumes' logs still know of.
+pub(crate) fn unsaved_exclusions(state: &State) -> impl Iterator<Item = HostSet> {
+    state.host_sets.values().filter_map(|set| Some(current(state, set)).filter(|it| it != set))
+}
+
+/// The set with its unsaved exclusions.
+pub(crate) fn current(state: &State, set: &HostSet) -> HostSet {
+    let volumes =
+        || state.wanted.groups().filter(|group| set.covers(group.id)).flat_map(Group::live_volumes);
+    let is_detached = |host: &&Name| {
+        !volumes().any(|volume| volume.hosts.contains_key(*host))
+            && volumes().any(|volume| volume.was_ever_detached_from(host))
+    };
+    let mut current = set.clone();
+    current.shut_out.extend(set.admitted().filter(is_detached).cloned());
+    current
 }
 
 /// The sets as new volumes inherit them.
 pub(crate) struct Inheritance(Vec<HostSet>);
 
 impl Inheritance {
-    /// It leaves out a host that has been detached from all that its set covers. The set may be from
-    /// a backup that is older than the host's removal, which the volumes' logs still know of.
     pub(crate) fn of(state: &State) -> Inheritance {
-        let current = |set: &HostSet| {
-            let groups = state.wanted.groups().filter(|group| set.covers(group.id));
-            let volumes = Vec::from_iter(groups.flat_map(Group::live_volumes));
-            let mut set = set.clone();
-            set.hosts.retain(|host| {
-                let name = NameHash::of(host.as_str());
-                volumes.iter().any(|volume| volume.hosts.contains_key(host))
-                    || volumes.iter().all(|it| it.fence.revoked.last_detachment(name).0 == 0)
-            });
-            set
-        };
-        Inheritance(state.host_sets.values().map(current).collect())
+        Inheritance(state.host_sets.values().map(|set| current(state, set)).collect())
     }
 
     pub(crate) fn pass_to(&self, group: GroupId, volume: &mut Volume) {
