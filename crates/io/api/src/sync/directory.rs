@@ -64,6 +64,23 @@ impl Listing {
     }
 }
 
+/// Brings attachments that may be old up to date with what has been revoked.
+///
+/// A renaming ends every epoch, and gives its own to all the hosts that the volume has then. So a host
+/// that is no newer than the last renaming stays attached, unless its name has been detached since.
+pub fn follow_revocations(hosts: &mut BTreeMap<Name, AttachmentEpoch>, revoked: &Revocations) {
+    let renaming = AttachmentEpoch(revoked.last_renaming().0);
+    hosts.retain(|host, epoch| {
+        if *epoch <= renaming && epoch.0 < revoked.last_detachment(NameHash::of(host.as_str())).0 {
+            return false;
+        }
+        if revoked.contains(*epoch) {
+            *epoch = renaming.max(*epoch);
+        }
+        !revoked.contains(*epoch)
+    });
+}
+
 /// Which parts of a [`Directory`] have changed. Schedules change the snapshots all the time, and the rest
 /// is too large to be copied and saved that often.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -157,7 +174,7 @@ impl Directory {
                 if let Some(known) = self.volumes.get_mut(&name) {
                     if known.address == listing.address {
                         listing.revoked.merge(&known.revoked);
-                        listing.hosts.retain(|_, epoch| !listing.revoked.contains(*epoch));
+                        follow_revocations(&mut listing.hosts, &listing.revoked);
                         if known.revision > listing.revision {
                             (listing.placements, listing.revision) =
                                 (known.placements.clone(), known.revision);
@@ -173,7 +190,10 @@ impl Directory {
                 true
             }
             GatewayOrder::Revive(name, listing) => {
-                self.volumes.get(&name).is_none_or(|known| known.address == listing.address) && {
+                // The name may be left from a volume that has gone with no order to withdraw it.
+                let gives_way =
+                    |it: &Listing| it.address == listing.address || it.revision < listing.revision;
+                self.volumes.get(&name).is_none_or(gives_way) && {
                     self.deleted.remove(&(listing.address.group, listing.address.volume));
                     self.apply(GatewayOrder::Publish(name, listing))
                 }
@@ -291,6 +311,17 @@ mod tests {
         assert_eq!(names_after(1, &[("v", 1), ("w", 2)]), ["v1", "w2"]);
         assert_eq!(names_after(2, &[("w", 1), ("v", 2)]), ["v2", "w1"]);
         assert_eq!(names_after(1, &[("v", 1), ("w", 2)]), ["v2", "w1"]);
+    }
+
+    #[test]
+    fn a_renamed_volume_takes_a_name_that_an_older_listing_has_kept() {
+        let (mut directory, name) = (Directory::default(), "v".parse::<Name>().unwrap());
+        directory.apply_all(vec![GatewayOrder::Publish(name.clone(), listing(1, 5))]);
+        for (revision, served) in [(4, 1), (6, 2)] {
+            let listing = Listing { revision, ..renamed(2, "v", 1) };
+            directory.apply_all(vec![GatewayOrder::Revive(name.clone(), listing)]);
+            assert_eq!(directory.volumes[&name].address.volume, VolumeId(served));
+        }
     }
 
     #[test]

@@ -28,7 +28,7 @@ use twinsite_names::Names;
 use crate::leader::split_list;
 use crate::transport::tls_agent;
 
-pub use directory::{Changed, Directory, Listing, SnapshotNames};
+pub use directory::{Changed, Directory, Listing, SnapshotNames, follow_revocations};
 pub use diverged::{
     DivergedSetId, DivergedSetStatus, DivergedStatus, ExportChunk, OrderId, Upload, Uploader,
 };

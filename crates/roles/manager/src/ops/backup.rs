@@ -10,6 +10,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use twinsite_api::admin::{AdminState, EventKind, Restored, ResyncControl};
+use twinsite_api::sync::follow_revocations;
 use twinsite_api::{Name, words};
 use twinsite_protocol::types::config::{Config, Timeline};
 use twinsite_protocol::types::fence::FencePolicy;
@@ -481,7 +482,7 @@ fn add_fences_of(group: &mut Group, saved: &Group) {
     for volume in &mut group.volumes {
         let Some(saved) = saved.get(&volume.spec.id) else { continue };
         volume.fence.merge(saved);
-        volume.hosts.retain(|_, epoch| !volume.fence.revoked.contains(*epoch));
+        follow_revocations(&mut volume.hosts, &volume.fence.revoked);
         if volume.deleted.is_none() && volume.is_not_called(&volume.name) {
             volume.name = unlisted::volume_name(volume.spec.id);
         }

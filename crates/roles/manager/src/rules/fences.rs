@@ -7,6 +7,7 @@ use std::collections::HashMap;
 
 use twinsite_api::Name;
 use twinsite_api::admin::CatalogState;
+use twinsite_api::sync::follow_revocations;
 use twinsite_protocol::types::fence::{FenceStatus, Fenced, NameHash, Refusal, Revocations};
 use twinsite_protocol::types::ids::{ShardIndex, VolumeId};
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
@@ -58,7 +59,7 @@ pub(crate) fn follow(state: &State, group: &Group) -> Option<Group> {
                 }));
             fence.merge(policy);
             outranked.into_iter().for_each(|name| fence.revoked.add_detachment(name));
-            hosts.retain(|_, epoch| !fence.revoked.contains(*epoch));
+            follow_revocations(hosts, &fence.revoked);
             if !detaching.is_empty() {
                 // The log may spare an attachment that was unknown when the detachment was recorded.
                 let bound = fence.revoked.bound();

@@ -86,7 +86,8 @@ impl Orders {
     }
 
     /// Sends `volumes` to the gateways. Only a copy in service shows that the catalog has forgotten no
-    /// detachment, so until one of its shard has been heard, they get no new volume or attachment.
+    /// detachment or undeletion, so until one of its shard has been heard, they neither get nor lose a
+    /// volume, and get no attachment.
     /// Nor do they get a name that the log lacks, since the catalog could forget it.
     pub(super) fn list(&mut self, group: &Group, volumes: &[Volume]) {
         let placements = Vec::from_iter(group.possible_members().copied());
@@ -107,6 +108,9 @@ impl Orders {
             };
             let order = match self.is_listed(group.id, shard) && volume.former_names.is_empty() {
                 _ if volume.fence.presence.is_deleted() => {
+                    if !self.is_listed(group.id, shard) {
+                        continue;
+                    }
                     GatewayOrder::Withdraw(volume.name.clone(), group.id, id)
                 }
                 true if volume.fence.presence.named.is_some() => {

@@ -12,14 +12,14 @@ use twinsite_protocol::types::status::Rule;
 
 use crate::deployment::*;
 
-fn back_up(lab: &mut Deployment) -> Vec<u8> {
+pub(crate) fn back_up(lab: &mut Deployment) -> Vec<u8> {
     lab.manager = None;
     let backup = std::fs::read(lab.catalog_file()).unwrap();
     lab.restart_manager(COMMAND_TIMEOUT);
     backup
 }
 
-fn restore(lab: &mut Deployment, backup: &[u8]) {
+pub(crate) fn restore(lab: &mut Deployment, backup: &[u8]) {
     lab.manager = None;
     std::fs::write(lab.catalog_file(), backup).unwrap();
     lab.restart_manager(COMMAND_TIMEOUT);

@@ -10,6 +10,7 @@ mod hostile;
 mod node_records;
 mod preference;
 mod provisioning;
+mod renames;
 mod resync;
 mod succession;
 mod unlisted;

@@ -1,0 +1,55 @@
+//! An old catalog meets volumes that have been renamed or undeleted.
+
+use twinsite_api::admin::GroupOptions;
+
+use crate::catalog::{back_up, restore};
+use crate::deployment::*;
+
+fn with_two_hosts() -> Deployment {
+    let lab = Deployment::with_volume(GroupOptions::default());
+    for host in ["detached", "kept"] {
+        lab.client.attach(&name("v"), &name(host)).unwrap();
+    }
+    lab
+}
+
+/// The hosts that the gateway has for `w`, once it has all that the catalog says of the volume.
+fn hosts_at_the_gateway(lab: &Deployment) -> Vec<String> {
+    eventually(true, || lab.client.volumes(None).unwrap().iter().any(|it| it.name != name("v")));
+    lab.client.attach(&lab.client.volumes(None).unwrap()[0].name, &name("last")).unwrap();
+    let hosts =
+        || Vec::from_iter(lab.world().directory.volumes["w"].hosts.keys().map(|it| it.to_string()));
+    eventually(true, || hosts().contains(&"last".to_owned()));
+    hosts()
+}
+
+#[test]
+fn an_old_catalog_keeps_just_the_hosts_that_have_not_been_detached() {
+    for backup_step in 0..2 {
+        for rename_step in 0..2 {
+            let (mut lab, mut backup) = (with_two_hosts(), Vec::new());
+            for step in 0..2 {
+                if step == backup_step {
+                    backup = back_up(&mut lab);
+                }
+                let volume = lab.client.volumes(None).unwrap().remove(0).name;
+                match step == rename_step {
+                    true => lab.client.rename_volume(&volume, name("w")).unwrap(),
+                    false => lab.client.detach(&volume, &name("detached")).unwrap(),
+                };
+            }
+            restore(&mut lab, &backup);
+            assert_eq!(hosts_at_the_gateway(&lab), ["kept", "last"]);
+        }
+    }
+}
+
+#[test]
+fn an_old_catalog_withdraws_no_volume_that_has_been_undeleted() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    lab.client.delete_volume(&name("v")).unwrap();
+    let backup = back_up(&mut lab);
+    lab.client.undelete_volume(&name("v"), Some(name("w"))).unwrap();
+    restore(&mut lab, &backup);
+    assert_eq!(hosts_at_the_gateway(&lab), ["last"]);
+}
