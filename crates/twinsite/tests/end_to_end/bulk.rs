@@ -92,6 +92,7 @@ fn a_host_that_was_detached_from_all_of_its_set_stays_out_until_it_is_added_agai
     let delete_and_undelete = ["volume delete v --force", "volume undelete v"];
     assert_eq!(hosts_after(&delete_and_undelete, "v"), both);
     lab.admin("volume detach v --host b-gateway-0").succeeds();
+    assert_eq!(hosts_after(&delete_and_undelete, "v"), one);
     assert_eq!(hosts_after(&["volume create x --group g --size 1M"], "x"), both);
 }
 

@@ -21,6 +21,9 @@ pub(crate) struct Deleted {
     /// When this catalog learnt of it, and the group's revision then.
     pub at: WallTime,
     pub revision: u64,
+    /// The hosts that it was attached to in spite of an earlier detachment.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub reattached: Vec<Name>,
 }
 
 impl Deleted {
@@ -69,8 +72,9 @@ impl Volume {
         let handle = format!("deleted-{:016x}", self.spec.id.0).parse().expect("the name is valid");
         let name = std::mem::replace(&mut self.name, handle);
         let former_name = self.deleted.take().map_or(name, |it| it.former_name);
-        self.deleted = Some(Deleted { former_name, at: clock::wall_time(), revision });
-        self.hosts.clear();
+        let hosts = std::mem::take(&mut self.hosts).into_keys();
+        let reattached = hosts.filter(|host| self.was_ever_detached_from(host)).collect();
+        self.deleted = Some(Deleted { former_name, at: clock::wall_time(), revision, reattached });
     }
 
     /// Whether it got this name when it was last undeleted or renamed, so that any other is out of date.

@@ -42,7 +42,7 @@ pub(crate) async fn delete(
             Ok(())
         });
         if !force && !matches!(next, Err(Error::SnapshotLocked { .. })) {
-            guests::require_unused(state, &planned)?;
+            guests::require_unused(state, &planned, purge)?;
             require_in_no_snapshot(state, &planned)?;
         }
         next
@@ -70,8 +70,8 @@ pub(crate) async fn undelete(
                 other => other,
             })?;
             names::require_unused(state, [&planned].into_iter())?;
-            volume.rename(planned.clone());
             Inheritance::of(state).pass_to(group.id, volume);
+            volume.rename(planned.clone());
             Ok(())
         })
     };
@@ -201,4 +201,11 @@ async fn await_gateway_statuses(manager: &Manager, name: &Name) {
             .then_some(())
     };
     manager.wait_until(REPORT_TTL, is_closed).await;
+    // The log hears a little later than the gateway that a client has left.
+    let log_agrees = |state: &State| {
+        let Ok((group, volume)) = state.wanted.volume(name) else { return Some(()) };
+        let is_open = !guests::open_at(state, volume).is_empty();
+        (is_open || guests::in_use_at(state, group, volume).is_empty()).then_some(())
+    };
+    manager.wait_until(manager.command_timeout() / 2, log_agrees).await;
 }

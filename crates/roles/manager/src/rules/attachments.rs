@@ -76,7 +76,14 @@ impl Inheritance {
         Inheritance(state.host_sets.values().map(|set| current(state, set)).collect())
     }
 
+    /// A deleted volume does not return to a host that was detached from it.
     pub(crate) fn pass_to(&self, group: GroupId, volume: &mut Volume) {
-        hosts_of_sets(&self.0, group).into_iter().for_each(|host| volume.attach(host.clone()));
+        for host in hosts_of_sets(&self.0, group) {
+            let was_attached =
+                volume.deleted.as_ref().is_none_or(|it| it.reattached.contains(host));
+            if was_attached || !volume.was_ever_detached_from(host) {
+                volume.attach(host.clone());
+            }
+        }
     }
 }

@@ -1,5 +1,7 @@
 //! Who uses a volume now, and whether it could be used in the same way at each site.
 
+use std::collections::BTreeSet;
+
 use twinsite_api::Name;
 use twinsite_api::sync::GatewayStatus;
 use twinsite_api::words::some_of;
@@ -29,28 +31,46 @@ pub(crate) fn open_at(state: &State, volume: &Volume) -> Vec<String> {
     open.map(|(gateway, _)| state.name_of(Peer::Gateway(gateway))).collect()
 }
 
-/// The same, but the log speaks for a gateway that is silent.
+/// The same, and those at which the log has a guest. Its gateway may be silent, or may have restarted
+/// since the guest's last request.
 pub(crate) fn in_use_at(state: &State, group: &Group, volume: &Volume) -> Vec<String> {
-    let heard = || state.reports.gateway_statuses(state.now);
-    let connected = holders(&fences::statuses(state, group), volume).filter(|it| it.is_connected);
-    let unheard = connected
-        .filter_map(|holder| Some(holder.client.as_ref()?.gateway))
-        .filter(|gateway| heard().all(|(other, _)| other != *gateway));
-    let mut gateways = open_at(state, volume);
-    gateways.extend(unheard.map(|it| state.name_of(Peer::Gateway(it))));
-    gateways
+    let status = fences::statuses(state, group).remove(&volume.spec.id);
+    let seats = status.into_iter().flat_map(|it| &it.seats);
+    let logged = seats
+        .flat_map(|seat| seat.holder.iter().chain(&seat.heir))
+        .filter(|tenant| tenant.is_connected)
+        .filter_map(|tenant| Some(state.name_of(Peer::Gateway(tenant.client.as_ref()?.gateway))));
+    BTreeSet::from_iter(logged.chain(open_at(state, volume))).into_iter().collect()
+}
+
+/// The silent gateways at which the volume was open when they were last heard. For a change that
+/// `is_final`, also those to which it is attached, since a client may have opened it there.
+fn may_be_open_at(state: &State, volume: &Volume, is_final: bool) -> BTreeSet<String> {
+    let name = |gateway| state.name_of(Peer::Gateway(gateway));
+    let attached = gateways::sites(state).into_keys();
+    let attached = attached.filter(|it| is_final && volume.hosts.contains_key(it.as_str()));
+    let mut silent = BTreeSet::from_iter(attached);
+    silent.extend(state.reports.last_open_at(volume.spec.id).map(name));
+    for (heard, _) in state.reports.gateway_statuses(state.now) {
+        silent.remove(&name(heard));
+    }
+    silent
 }
 
 /// Fails if the volume is open, or attached other than with its whole group.
-pub(crate) fn require_unused(state: &State, name: &Name) -> Result<(), Error> {
+pub(crate) fn require_unused(state: &State, name: &Name, is_purge: bool) -> Result<(), Error> {
     let (group, volume) = state.wanted.volume(name)?;
     let gateways = in_use_at(state, group, volume);
     let inherited = attachments::hosts_of_sets(state.host_sets.values(), group.id);
     let hosts = Vec::from_iter(volume.hosts.keys().filter(|host| !inherited.contains(host)));
+    let silent = may_be_open_at(state, volume, is_purge);
     let how = if !gateways.is_empty() {
         format!("a client has it open at {}", some_of(gateways.iter().map(String::as_str)))
     } else if !hosts.is_empty() {
         format!("it is attached to {}", some_of(hosts.into_iter().map(Name::as_str)))
+    } else if !silent.is_empty() {
+        let silent = some_of(silent.iter().map(String::as_str));
+        format!("nothing is heard from {silent}, where a client may have it open")
     } else {
         return Ok(());
     };

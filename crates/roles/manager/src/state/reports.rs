@@ -248,6 +248,14 @@ impl Reports {
             .filter(move |(_, it)| it.is_fresh(now))
     }
 
+    /// The gateways that had the volume open when they were last heard.
+    pub(crate) fn last_open_at(&self, volume: VolumeId) -> impl Iterator<Item = GatewayId> {
+        let has_it = move |id: &GatewayId| {
+            self.gateway_statuses.get(id).is_some_and(|(_, it)| it.open.contains(&volume))
+        };
+        self.gateways.keys().copied().filter(has_it)
+    }
+
     /// Whether every gateway that has ever called this manager has this version of the directory.
     pub(crate) fn all_gateways_have(&self, version: u64) -> bool {
         self.gateways.values().all(|last_call| last_call.directory_version >= version)

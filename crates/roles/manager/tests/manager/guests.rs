@@ -1,6 +1,8 @@
 //! The commands that concern a volume's holders, and what the operator is told of them.
 
-use twinsite_api::admin::{DeleteVolume, GroupOptions, ReleaseVolume};
+use twinsite_api::admin::{
+    ChangeHostSet, DeleteVolume, GroupOptions, HostSetChange, ReleaseVolume,
+};
 use twinsite_api::advice::{self, ClusterContext};
 use twinsite_protocol::types::fence::{
     Access, Client, FenceStatus, Fenced, GrantId, Refusal, SeatStatus, Tenant,
@@ -66,10 +68,32 @@ fn a_volume_in_use_is_deleted_only_by_force() {
 }
 
 #[test]
-fn a_holder_that_its_gateway_no_longer_has_needs_no_force() {
+fn a_volume_that_a_silent_gateway_may_be_serving_is_deleted_only_by_force() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    let (id, gateway) = (id(&lab), name(&lab.client.roles().unwrap().gateways[0].name));
+    lab.create_volume("w", 1 << 20).unwrap();
+    let add = HostSetChange::Add { hosts: vec![gateway], unheard: false };
+    for change in [add, HostSetChange::Attach { groups: None }] {
+        lab.client
+            .change_host_set(&name("set"), &ChangeHostSet { change, dry_run: false })
+            .unwrap();
+    }
+    lab.world().gateways[0].open.insert(id);
+    assert_refused(lab.client.delete_volume(&name("v")), "has it open");
+    lab.gateway = None;
+    lab.await_roles();
+    assert_refused(lab.client.delete_volume(&name("v")), "may have it open");
+    assert_refused(lab.purge_volume("w"), "may have it open");
+    lab.client.delete_volume(&name("w")).unwrap();
+}
+
+#[test]
+fn a_holder_needs_force_until_the_log_has_seen_it_leave() {
     let lab = Deployment::with_volume(GroupOptions::default());
     seat(&lab, None, 1);
     eventually(1, || lab.client.volume(&name("v")).unwrap().holders.len());
+    assert_refused(lab.client.delete_volume(&name("v")), "has it open");
+    in_log(&lab, |it| it.seats[0].holder.as_mut().unwrap().is_connected = false);
     lab.client.delete_volume(&name("v")).unwrap();
 }
 
