@@ -7,6 +7,7 @@
 
 pub mod admin;
 pub mod advice;
+mod announcement;
 mod export_name;
 pub mod joining;
 mod leader;
@@ -15,6 +16,7 @@ pub mod sync;
 pub mod transport;
 pub mod words;
 
+pub use announcement::{Announced, Announcement, GuestStep};
 pub use export_name::{BadExportName, ExportName};
 pub use leader::LeaderState;
 pub use name::{BadName, Name};

@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use bytes::{Buf, BufMut};
 use rustls::{ClientConnection, StreamOwned};
-use twinsite_api::ExportName;
+use twinsite_api::{Announced, Announcement, ExportName};
 use twinsite_identity::{Credential, Identity, Role, server_name};
 use twinsite_nbd::Terms;
 use twinsite_nbd::wire::{handshake_flag, magic, option, option_reply};
@@ -57,6 +57,23 @@ impl Gateway<'_> {
             }
         };
         claim().with_context(|| format!("cannot claim {export} at {}", self.address))
+    }
+
+    /// Returns nothing if the gateway is too old to keep a guest's claims.
+    pub fn announce(&self, announcement: &Announcement) -> anyhow::Result<Option<Announced>> {
+        let announce = || {
+            let (kind, data) =
+                self.connect()?.ask(option::GUEST, &serde_json::to_vec(announcement)?)?;
+            match kind {
+                option_reply::SERVER => {
+                    Ok(Some(serde_json::from_slice(data.get(4..).unwrap_or_default())?))
+                }
+                option_reply::UNSUPPORTED => Ok(None),
+                option_reply::TLS_REQUIRED => bail!(NEEDS_TLS),
+                _ => bail!("{}", String::from_utf8_lossy(&data)),
+            }
+        };
+        announce().with_context(|| format!("cannot claim them at {}", self.address))
     }
 
     /// Fails unless a gateway answers there, and would talk to this client.

@@ -55,6 +55,15 @@ pub trait Exports {
         async { Err(Refusal::Other("this server has no grants".into())) }
     }
 
+    /// Answers [`option::GUEST`](crate::wire::option::GUEST).
+    fn hear_of_guest(
+        &self,
+        _data: &[u8],
+        _: Caller<'_>,
+    ) -> impl Future<Output = Result<String, Refusal>> {
+        async { Err(Refusal::Other("this server has no grants".into())) }
+    }
+
     /// Takes a connection whose handshake is complete, to put it in a [`Table`](crate::Table). All the
     /// connections to one volume must go to the same table.
     fn hand_over(&self, volume: Self::Volume, client: Client);

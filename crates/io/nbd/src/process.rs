@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd};
+use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
@@ -24,6 +25,18 @@ impl Process {
         let (now, rate) =
             (clock_gettime(ClockId::Boottime), rustix::param::clock_ticks_per_second());
         now.tv_sec as u64 * rate + now.tv_nsec as u64 * rate / 1_000_000_000
+    }
+
+    /// How long ago the [clock](Process::clock) had this value.
+    pub fn time_since(then: u64) -> Duration {
+        let ticks = Process::clock().saturating_sub(then);
+        Duration::from_millis(ticks * 1000 / rustix::param::clock_ticks_per_second())
+    }
+
+    /// The words of its command line.
+    pub fn arguments(self) -> io::Result<Vec<String>> {
+        let line = fs::read(format!("/proc/{}/cmdline", self.pid))?;
+        Ok(String::from_utf8_lossy(&line).split_terminator('\0').map(String::from).collect())
     }
 
     /// The process that has this id now.

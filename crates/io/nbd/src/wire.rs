@@ -37,6 +37,9 @@ pub mod option {
     /// The same two, for a guest whose disk only another claim may take.
     pub const LOCK: u32 = u32::from_be_bytes(*b"TWLC");
     pub const LOCK_HANDOVER: u32 = u32::from_be_bytes(*b"TWLH");
+    /// Announces a guest of the server's machine. The answer is that of `LIST`, with one text in place of
+    /// a name. The backend defines that and the data.
+    pub const GUEST: u32 = u32::from_be_bytes(*b"TWGU");
 }
 
 pub mod option_reply {

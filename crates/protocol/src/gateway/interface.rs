@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Tag, VolumeAddress};
 use crate::types::extent::{Extent, Piece, SECTOR};
-use crate::types::fence::{Attachment, Grant, GrantId, ProcessRecord};
+use crate::types::fence::{Attachment, Grant, GrantId, ProcessRecord, Role};
 use crate::types::ids::newtype;
 use crate::types::outcome::{Failure, Outcome};
 use crate::types::snapshot::Bitmaps;
@@ -45,13 +45,15 @@ pub enum Identity {
     Anonymous,
     /// A process on the gateway's machine that has no grant yet. It `is_inherited` if it may have
     /// used the volume before there were grants.
-    NewProcess { seat: Option<String>, is_inherited: bool },
+    NewProcess { seat: Option<String>, is_inherited: bool, role: Role },
     /// Such a process with its recorded grant. Its open connections are one path.
     Process { seat: Option<String>, record: ProcessRecord },
     /// A host that shows its grant. The connection is a new path, whose first write ends the earlier ones.
     Token { seat: Option<String>, grant: Grant },
     /// Asks for a grant that another connection will show, and sends no request.
     Claim { seat: Option<String>, is_handover: bool, locks: bool },
+    /// Stands for a process that has ended, and only ends all the paths of its grant.
+    Ended { seat: Option<String>, grant: Grant },
 }
 
 impl Identity {
@@ -61,6 +63,7 @@ impl Identity {
             Identity::NewProcess { seat, .. }
             | Identity::Process { seat, .. }
             | Identity::Token { seat, .. }
+            | Identity::Ended { seat, .. }
             | Identity::Claim { seat, .. } => seat.as_ref(),
         }
     }

@@ -702,9 +702,10 @@ impl Log {
         let FenceUpdate { origin, volume, ref change } = *update;
         let size = *self.volumes.get(&volume).ok_or(Failure::OutOfRange)?;
         let now = Now { era: view.era, index: self.tail.base.index };
+        let version = self.version();
         let fences = self.fences.entry(volume).or_default();
         let verdict = self.request_histories.of(origin).once(origin, || {
-            fences.change(now, origin.gateway, change)?;
+            fences.change(now, version, origin.gateway, change)?;
             let described =
                 Description { size, stamp: fences.stamp(), era: now.era, now: now.index };
             Ok(change.is_described().then_some(described))

@@ -11,12 +11,15 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use self::negotiation::Negotiation;
 pub(crate) use self::pace::Pace;
-use crate::wire::{handshake_flag, magic};
+use crate::wire::{handshake_flag, magic, option};
 use crate::{ConnectionError, Exports, Origin};
 
 /// The longest option that is accepted, in bytes. Valid options are shorter, because a name is at
 /// most 4 KiB.
 const OPTION_MAX: u32 = 8 << 10;
+
+/// The same for [`option::GUEST`] on a Unix socket, which lists all the disks of a guest.
+const GUEST_OPTION_MAX: u32 = 256 << 10;
 
 /// The export that the client chose, and the features that it negotiated.
 pub(crate) struct Session {
@@ -102,7 +105,7 @@ impl Handshake {
     ) -> Result<Ending<B::Volume>, ConnectionError> {
         let mut negotiation = Negotiation::new(backend, self.padded, self.origin, security);
         loop {
-            let (code, data) = within(self.timeout, read_option(reader)).await?;
+            let (code, data) = within(self.timeout, read_option(reader, self.origin)).await?;
             let (replies, ending) = negotiation.handle(code, &data).await?;
             within(self.timeout, async { Ok(send(writer, &replies).await?) }).await?;
             if let Some(ending) = ending {
@@ -142,6 +145,7 @@ async fn greet(
 
 async fn read_option(
     reader: &mut (impl AsyncRead + Unpin),
+    origin: Origin,
 ) -> Result<(u32, Vec<u8>), ConnectionError> {
     let start = reader.read_u64().await?;
     if start != magic::OPTION {
@@ -149,7 +153,8 @@ async fn read_option(
     }
     let code = reader.read_u32().await?;
     let len = reader.read_u32().await?;
-    if len > OPTION_MAX {
+    let lists_disks = code == option::GUEST && matches!(origin, Origin::Unix(_));
+    if len > if lists_disks { GUEST_OPTION_MAX } else { OPTION_MAX } {
         return Err(ConnectionError::OptionTooLong(len));
     }
     let mut data = vec![0; len as usize];

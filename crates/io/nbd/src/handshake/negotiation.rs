@@ -115,6 +115,12 @@ impl<'a, B: Exports> Negotiation<'a, B> {
                     out.names([granted]);
                 }
             }
+            Some(ClientOption::Guest(data)) => {
+                let heard = self.backend.hear_of_guest(data, self.caller()).await;
+                if let Some(answer) = out.accept("guest", heard) {
+                    out.names([answer]);
+                }
+            }
             Some(ClientOption::Unsupported) => {
                 out.error(option_reply::UNSUPPORTED, "this option is not supported");
             }
@@ -236,6 +242,13 @@ impl<'a, B: Exports> Negotiation<'a, B> {
         let Export { volume, alias_of, fences_late_writes, .. } = export;
         let name = alias_of.unwrap_or_else(|| name.into());
         Ending::Transmit(volume, Session { name, fences_late_writes, negotiated, bitmaps })
+    }
+}
+
+impl Refusal {
+    /// Names the export, for an option that concerns several.
+    pub fn about(self, name: &str) -> Refusal {
+        Refusal::Other(format!("{name}: {}", refused(name, self)))
     }
 }
 

@@ -19,6 +19,7 @@ pub(super) enum ClientOption<'a> {
     ListContexts(Contexts<'a>),
     SetContexts(Contexts<'a>),
     Claim { export: &'a str, terms: crate::Terms },
+    Guest(&'a [u8]),
     Unsupported,
 }
 
@@ -57,6 +58,7 @@ impl ClientOption<'_> {
                     },
                 }
             }
+            option::GUEST => return Some(ClientOption::Guest(data)),
             _ => return Some(ClientOption::Unsupported),
         };
         rest.is_empty().then_some(option)

@@ -10,7 +10,9 @@ use super::calls::Question;
 use super::shared::{Link, Shared};
 use crate::gateway::interface::{Accepted, HostEffect};
 use crate::gateway::router::Command;
-use crate::types::fence::{Applicant, FenceChange, FencingToken, ProcessRecord, QUIET, Taker};
+use crate::types::fence::{
+    Applicant, FenceChange, FencingToken, ProcessRecord, QUIET, Role, Taker,
+};
 use crate::types::outcome::{Failure, Outcome};
 use crate::types::position::Index;
 use crate::types::time::Instant;
@@ -135,16 +137,21 @@ impl Grantee {
             return;
         }
         let has_waited = self.held_since.is_some_and(|since| now.since(since) >= QUIET);
-        let taker = self.record.map_or(Taker::Claimed { has_waited }, |record| Taker::Process {
-            host: self.applicant.host.clone(),
-            seat: self.applicant.seat.clone(),
-            first_use: record.first_use.expect("a write is a use"),
-            has_waited,
-            is_inherited: record.is_inherited,
-            born: record.born.map(|it| it.number),
-        });
+        let taker = self.taker(has_waited);
         (self.seat, self.is_noted) = (Seat::Asking, true);
         shared.ask(link, Question::Seat, FenceChange::Take { token, taker }.into());
+    }
+
+    fn taker(&self, has_waited: bool) -> Taker {
+        let Some(record) = self.record else { return Taker::Claimed { has_waited } };
+        let Applicant { host, seat, .. } = self.applicant.clone();
+        let first_use = record.first_use.expect("a write is a use");
+        let (is_inherited, born) = (record.is_inherited, record.born.map(|it| it.number));
+        match record.role {
+            Role::Plain => Taker::Process { host, seat, first_use, has_waited, is_inherited, born },
+            Role::Guest => Taker::Guest { host, seat, first_use, has_waited, born },
+            Role::Claimed => Taker::Claimed { has_waited },
+        }
     }
 
     /// Takes the log's verdict on the seat. An error is that of the writes which wait.

@@ -55,14 +55,14 @@ impl Greeting {
     pub(super) fn new(id: ConnectionId, handshake: Handshake) -> Greeting {
         let Handshake { address, host, is_certified, attachment, identity } = handshake;
         let certified_host = host.as_deref().filter(|_| is_certified).map(NameHash::of);
-        let is_claim = matches!(identity, Identity::Claim { .. });
+        let needs_log = matches!(identity, Identity::Claim { .. } | Identity::Ended { .. });
         Greeting {
             link: Link { id, address, certified_host },
             applicant: Applicant { attachment, host, seat: identity.seat().cloned() },
             identity,
             joined: None,
             attempt: Attempt::Idle,
-            fallback: if is_claim { Fallback::Denied } else { Fallback::Unasked },
+            fallback: if needs_log { Fallback::Denied } else { Fallback::Unasked },
             has_gone: false,
         }
     }
@@ -94,7 +94,7 @@ impl Greeting {
         self.attempt = Attempt::Asking;
         let applicant = self.applicant.clone();
         let command = match self.identity {
-            Identity::Anonymous => Command::Describe,
+            Identity::Anonymous | Identity::Ended { .. } => Command::Describe,
             Identity::NewProcess { .. } => FenceChange::Issue { applicant, born: None }.into(),
             Identity::Claim { is_handover, locks, .. } => {
                 FenceChange::Claim { applicant, is_handover, locks }.into()
@@ -119,6 +119,12 @@ impl Greeting {
     /// The token of the path that an attempt which has failed must leave again.
     pub(super) fn take_joined_path(&mut self) -> Option<FencingToken> {
         Some(self.applicant.token(self.grant()?.id, self.joined.take()?, Default::default()))
+    }
+
+    /// What ends every path that `grant` had opened by `now`.
+    pub(super) fn departure(&self, grant: Grant, now: Index) -> FenceChange {
+        let token = self.applicant.token(grant.id, now, Default::default());
+        FenceChange::Leave { token, was_answered: false, oldest: Index(0) }
     }
 
     /// The grant that the host has, or else that which the shard's answer issues.
@@ -157,8 +163,8 @@ impl Greeting {
             }
             let token = applicant.token(grant.id, joined.unwrap_or(now), stamp);
             let grantee = match identity {
-                Identity::NewProcess { is_inherited, .. } => {
-                    let record = ProcessRecord { grant, first_use: None, is_inherited, born: None };
+                Identity::NewProcess { is_inherited, role, .. } => {
+                    let record = ProcessRecord::new(grant, is_inherited, role);
                     Grantee::issued(applicant, Some(record), accepted)
                 }
                 Identity::Process { record, .. } => {

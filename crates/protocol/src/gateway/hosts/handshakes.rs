@@ -186,6 +186,13 @@ impl Hosts {
             let accepted = Accepted { size: description.size, grant: Some(grant) };
             return self.shared.effects.push((id, HostEffect::Greet(Ok(accepted))));
         }
+        if let Identity::Ended { grant, .. } = greeting.identity {
+            let change = Box::new(greeting.departure(grant, description.now));
+            self.shared.paths.enqueue(now, grant, Turn::Leave(greeting.link.address, change));
+            self.take_turn(now, grant);
+            let accepted = Accepted { size: description.size, grant: None };
+            return self.shared.effects.push((id, HostEffect::Greet(Ok(accepted))));
+        }
         let (is_open, has_gone) = (self.connections.contains_key(&id), greeting.has_gone);
         if !is_open {
             let connection = Connection::new(&mut self.shared, greeting.link, greeting.shown());
@@ -214,13 +221,14 @@ impl Hosts {
             }
             return;
         };
-        let Identity::NewProcess { is_inherited, .. } = greeting.identity else {
+        let Identity::NewProcess { is_inherited, role, .. } = greeting.identity else {
             return self.use_voucher(id, voucher);
         };
         // Without a record it would pass for a new process when it reconnects.
         (greeting.attempt, greeting.fallback) = (Attempt::Recording, Fallback::Given(voucher));
         let grant = Grant { volume: greeting.link.address.volume, id: voucher.last_fence };
-        let record = ProcessRecord { grant, first_use: None, is_inherited, born: Some(grant.id) };
+        let record =
+            ProcessRecord { born: Some(grant.id), ..ProcessRecord::new(grant, is_inherited, role) };
         self.shared.effects.push((id, HostEffect::Record(record)));
     }
 

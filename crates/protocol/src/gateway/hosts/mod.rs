@@ -143,8 +143,7 @@ impl Hosts {
         }
     }
 
-    /// Otherwise the log would take the host's next write of the same bytes for a repeat. A holder
-    /// of any other volume stays connected in the log, because its guest still runs.
+    /// Otherwise the log would take the host's next write of the same bytes for a repeat.
     fn settle(&mut self, now: Instant, id: ConnectionId) {
         assert!(self.shared.is_stopping, "a path is left although it may still write");
         if let Some(connection) = self.connections.get_mut(&id)
@@ -156,7 +155,8 @@ impl Hosts {
         }
     }
 
-    /// Tells the log that a path has ended, if this was its last connection.
+    /// Tells the log that a path has ended, if this was its last connection. A gateway that stops ends
+    /// no path, because its guests still run and keep their locks. It only has their writes forgotten.
     fn leave(
         &mut self,
         now: Instant,
@@ -168,6 +168,7 @@ impl Hosts {
         let grant = Grant { volume: address.volume, id: GrantId { era: token.era, number } };
         if let Some(ended) = self.shared.paths.close((grant, path), answered, is_noted) {
             let paths::Ended { path, was_answered, oldest } = ended;
+            let oldest = if self.shared.is_stopping { path.next() } else { oldest };
             let authority = Authority::Granted { seat, grant: number, path };
             let token = FencingToken { authority, ..token };
             let change = Box::new(FenceChange::Leave { token, was_answered, oldest });

@@ -10,6 +10,8 @@
 //! - `wanted` is what a copy has been told to put into its log.
 
 #[cfg(test)]
+mod lives;
+#[cfg(test)]
 mod model;
 mod resends;
 mod seats;
@@ -37,6 +39,7 @@ use crate::types::ids::GatewayId;
 use crate::types::outcome::Failure;
 use crate::types::position::Index;
 use crate::types::validate::{FENCE_ITEMS_MAX, Validate, Validity, at_most};
+use crate::types::version::Version;
 
 /// Where the log is when it judges a request.
 #[derive(Clone, Copy, Debug)]
@@ -268,29 +271,46 @@ impl Fences {
         }
     }
 
-    /// Applies a change that `gateway` has asked for.
+    /// Applies a change that `gateway` has asked for, by the rules of the log's `version`.
     pub(crate) fn change(
         &mut self,
         now: Now,
+        version: Version,
         gateway: GatewayId,
         change: &FenceChange,
     ) -> Result<(), Failure> {
         self.format_12 = None;
         let issued = GrantId { era: now.era, number: now.index };
+        let spares_guests = version >= Version::SAFEGUARDS;
         match *change {
             FenceChange::Issue { ref applicant, born } => {
                 self.check_applicant(now, applicant, born.unwrap_or(issued))
             }
             FenceChange::Claim { ref applicant, is_handover, locks } => {
                 self.check_applicant(now, applicant, issued)?;
-                self.claim(applicant, issued, is_handover, locks)
+                self.check_claim(applicant)?;
+                let name = applicant.seat.as_deref();
+                let (id, occupant) =
+                    (SeatId::of(name), Occupant::new(issued, now.index, None, locks));
+                if !is_handover {
+                    return self.seat(now.index, id, name, occupant);
+                }
+                let seat = self.seats.list(id, name)?;
+                if spares_guests {
+                    let client = Client { gateway, host: applicant.host.clone() };
+                    seat.presume_handover(locks.then_some(&client));
+                }
+                seat.promise_to(occupant);
+                Ok(())
             }
             FenceChange::Reopen { ref applicant, grant }
             | FenceChange::Show { ref applicant, grant } => {
                 self.check_applicant(now, applicant, grant)?;
                 let is_shown = matches!(change, FenceChange::Show { .. });
                 let client = Client { gateway, host: applicant.host.clone() };
-                match self.occupant(SeatId::of(applicant.seat.as_deref()), grant.number) {
+                let id = SeatId::of(applicant.seat.as_deref());
+                self.seats.listed(id).into_iter().for_each(|seat| seat.note_return(grant));
+                match self.occupant(id, grant.number) {
                     Some(occupant) => Ok(occupant.open(client, now.index, is_shown)?),
                     None if !is_shown => Ok(()),
                     None => Err(Fenced::Replaced.into()),
@@ -304,13 +324,13 @@ impl Fences {
                     return Err(Fenced::Detached.into());
                 }
                 if !self.check_writer(now, gateway, token)? {
-                    self.take(now.index, gateway, token, taker)
+                    self.take(now.index, gateway, token, taker, spares_guests)
                         .inspect_err(|failure| self.note_refusal(gateway, token, *failure))?;
                 }
                 if self.is_shared() { Err(Failure::Shared) } else { Ok(()) }
             }
             FenceChange::Leave { token, was_answered, oldest } => {
-                self.leave(now, token, was_answered, oldest);
+                self.leave(now, token, was_answered, oldest, spares_guests);
                 Ok(())
             }
             FenceChange::StartWriting { token, known, stamp, waited } => {
@@ -338,25 +358,14 @@ impl Fences {
         if who.seat.is_some() && !self.is_shared() { Err(Fenced::NoSeats.into()) } else { Ok(()) }
     }
 
-    fn claim(
-        &mut self,
-        who: &Applicant,
-        grant: GrantId,
-        is_handover: bool,
-        locks: bool,
-    ) -> Result<(), Failure> {
-        let name = who.seat.as_deref();
-        if name.is_none() && self.is_shared() {
+    fn check_claim(&self, who: &Applicant) -> Result<(), Failure> {
+        if who.seat.is_none() && self.is_shared() {
             return Err(Failure::Shared);
         }
         if self.policy.has_detached_host && who.host.as_deref().is_some_and(is_address) {
             return Err(Fenced::NeedsCertificate.into());
         }
-        let (seat, occupant) = (SeatId::of(name), Occupant::new(grant, grant.number, None, locks));
-        match is_handover {
-            true => self.seats.list(seat, name).map(|seat| seat.promise_to(occupant)),
-            false => self.seat(grant.number, seat, name, occupant),
-        }
+        Ok(())
     }
 
     /// Gives its seat to a grant that is newer than the holder, or to a newer path of the holder.
@@ -366,32 +375,42 @@ impl Fences {
         gateway: GatewayId,
         token: FencingToken,
         taker: &Taker,
+        spares_sources: bool,
     ) -> Result<(), Failure> {
         let Authority::Granted { seat: id, grant, path } = token.authority else {
             unreachable!("an anonymous writer needs no seat");
         };
+        if let Some(holder) = self.seats.get(id).presumed_holder(grant, path) {
+            return self.seat(now, id, None, holder);
+        }
         if self.seats.listed(id).map_or(Ok(false), |seat| seat.switch_path(grant, path))? {
             return Ok(());
         }
-        let (Taker::Claimed { has_waited } | Taker::Process { has_waited, .. }) = taker;
-        let Taker::Process { host, seat: name, first_use, is_inherited, born, .. } = taker else {
-            let seat = self.seats.listed(id).ok_or(Fenced::Replaced)?;
-            let heir = seat.heir(grant, path)?;
-            seat.check_handover(now, grant, *has_waited)?;
-            return self.seat(now, id, None, heir);
+        let (host, name, first_use, has_waited, born) = match taker {
+            Taker::Process { host, seat, first_use, has_waited, born, .. }
+            | Taker::Guest { host, seat, first_use, has_waited, born } => {
+                (host, seat, first_use, has_waited, born)
+            }
+            Taker::Claimed { has_waited } => {
+                let seat = self.seats.listed(id).ok_or(Fenced::Replaced)?;
+                let heir = seat.heir(grant, path)?;
+                seat.check_handover(now, grant, *has_waited)?;
+                return self.seat(now, id, None, heir);
+            }
         };
+        let is_inherited = matches!(taker, Taker::Process { is_inherited: true, .. });
         let seat = self.seats.get(id);
         // Its grant may be newer than the process. An inherited one is older than all that have one.
-        let born = if *is_inherited { Some(Index(0)) } else { *born };
+        let born = if is_inherited { Some(Index(0)) } else { *born };
         if born.is_some_and(|it| seat.has_changed_hands_since(it))
-            || *is_inherited && self.had_replaced_processes_of(gateway)
+            || is_inherited && self.had_replaced_processes_of(gateway)
         {
             return Err(Fenced::Replaced.into());
         }
-        seat.check_free(grant, *first_use, *has_waited)?;
+        let locks = seat.awaits_locking_guest() || matches!(taker, Taker::Guest { .. });
+        seat.check_free(grant, *first_use, *has_waited, locks && spares_sources)?;
         let (grant, host) = (GrantId { era: token.era, number: grant }, host.clone());
-        let holder =
-            Occupant::new(grant, path, Some(Client { gateway, host }), seat.awaits_locking_guest());
+        let holder = Occupant::new(grant, path, Some(Client { gateway, host }), locks);
         self.seat(now, id, name.as_deref(), holder)
     }
 
@@ -410,13 +429,22 @@ impl Fences {
         Ok(())
     }
 
-    fn leave(&mut self, now: Now, token: FencingToken, was_answered: bool, oldest: Index) {
+    fn leave(
+        &mut self,
+        now: Now,
+        token: FencingToken,
+        was_answered: bool,
+        oldest: Index,
+        is_dated: bool,
+    ) {
         let Authority::Granted { seat, grant, path } = token.authority else { return };
         if let Some((_, refusal)) = self.refused.as_mut().filter(|(since, _)| *since == grant) {
             refusal.is_connected = false;
         }
         if token.era == now.era && path < now.index {
-            self.occupant(seat, grant).into_iter().for_each(|it| it.leave(oldest, path));
+            self.occupant(seat, grant)
+                .into_iter()
+                .for_each(|it| it.leave(oldest, path, is_dated.then_some(now.index)));
             if was_answered {
                 self.last_writes.forget(path);
             }

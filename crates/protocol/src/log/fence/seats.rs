@@ -74,10 +74,11 @@ impl Occupant {
     }
 
     /// Ends the paths from `oldest` to `path`, unless an older one may still be in use.
-    pub(super) fn leave(&mut self, oldest: Index, path: Index) {
+    /// If none is left, all before `now` have ended, which dates the departure. Version 18 has no such date.
+    pub(super) fn leave(&mut self, oldest: Index, path: Index, now: Option<Index>) {
         if (oldest..=path).contains(&self.path) {
-            self.path = path.next();
             self.tenant.is_connected &= path < self.newest;
+            self.path = now.filter(|_| !self.tenant.is_connected).unwrap_or(path.next());
         }
     }
 }
@@ -96,6 +97,7 @@ pub(super) struct Seat {
     /// Older grants never write again.
     floor: Index,
     last_write: Option<LastWrite>,
+    /// Its grant is the floor, unless it is [presumed](Seat::presume_handover).
     holder: Option<Occupant>,
     heir: Option<Occupant>,
     /// When the heir first found the holder there with a lock.
@@ -120,7 +122,7 @@ impl Seat {
     pub(super) fn is_held_by(&self, grant: Index, path: Index) -> Result<bool, Fenced> {
         match &self.holder {
             Some(holder) if holder.number() == grant => {
-                holder.check_path(path).map(|()| path <= holder.path)
+                holder.check_path(path).map(|()| path <= holder.path && grant <= self.floor)
             }
             _ if grant >= self.floor => Ok(false),
             _ if mutants::active(Mutant::SpareFormerWriter) => Ok(true),
@@ -160,16 +162,19 @@ impl Seat {
         self.heir_waits_since.map_or(Ok(()), |since| self.check_quiet(grant, since, has_waited))
     }
 
-    /// Requires that a process may take the seat.
+    /// Requires that a process may take the seat. If it `may_be_source` of a migration, the lock of a newer
+    /// grant does not count. That has not written, so its migration may be under way or have failed.
     pub(super) fn check_free(
         &self,
         grant: Index,
         first_use: Index,
         has_waited: bool,
+        may_be_source: bool,
     ) -> Result<(), Failure> {
         self.check_quiet(grant, first_use, has_waited)?;
         // A migrated guest is the heir until its first write.
-        let is_locked = self.occupants().any(Occupant::has_lock);
+        let is_locked =
+            self.occupants().any(|it| it.has_lock() && !(may_be_source && grant < it.number()));
         if is_locked { Err(Fenced::Locked.into()) } else { Ok(()) }
     }
 
@@ -181,6 +186,40 @@ impl Seat {
 
     pub(super) fn promise_to(&mut self, heir: Occupant) {
         (self.heir, self.heir_waits_since) = (Some(heir), None);
+    }
+
+    /// Makes room for another handover, if the last one seems to have been completed: its guest may run
+    /// without having written. So it seems if the holder has left since that was claimed. The log may never
+    /// have heard of the source, and then it seems so if the new one is `locked_for` another client.
+    ///
+    /// The floor stays, so that a source which still runs is not fenced.
+    pub(super) fn presume_handover(&mut self, locked_for: Option<&Client>) {
+        let holder = self.holder.as_ref();
+        let has_arrived = |heir: &mut Occupant| {
+            let moves_on = locked_for.is_some_and(|it| heir.tenant.client.as_ref() != Some(it));
+            heir.tenant.is_connected
+                && !holder.is_some_and(|it| it.tenant.is_connected)
+                && (moves_on || holder.is_some_and(|it| it.path > heir.number()))
+        };
+        if let Some(heir) = self.heir.take_if(has_arrived) {
+            self.holder = Some(heir);
+        }
+    }
+
+    /// Undoes a presumed handover, if `grant` is that of its source, which was only reconnecting.
+    pub(super) fn note_return(&mut self, grant: GrantId) {
+        if let Some(presumed) = self.presumed().filter(|_| grant.number == self.floor) {
+            self.holder = Some(Occupant::new(grant, grant.number, None, presumed.locks));
+        }
+    }
+
+    /// The presumed holder on `path`, if this is its grant.
+    pub(super) fn presumed_holder(&self, grant: Index, path: Index) -> Option<Occupant> {
+        self.presumed().filter(|it| it.number() == grant).map(|it| it.on(path))
+    }
+
+    fn presumed(&self) -> Option<&Occupant> {
+        self.holder.as_ref().filter(|it| it.number() > self.floor)
     }
 
     /// Moves the holder to a newer path, and says whether `grant` is the holder. It fails if an older

@@ -54,6 +54,7 @@ impl Shard {
 
     pub(super) fn new(access: Access) -> Shard {
         let mut shard = Shard::without_fences();
+        shard.commit(Entry::Version(Version::NEWEST)).unwrap();
         shard.set_access(access);
         shard
     }

@@ -56,8 +56,8 @@ pub enum FenceChange {
     /// The answer `Shared` lets the path write too, but only with stamps.
     Take { token: FencingToken, taker: Taker },
     /// Ends a path whose last connection has gone. It `was_answered` if its host has had every reply.
-    /// It also ends the grant's paths from `oldest` on. A gateway names none from before its own start,
-    /// since an idle guest does not reconnect.
+    /// The paths that end are the grant's from `oldest` to this one, which may be none. Unless their process
+    /// has ended, a gateway names none from before its own start, since an idle guest does not reconnect.
     Leave { token: FencingToken, was_answered: bool, oldest: Index },
     /// Gives the volume a new stamp, before a connection's first write. The connection may use `stamp`
     /// at once only if the one that it replaces is `known`, which is the one that the connection could
@@ -96,6 +96,14 @@ pub enum Taker {
         /// It is also refused if the seat has changed hands since this entry.
         born: Option<Index>,
     },
+    /// The same, for a guest of libvirt's hook that has been given the disk since its start. It gets a lock.
+    Guest {
+        host: Option<String>,
+        seat: Option<String>,
+        first_use: Index,
+        has_waited: bool,
+        born: Option<Index>,
+    },
 }
 
 impl FenceChange {
@@ -123,7 +131,13 @@ impl FenceChange {
 impl Validate for FenceChange {
     fn validate(&self) -> Validity {
         match (self, self.applicant()) {
-            (FenceChange::Take { taker: Taker::Process { host, seat, .. }, .. }, _)
+            (
+                FenceChange::Take {
+                    taker: Taker::Process { host, seat, .. } | Taker::Guest { host, seat, .. },
+                    ..
+                },
+                _,
+            )
             | (_, Some(Applicant { attachment: _, host, seat })) => {
                 host_name(host).and(seat_name(seat))
             }

@@ -76,9 +76,34 @@ pub struct ProcessRecord {
     /// and so would pass for newer than those that have replaced it. Until then `grant` has this id.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub born: Option<GrantId>,
+    #[serde(default, skip_serializing_if = "Role::is_plain")]
+    pub role: Role,
+}
+
+/// How a process comes by a seat. It is plain until version 19 is in force.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Role {
+    /// As a [`Taker::Process`](super::Taker::Process).
+    #[default]
+    Plain,
+    /// As a [`Taker::Guest`](super::Taker::Guest).
+    Guest,
+    /// Its grant has been claimed for it.
+    Claimed,
+}
+
+impl Role {
+    fn is_plain(&self) -> bool {
+        *self == Role::Plain
+    }
 }
 
 impl ProcessRecord {
+    pub fn new(grant: Grant, is_inherited: bool, role: Role) -> ProcessRecord {
+        ProcessRecord { grant, first_use: None, is_inherited, born: None, role }
+    }
+
     pub fn has_grant(&self) -> bool {
         self.born != Some(self.grant.id)
     }

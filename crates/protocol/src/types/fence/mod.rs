@@ -14,7 +14,9 @@ mod status;
 use serde::{Deserialize, Serialize};
 
 pub use self::change::{Applicant, FenceChange, QUIET, Taker};
-pub use self::grant::{BadGrant, Grant, GrantId, ProcessRecord, SEAT_NAME_MAX, SEATS_MAX, SeatId};
+pub use self::grant::{
+    BadGrant, Grant, GrantId, ProcessRecord, Role, SEAT_NAME_MAX, SEATS_MAX, SeatId,
+};
 pub use self::policy::{
     Access, AccessEpoch, AccessSetting, Attachment, AttachmentEpoch, BarsVersion, Detachment,
     FencePolicy, NameHash, Presence, Release, Revocations,
@@ -99,11 +101,13 @@ impl Fenced {
                 "a promotion may have given up writes that this client has seen; restart the client"
             }
             Fenced::Replaced => {
-                "another writer has taken the volume, or it has been released; restart the client"
+                "another writer has taken the volume, or it has been released; restart the client, or give it \
+                 the disk anew by a name from `twinsite claim`"
             }
             Fenced::Outrun => {
                 "another client has written since this one began to use the volume; stop that one or run \
-                 `twinsite claim`, and restart this one"
+                 `twinsite claim`, and restart this one; a migration's destination that reads its disk as it \
+                 starts, as with qcow2 or LUKS, needs libvirt's hook or a name from `twinsite claim --handover`"
             }
             Fenced::OldPath => "another connection has written with the same grant",
             Fenced::Bound => {

@@ -30,6 +30,7 @@ pub const ADDITIONS: &[Addition] = &[
     (Version::SNAPSHOTS, "GatewayOrder", "Snapshots"),
     (Version::SNAPSHOTS, "GatewayOrder", "Revive"),
     (Version::SNAPSHOTS, "Attachment", "Renamed"),
+    (Version::SAFEGUARDS, "Taker", "Guest"),
 ];
 
 pub type Addition = (Version, &'static str, &'static str);

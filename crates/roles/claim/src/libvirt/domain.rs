@@ -13,37 +13,44 @@ pub(super) struct Disk {
     /// `HOST:PORT`, or the path of a Unix socket.
     pub(super) address: String,
     pub(super) uses_tls: bool,
+    /// Whether the guest is to be its only writer.
+    pub(super) is_written: bool,
 }
 
-impl Disk {
-    pub(super) fn is_on_socket(&self) -> bool {
-        self.address.contains('/')
-    }
-}
-
-/// The disks of which the guest would be the only writer, in the order of the XML. It leaves out those
-/// with a name that no gateway serves.
-pub(super) fn written_disks(xml: &str) -> Result<Vec<Disk>, roxmltree::Error> {
+/// All that the guest opens by NBD, in the order of the XML: disks, what lies beneath their overlays, and
+/// its firmware's variables. It leaves out those with a name that no gateway serves.
+pub(super) fn disks(xml: &str) -> Result<Vec<Disk>, roxmltree::Error> {
     let document = Document::parse(xml)?;
-    let devices =
-        child(document.root_element(), "devices").into_iter().flat_map(|it| it.children());
-    Ok(devices.filter(|device| device.has_tag_name("disk")).filter_map(written_disk).collect())
+    let parts = ["os", "devices"];
+    let parts =
+        document.root_element().children().filter(|it| parts.contains(&it.tag_name().name()));
+    Ok(parts.flat_map(|it| it.descendants()).filter_map(disk).collect())
 }
 
-fn written_disk(disk: Node) -> Option<Disk> {
-    let source = child(disk, "source").filter(|it| it.attribute("protocol") == Some("nbd"))?;
-    let name = source.attribute_node("name")?;
+/// What libvirt passes to the guest's emulator as `-uuid`.
+pub(super) fn uuid_of_emulator(xml: &str) -> Option<String> {
+    let document = Document::parse(xml).ok()?;
+    child(child(document.root_element(), "devices")?, "emulator")?;
+    Some(child(document.root_element(), "uuid")?.text()?.trim().into())
+}
+
+fn disk(source: Node) -> Option<Disk> {
+    let is_nbd = source.has_tag_name("source") && source.attribute("protocol") == Some("nbd");
+    let name = source.attribute_node("name").filter(|_| is_nbd)?;
     let export: ExportName = name.value().parse().ok()?;
-    let is = |flag| child(disk, flag).is_some();
-    // The writes to a transient disk go to a file.
-    if is("readonly") || is("transient") || is("shareable") && export.seat.is_none() {
-        return None;
-    }
+    let within = |tag| source.ancestors().find(|it| it.has_tag_name(tag));
+    let is = |flag| within("disk").and_then(|disk| child(disk, flag)).is_some();
+    // The writes to a transient disk go to a file. Many overlays may have one base, unless it has a grant.
+    let is_open_to_others = is("readonly")
+        || is("transient")
+        || is("shareable") && export.seat.is_none()
+        || within("backingStore").is_some() && export.grant.is_none();
     Some(Disk {
         export,
         place_of_name: name.range_value(),
         address: address(child(source, "host")?)?,
         uses_tls: source.attribute("tls") == Some("yes"),
+        is_written: !is_open_to_others,
     })
 }
 
@@ -61,8 +68,6 @@ fn child<'a, 'xml>(parent: Node<'a, 'xml>, name: &str) -> Option<Node<'a, 'xml>>
 
 #[cfg(test)]
 mod tests {
-    use super::*;
-
     #[test]
     fn only_disks_that_the_guest_alone_writes_are_found() {
         let source = |name| {
@@ -78,17 +83,25 @@ mod tests {
             source("journal/db1") + "<shareable/>",
             source("not a volume"),
             format!("<source file='/f'/><backingStore>{}</backingStore>", source("base")),
+            format!("<source file='/f'><dataStore>{}</dataStore></source>", source("data")),
             "<source protocol='rbd' name='pool/image'><host name='h'/></source>".into(),
             "<source tls='yes' protocol='nbd' name = \"far\"><host name='::1'/></source>".into(),
         ];
         let disks = disks.map(|disk| format!("<disk>{disk}</disk>")).concat();
         let xml = format!("<domain><name>é</name><devices>{disks}</devices></domain>");
-        let found = written_disks(&xml).unwrap();
+        let mut found = super::disks(&xml).unwrap();
+        assert_eq!(found.len(), 8);
+        found.retain(|it| it.is_written);
         let found =
             found.iter().map(|it| (&xml[it.place_of_name.clone()], &*it.address, it.uses_tls));
         assert_eq!(
             Vec::from_iter(found),
-            [("own", "/s", false), ("journal/db1", "/s", false), ("far", "[::1]:10809", true)]
+            [
+                ("own", "/s", false),
+                ("journal/db1", "/s", false),
+                ("data", "/s", false),
+                ("far", "[::1]:10809", true)
+            ]
         );
     }
 }

@@ -1,25 +1,25 @@
-//! `twinsite libvirt-hook`: claims all of a guest's disks before libvirt starts its QEMU.
+//! `twinsite libvirt-hook`: has all of a guest's disks claimed before libvirt starts its QEMU.
 //!
-//! Before a cold start, `prepare` fences whoever holds them, so that two guests cannot each win some.
-//! It cannot change the guest's XML, so it drops the grants, and QEMU gets newer ones on the socket.
+//! libvirt saves and copies a guest's XML, so that is no place for a grant. The hook announces the guest to
+//! the gateway of its machine, which makes the claims and keeps them for the guest's process. Every rightful
+//! successor of the guest thus comes with a claim, so each claim locks the disk.
 //!
-//! At a migration's destination, `migrate` writes handover grants into the XML. libvirt runs `prepare`
-//! there too, which must not fence the source. So that leaves a disk with a grant alone.
-//!
-//! Every rightful successor of the guest thus comes with a claim, so each claim locks the disk.
+//! The hook writes a migration's handovers into the XML only where no gateway can keep them: over TCP,
+//! behind a proxy, and until an upgrade has been finalised.
 
 mod domain;
 
+use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use twinsite_api::ExportName;
+use twinsite_api::{Announced, Announcement, ExportName, GuestStep};
 use twinsite_nbd::Terms;
+use twinsite_nbd_client::{Claimed, Gateway};
 use twinsite_settings::DEFAULT_SOCKET;
 
 use self::domain::Disk;
-use twinsite_nbd_client::{Claimed, Gateway};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -32,7 +32,7 @@ pub struct Args {
     certificates: PathBuf,
     /// The guest's name. Its XML is read from standard input.
     guest: String,
-    /// What libvirt is about to do. Only `prepare` and `migrate` have an effect.
+    /// What libvirt is about to do. Only `prepare`, `migrate`, `restore` and `release` have an effect.
     operation: String,
     /// libvirt's further arguments, which are ignored.
     more: Vec<String>,
@@ -41,49 +41,114 @@ pub struct Args {
 pub fn run(args: &Args) -> anyhow::Result<()> {
     // libvirt takes a hook that leaves its input unread for one that has failed.
     let xml = io::read_to_string(io::stdin()).context("cannot read the guest's XML")?;
-    let done = match args.operation.as_str() {
-        "prepare" => args.prepare(&xml),
-        "migrate" => args.migrate(xml).and_then(|xml| Ok(io::stdout().write_all(xml.as_bytes())?)),
-        _ => Ok(()),
+    let operation = match args.operation.as_str() {
+        "prepare" => Guest::prepare,
+        "migrate" => Guest::migrate,
+        // Saved memory comes in as a migration does, but has no source that goes on.
+        "restore" | "release" => Guest::withdraw,
+        _ => return Ok(()),
     };
-    done.with_context(|| format!("guest {} cannot have its disks", args.guest))
+    Guest::new(args, &xml)
+        .and_then(|guest| operation(&guest))
+        .with_context(|| format!("guest {} cannot have its disks", args.guest))
 }
 
-impl Args {
-    fn prepare(&self, xml: &str) -> anyhow::Result<()> {
-        // Over TCP the plain name is anonymous, and a claim would lock its own guest out.
-        let gets_own_grant = |disk: &&Disk| disk.export.grant.is_none() && disk.is_on_socket();
-        let disks = self.disks(xml)?;
-        disks.iter().filter(gets_own_grant).try_for_each(|disk| self.claim(disk, false).map(drop))
+struct Guest<'a> {
+    args: &'a Args,
+    xml: &'a str,
+    disks: Vec<Disk>,
+    /// Those of this machine's gateways, by their [`resolved`] paths.
+    sockets: BTreeMap<PathBuf, &'a str>,
+}
+
+/// /var/run is /run, for example.
+fn resolved(socket: &str) -> PathBuf {
+    Path::new(socket).canonicalize().unwrap_or_else(|_| socket.into())
+}
+
+impl<'a> Guest<'a> {
+    fn new(args: &'a Args, xml: &'a str) -> anyhow::Result<Guest<'a>> {
+        let disks = domain::disks(xml).context("its XML is not valid")?;
+        let sockets = args.gateway.iter().filter(|it| it.contains('/'));
+        Ok(Guest { args, xml, disks, sockets: sockets.map(|it| (resolved(it), &**it)).collect() })
     }
 
-    fn migrate(&self, mut xml: String) -> anyhow::Result<String> {
-        let has_identity = |disk: &&Disk| disk.export.grant.is_some() || disk.is_on_socket();
+    fn prepare(&self) -> anyhow::Result<()> {
+        for socket in self.sockets.values() {
+            if self.announce(socket, GuestStep::Prepare)?.is_none() {
+                // The gateway has yet to be upgraded. It gives each lock to the next process that writes.
+                let is_plain = |disk: &&Disk| disk.is_written && disk.export.grant.is_none();
+                for disk in self.disks_at(socket).filter(is_plain) {
+                    self.claim(disk, false)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn migrate(&self) -> anyhow::Result<()> {
+        let mut keep_claims = Vec::new();
+        for (path, socket) in &self.sockets {
+            let answer = self.announce(socket, GuestStep::Expect)?;
+            keep_claims.extend(answer.filter(|it| !it.needs_names).map(|_| path));
+        }
+        let mut xml = self.xml.to_owned();
         // From the end, so that the places of the other names stay right.
-        for disk in self.disks(&xml)?.iter().filter(has_identity).rev() {
-            let export = match self.claim(disk, true)? {
-                Claimed::Granted(export) => export,
-                Claimed::Shared(_) => ExportName { grant: None, ..disk.export.clone() },
+        for disk in self.disks.iter().rev() {
+            let path = resolved(&disk.address);
+            let is_local = self.sockets.contains_key(&path);
+            let has_identity = is_local || disk.export.grant.is_some();
+            let plain = ExportName { grant: None, ..disk.export.clone() };
+            let export = if disk.is_written && has_identity && !keep_claims.contains(&&path) {
+                self.claim(disk, true)?.unwrap_or(plain)
+            } else if is_local {
+                plain
+            } else {
+                continue;
             };
             xml.replace_range(disk.place_of_name.clone(), &export.to_string());
         }
-        Ok(xml)
+        Ok(io::stdout().write_all(xml.as_bytes())?)
     }
 
-    fn disks(&self, xml: &str) -> anyhow::Result<Vec<Disk>> {
-        // /var/run is /run, for example.
-        let resolved =
-            |address: &str| Path::new(address).canonicalize().unwrap_or_else(|_| address.into());
-        let is_gateway =
-            |address: &str| self.gateway.iter().any(|it| resolved(it) == resolved(address));
-        let mut disks = domain::written_disks(xml).context("its XML is not valid")?;
-        disks.retain(|disk| disk.export.grant.is_some() || is_gateway(&disk.address));
-        Ok(disks)
+    fn withdraw(&self) -> anyhow::Result<()> {
+        for socket in self.sockets.values().filter(|it| self.disks_at(it).next().is_some()) {
+            // An announcement also expires, and a guest must be able to stop without its gateway.
+            let _ = self.announce(socket, GuestStep::Withdraw);
+        }
+        Ok(())
     }
 
-    fn claim(&self, disk: &Disk, is_handover: bool) -> anyhow::Result<Claimed> {
-        let certificates = disk.uses_tls.then_some(&*self.certificates);
-        Gateway { address: &disk.address, certificates }
-            .claim(&disk.export, Terms { is_handover, locks: true })
+    fn disks_at(&self, socket: &str) -> impl Iterator<Item = &Disk> {
+        let path = resolved(socket);
+        self.disks.iter().filter(move |disk| resolved(&disk.address) == path)
+    }
+
+    /// A guest that writes no disk there is announced too, since it may be given one. But it must start
+    /// without that gateway.
+    fn announce(&self, socket: &str, step: GuestStep) -> anyhow::Result<Option<Announced>> {
+        let [written, others] = [true, false].map(|is_written| {
+            let disks = self.disks_at(socket).filter(|it| it.is_written == is_written);
+            Vec::from_iter(disks.map(|it| it.export.to_string()))
+        });
+        // One gateway may have several sockets.
+        let guest = format!("{} at {socket}", self.args.guest);
+        let (uuid, is_needed) = (domain::uuid_of_emulator(self.xml), !written.is_empty());
+        self.gateway(socket, self.disks_at(socket).any(|it| it.uses_tls))
+            .announce(&Announcement { guest, uuid, step, written, others })
+            .or_else(|error| if is_needed { Err(error) } else { Ok(None) })
+    }
+
+    /// A shared volume has nothing to claim.
+    fn claim(&self, disk: &Disk, is_handover: bool) -> anyhow::Result<Option<ExportName>> {
+        let gateway = self.gateway(&disk.address, disk.uses_tls);
+        Ok(match gateway.claim(&disk.export, Terms { is_handover, locks: true })? {
+            Claimed::Granted(export) => Some(export),
+            Claimed::Shared(_) => None,
+        })
+    }
+
+    fn gateway<'b>(&'b self, address: &'b str, uses_tls: bool) -> Gateway<'b> {
+        Gateway { address, certificates: uses_tls.then_some(&*self.args.certificates) }
     }
 }

@@ -238,7 +238,11 @@ fn attachment(epoch: AttachmentEpoch) -> Attachment {
 }
 
 fn new_process(evidence: &Evidence) -> Identity {
-    Identity::NewProcess { seat: evidence.connections.seat.clone(), is_inherited: false }
+    Identity::NewProcess {
+        seat: evidence.connections.seat.clone(),
+        is_inherited: false,
+        role: Default::default(),
+    }
 }
 
 fn claim(world: &mut World, evidence: &Evidence, is_handover: bool) -> Identity {
@@ -258,6 +262,7 @@ fn connect(world: &mut World, evidence: &mut Evidence, guest: usize) -> Option<C
             it.started == NEVER
         }
         Identity::Process { .. } | Identity::Token { .. } => true,
+        Identity::Ended { .. } => false,
     };
     (may_connect && world.is_up(Peer::Gateway(it.gateway)))
         .then(|| sockets::connect(world, evidence, guest))

@@ -117,8 +117,10 @@ fn any_fence_change(rng: &mut StdRng) -> FenceChange {
         _ => {
             let (Applicant { host, seat, .. }, is_inherited) = (applicant, rng.random_bool(0.2));
             let born = flag.then_some(grant.number);
-            let taker =
-                Taker::Process { host, seat, first_use, has_waited: flag, is_inherited, born };
+            let taker = match first_use.0 % 2 {
+                0 => Taker::Process { host, seat, first_use, has_waited: flag, is_inherited, born },
+                _ => Taker::Guest { host, seat, first_use, has_waited: flag, born },
+            };
             FenceChange::Take { token, taker }
         }
     }

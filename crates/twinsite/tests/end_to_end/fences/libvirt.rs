@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::Command;
 
 use super::*;
-use crate::harness::TWINSITE;
+use crate::harness::{SITES, TWINSITE};
 
 const HOOK: &str = include_str!("../../../../../packaging/libvirt/hook");
 const PAGE: &str = include_str!("../../../../../docs/attaching.md");
@@ -24,10 +24,11 @@ fn exports(xml: &str) -> Vec<String> {
 fn hook(lab: &Lab, site: &str, operation: &str, xml: &str) -> Command {
     let script =
         HOOK.replace("/usr/bin/twinsite", TWINSITE).replace("/run/twinsite/nbd", &lab.socket(site));
-    fs::write(lab.path("hook"), script).unwrap();
-    fs::write(lab.path("guest.xml"), xml).unwrap();
-    let mut command = lab.run("sh", &format!("hook db {operation} begin -"));
-    command.stdin(File::open(lab.path("guest.xml")).unwrap());
+    let input = lab.path(&format!("guest-{site}.xml"));
+    fs::write(lab.path(&format!("hook-{site}")), script).unwrap();
+    fs::write(&input, xml).unwrap();
+    let mut command = lab.run("sh", &format!("hook-{site} db {operation} begin -"));
+    command.stdin(File::open(input).unwrap());
     command
 }
 
@@ -96,9 +97,13 @@ fn a_migration_leaves_the_source_alone_until_the_destination_writes() {
 #[test]
 fn no_stray_writer_takes_the_disks_of_an_idle_guest_that_the_hook_has_started_or_migrated() {
     let (lab, _) = lab_with_guest();
-    for operation in ["prepare", "migrate"] {
-        let xml = hook(&lab, "b", operation, &guest_xml(&lab.socket("b"), &DISKS)).succeeds();
-        let names = exports(&xml).try_into().unwrap_or(DISKS.map(String::from));
+    for is_migrated in [false, true] {
+        let mut xml = guest_xml(&lab.socket("b"), &DISKS);
+        if is_migrated {
+            xml = hook(&lab, "b", "migrate", &xml).succeeds();
+        }
+        hook(&lab, "b", "prepare", &xml).succeeds();
+        let names = exports(&xml).try_into().unwrap();
         let mut guest = start(&lab, "b", names);
         assert_eq!(writable(&mut guest), [true; 4]);
         assert_eq!(writable(&mut start(&lab, "a", DISKS.map(String::from))), FENCED);
@@ -119,4 +124,39 @@ fn a_guest_whose_disks_cannot_be_claimed_is_not_started() {
     lab.control("kill a-gateway-0").succeeds();
     hook(&lab, "a", "prepare", &guest_xml("link/nbd", &["v"]))
         .fails_saying("no gateway can be reached");
+}
+
+#[test]
+fn of_two_starts_at_once_one_has_every_disk_and_the_other_none() {
+    let (lab, _) = lab_with_guest();
+    for _ in 0..8 {
+        let hooks = SITES.map(|it| hook(&lab, it, "prepare", &guest_xml(&lab.socket(it), &DISKS)));
+        std::thread::scope(|scope| _ = hooks.map(|mut it| scope.spawn(move || it.succeeds())));
+        let [mut a, mut b] = SITES.map(|site| start(&lab, site, DISKS.map(String::from)));
+        let first = [write(&mut a[0].1, 1).is_ok(), write(&mut b[1].1, 2).is_ok()];
+        assert_ne!(first[0], first[1]);
+        let expected = first.map(|has_won| if has_won { [true; 4] } else { FENCED });
+        assert_eq!([writable(&mut a), writable(&mut b)], expected);
+    }
+}
+
+#[test]
+fn claims_and_locks_outlast_restarts_of_the_gateway_and_end_with_their_guest() {
+    let (lab, mut source) = lab_with_guest();
+    let xml = hook(&lab, "b", "migrate", &guest_xml(&lab.socket("b"), &DISKS)).succeeds();
+    let restart = || {
+        restart_gateway(&lab, "b");
+        lab.await_connection("b", "v");
+    };
+    restart();
+    hook(&lab, "b", "prepare", &xml).succeeds();
+    restart();
+    let guest = start(&lab, "b", exports(&xml).try_into().unwrap());
+    assert_eq!(writable(&mut source), [true; 4]);
+    drop(source);
+    restart();
+    let tool = || writable(&mut start(&lab, "a", DISKS.map(String::from)));
+    assert_eq!(tool(), FENCED);
+    drop(guest);
+    eventually("the locks have ended", || tool() == [true; 4]);
 }

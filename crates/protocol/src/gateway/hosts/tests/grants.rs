@@ -1,9 +1,11 @@
 //! Processes on the gateway's machine, and hosts that show a grant.
 
 use super::*;
+use crate::types::fence::Role;
 use crate::types::fence::{Fenced, QUIET};
 
-pub(super) const NEW_PROCESS: Identity = Identity::NewProcess { seat: None, is_inherited: false };
+pub(super) const NEW_PROCESS: Identity =
+    Identity::NewProcess { seat: None, is_inherited: false, role: Role::Plain };
 pub(super) const DONE: Option<Result<(), Failure>> = Some(Ok(()));
 
 pub(super) fn refused(fenced: Fenced) -> Option<Result<(), Failure>> {
@@ -317,4 +319,22 @@ fn a_tool_does_not_unlock_a_guest_that_has_yet_to_reconnect_to_its_restarted_gat
         let next = fixture.connect(NEW_PROCESS);
         assert_eq!(fixture.write(next), DONE);
     }
+}
+
+#[test]
+fn a_guest_with_a_seat_keeps_its_lock_when_its_gateway_stops() {
+    let (mut fixture, seat) = (Fixture::new(Access::Shared), Some("db".to_owned()));
+    let process =
+        Identity::NewProcess { seat: seat.clone(), is_inherited: false, role: Role::Plain };
+    fixture.connect(Identity::Claim { seat, is_handover: false, locks: true });
+    let guest = fixture.connect(process.clone());
+    assert_eq!(fixture.write(guest), DONE);
+    fixture.hosts.stop();
+    fixture.tell(guest, HostEvent::Settled);
+    fixture.hosts = Hosts::new(1, Default::default());
+
+    let stray = fixture.connect(process);
+    let write = fixture.start_write(stray);
+    fixture.wait(2 * QUIET);
+    assert_eq!(fixture.deliver(write), refused(Fenced::Locked));
 }

@@ -140,11 +140,38 @@ fn known_issue_a_repeat_behind_128_requests_is_not_noticed() {
 }
 
 #[test]
-#[should_panic(expected = "the source is refused")]
-fn known_issue_a_source_cannot_begin_to_write_beside_its_locked_destination() {
+fn a_source_may_begin_to_write_beside_its_locked_destination() {
     let mut shard = Shard::new(Access::Auto);
     lock(&mut shard, false);
     let ((_, source), heir) = (shard.start(&local()), lock(&mut shard, true));
     shard.open(&local(), heir, false).unwrap();
     shard.take(source).expect("the source is refused");
+}
+
+#[test]
+#[should_panic(expected = "the source is refused")]
+fn known_issue_a_dead_destination_passes_for_the_guest_of_a_disk_that_was_locked_by_hand() {
+    let mut shard = Shard::new(Access::Auto);
+    lock(&mut shard, false);
+    let (_, source) = shard.start(&local());
+    for gateway in [1, 2] {
+        shard.gateway = GatewayId(gateway);
+        let heir = lock(&mut shard, true);
+        shard.open(&local(), heir, false).unwrap();
+    }
+    shard.take(source).expect("the source is refused");
+}
+
+#[test]
+fn another_handover_ends_the_last_only_if_its_source_returns() {
+    for returns in [false, true] {
+        let mut shard = Shard::new(Access::Auto);
+        let ((grant, source), heir) = (writer(&mut shard), shard.claim(&local(), true).unwrap());
+        let destination = shard.open(&local(), heir, false).unwrap();
+        shard.change(leave(source, source, true)).unwrap();
+        shard.claim(&local(), true).unwrap();
+        let source = returns.then(|| shard.open(&local(), grant, true).unwrap());
+        assert_eq!(take_by_claim(&mut shard, destination).is_err(), returns);
+        shard.write(source.unwrap_or(destination), 0, 2).unwrap();
+    }
 }

@@ -2,9 +2,7 @@
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::HashMap;
-use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
-use std::pin::Pin;
 use std::rc::Rc;
 
 use tokio::sync::oneshot;
@@ -23,13 +21,10 @@ use super::NbdBackend;
 use super::listings::listing_of;
 use super::machine::SharedMachine;
 use crate::gateway::directory::Volumes;
+use crate::gateway::records::Recorder;
 
 /// The connections that the state machine knows of.
 pub(super) type Connections = Rc<RefCell<HashMap<ConnectionId, Rc<Connection>>>>;
-
-/// Saves a process's record for as long as the process lives, and returns what is kept.
-pub(in crate::gateway) type Recorder =
-    Box<dyn Fn(ProcessRecord) -> Pin<Box<dyn Future<Output = io::Result<ProcessRecord>>>> + Send>;
 
 /// A volume that the directory lets a client use.
 #[derive(Clone)]
@@ -135,13 +130,18 @@ impl Connection {
 
     pub(super) fn record(self: &Rc<Self>, record: ProcessRecord) {
         let (this, saving) =
-            (self.clone(), self.recorder.as_ref().expect("a process has one")(record));
+            (self.clone(), self.recorder.as_ref().expect("a process has one").save(record));
         spawn_local(async move {
             let saved = saving.await.inspect_err(|error| {
                 tracing::error!(%error, "cannot record a grant for volume {}", this.target.name);
             });
             this.tell(HostEvent::Recorded(saved.ok()));
         });
+    }
+
+    /// Its client has had every reply, and has said that it is done with the volume.
+    pub(super) fn note_farewell(&self) {
+        self.recorder.iter().for_each(Recorder::note_farewell);
     }
 
     pub(super) fn ask_manager(self: &Rc<Self>, volumes: &Volumes) {

@@ -8,9 +8,11 @@ use twinsite_nbd::Client;
 use twinsite_protocol::gateway::{Accepted, Identity};
 use twinsite_protocol::types::outcome::Failure;
 
-use super::{NbdBackend, Recorder, Target};
+use super::{NbdBackend, Target};
+use crate::gateway::records::Recorder;
 
 /// The NBD server bounds the number of handshakes, and each has one order at a time.
+#[derive(Clone)]
 pub(in crate::gateway) struct Inbox(mpsc::UnboundedSender<Order>);
 
 /// The lane's end of an [`Inbox`].

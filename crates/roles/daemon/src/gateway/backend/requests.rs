@@ -195,8 +195,11 @@ impl nbd::Backend for Events<'_> {
         &mut self,
         handle: ExportHandle,
         is_answered: bool,
-        _: Result<(), nbd::ConnectionError>,
+        ending: Result<(), nbd::ConnectionError>,
     ) {
         handle.connection.was_answered.set(is_answered);
+        if is_answered && ending.is_ok() {
+            handle.connection.note_farewell();
+        }
     }
 }

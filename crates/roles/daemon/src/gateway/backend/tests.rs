@@ -135,8 +135,14 @@ async fn with_scene(test: impl AsyncFnOnce(Scene)) {
         let backend =
             Rc::new(NbdBackend::new(Lane(0), gateway, services, monitor, BusyPoll::new(false)));
         let (owners, (inbox, orders)) = (Owners::new(Site::A, NonZeroU8::MIN).into(), Inbox::new());
-        let reception =
-            Rc::new(Reception { volumes, acl, records: None, owners, lanes: vec![inbox] });
+        let reception = Rc::new(Reception {
+            volumes,
+            acl,
+            records: None,
+            owners,
+            lanes: vec![inbox],
+            in_force: Default::default(),
+        });
         spawn_local(backend.clone().follow_orders(orders));
         let (sender, requests) = mpsc::unbounded_channel();
         spawn_local(backend.clone().follow_directory());

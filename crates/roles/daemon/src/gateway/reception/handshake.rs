@@ -1,19 +1,16 @@
 //! Turns the name that an NBD client asks for into a connection to a volume, under the right identity.
 
 use std::io;
-use std::rc::Rc;
 
-use tokio::sync::{mpsc, oneshot};
-use tokio::task::spawn_local;
 use twinsite_api::{BadExportName, ExportName, Name};
 use twinsite_nbd::{Caller, Export, Origin, Refusal, Terms};
 use twinsite_protocol::gateway::{Accepted, Identity};
-use twinsite_protocol::types::fence::Fenced;
+use twinsite_protocol::types::fence::{Fenced, ProcessRecord, Role};
 use twinsite_protocol::types::outcome::Failure;
 
 use super::Reception;
-use crate::gateway::backend::{Berth, Recorder, Target};
-use crate::gateway::records::{Key, Records, Standing};
+use crate::gateway::backend::{Berth, Target};
+use crate::gateway::records::{Disk, Key, Standing};
 use crate::gateway::translate;
 
 const HIDDEN: &str = "the gateway cannot see the calling process in /proc; run the gateway in the \
@@ -81,16 +78,19 @@ impl Reception {
         caller: Caller<'_>,
     ) -> Result<Export<Berth>, Refusal> {
         let (name, target) = self.resolve(text, caller).await?;
-        let seat = name.seat.as_ref().map(Name::to_string);
+        if let Origin::Unix(Some(process)) = caller.origin
+            && let Some(connected) =
+                self.connect_process(&target, &name, (process, text.into()), caller).await?
+        {
+            return Ok(export(&ExportName { grant: None, ..name }, connected));
+        }
+        let seat = seat_of(&name);
         let connected = match (name.grant, caller.origin) {
             (Some(grant), _) => self
                 .connect(&target, Identity::Token { seat, grant }, None)
                 .await
                 .map_err(refusal_of_grant),
-            (None, Origin::Unix(Some(process))) => {
-                self.connect_process(&target, seat, (process, text.into())).await
-            }
-            (None, Origin::Unix(None)) => Err(Refusal::Other(HIDDEN.into())),
+            (None, Origin::Unix(_)) => Err(Refusal::Other(HIDDEN.into())),
             (None, _) if seat.is_some() => Err(Refusal::Other(format!(
                 "over TCP a seat needs a grant; use the name that `twinsite claim {name}` prints"
             ))),
@@ -109,7 +109,7 @@ impl Reception {
         Terms { is_handover, locks }: Terms,
     ) -> Result<String, Refusal> {
         let (name, target) = self.resolve(name, caller).await?;
-        let seat = name.seat.as_ref().map(Name::to_string);
+        let seat = seat_of(&name);
         let (_, Accepted { grant, .. }) =
             self.connect_as(&target, Identity::Claim { seat, is_handover, locks }).await?;
         assert!(grant.is_some(), "a claim that is accepted has a grant");
@@ -126,39 +126,63 @@ impl Reception {
         self.connect(target, identity, None).await.map_err(refusal)
     }
 
+    /// Returns nothing if the process is to be known by the grant in the name.
     async fn connect_process(
         &self,
         target: &Target,
-        seat: Option<String>,
+        name: &ExportName,
         key: Key,
-    ) -> Result<(Berth, Accepted), Refusal> {
-        let records = self.records.as_ref().expect("a gateway with a socket keeps records").clone();
+        caller: Caller<'_>,
+    ) -> Result<Option<(Berth, Accepted)>, Refusal> {
+        let (records, seat) = (self.records(), seat_of(name));
         let _turn = records.turn(&key).await;
+        let (recorder, unplugged) = records.recorder(key.clone());
+        self.report_unplugging(target, name, unplugged);
         let identity = match records.standing(&key) {
             Standing::Recorded(record) if record.grant.volume != target.address.volume => {
                 return Err(Refusal::Other(NAME_REUSED.into()));
             }
             Standing::Recorded(record) => Identity::Process { seat, record },
-            Standing::New { is_inherited } => Identity::NewProcess { seat, is_inherited },
+            Standing::New { is_inherited } => {
+                self.recognise(key.0, caller).await?;
+                let is_guest = records.guests().of(key.0).next().is_some();
+                let kept = records.change_guests(|it| it.take(&key)).await.map_err(unrecorded)?;
+                if is_guest || kept.is_some() {
+                    records.watch(key.0);
+                }
+                let role_if_recorded = |role| if self.records_roles() { role } else { Role::Plain };
+                match kept {
+                    Some(Disk::Claimed(grant)) => {
+                        let record =
+                            ProcessRecord::new(grant, false, role_if_recorded(Role::Claimed));
+                        Identity::Process {
+                            seat,
+                            record: recorder.save(record).await.map_err(unrecorded)?,
+                        }
+                    }
+                    None | Some(Disk::Named) if name.grant.is_some() => return Ok(None),
+                    _ => {
+                        let role =
+                            role_if_recorded(if is_guest { Role::Guest } else { Role::Plain });
+                        Identity::NewProcess { seat, is_inherited, role }
+                    }
+                }
+            }
+            Standing::Forgotten if name.grant.is_some() => return Ok(None),
             Standing::Forgotten => return Err(Refusal::Other(FORGOTTEN.into())),
         };
-        self.connect(target, identity, Some(recorder(records.clone(), key))).await.map_err(refusal)
+        self.connect(target, identity, Some(recorder)).await.map(Some).map_err(refusal)
     }
 }
 
-/// Lets a lane have records saved by this thread. A connection asks for one at a time.
-fn recorder(records: Rc<Records>, key: Key) -> Recorder {
-    let (ask, mut asked) = mpsc::unbounded_channel::<(_, oneshot::Sender<_>)>();
-    spawn_local(async move {
-        while let Some((record, answer)) = asked.recv().await {
-            let _ = answer.send(records.clone().save(key.clone(), record).await);
-        }
-    });
-    Box::new(move |record| {
-        let (answer, answered) = oneshot::channel();
-        let _ = ask.send((record, answer));
-        Box::pin(async { answered.await.map_err(io::Error::other)? })
-    })
+pub(super) fn seat_of(name: &ExportName) -> Option<String> {
+    name.seat.as_ref().map(Name::to_string)
+}
+
+#[allow(clippy::needless_pass_by_value)]
+pub(super) fn unrecorded(error: io::Error) -> Refusal {
+    tracing::error!(%error, "cannot keep a record of a guest");
+    refusal(Failure::Unrecorded)
 }
 
 fn export(name: &ExportName, (volume, accepted): (Berth, Accepted)) -> Export<Berth> {

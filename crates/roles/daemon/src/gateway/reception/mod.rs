@@ -1,20 +1,24 @@
 //! Answers the handshakes of NBD clients, on the main thread, and sends each client to its shard's lane.
 
+mod departures;
+mod guests;
 mod handshake;
 mod snapshots;
 
 use std::cell::RefCell;
 use std::rc::Rc;
 
+use twinsite_formats::InForce;
 use twinsite_nbd::{Bitmap, Caller, Client, Export, Exports, Refusal, Terms};
 use twinsite_protocol::gateway::{Accepted, Identity, Owners};
 use twinsite_protocol::types::outcome::Failure;
+use twinsite_protocol::types::version::Version;
 
 use self::snapshots::{NO_CLAIM, SnapshotExport};
-use super::backend::{Berth, Inbox, Recorder, Target};
+use super::backend::{Berth, Inbox, Target};
 use super::directory::Volumes;
 use super::listen::ExportAcl;
-use super::records::Records;
+use super::records::{Recorder, Records};
 
 pub(super) struct Reception {
     pub(super) volumes: Volumes,
@@ -23,9 +27,19 @@ pub(super) struct Reception {
     pub(super) records: Option<Rc<Records>>,
     pub(super) owners: RefCell<Owners>,
     pub(super) lanes: Vec<Inbox>,
+    pub(super) in_force: InForce,
 }
 
 impl Reception {
+    fn records(&self) -> &Rc<Records> {
+        self.records.as_ref().expect("a gateway with a socket keeps records")
+    }
+
+    /// Whether a process's record may have a role other than the default.
+    fn records_roles(&self) -> bool {
+        self.in_force.get() >= Version::SAFEGUARDS
+    }
+
     /// Finds a volume in the directory.
     async fn look_up(&self, volume: &str, Caller { host, origin }: Caller<'_>) -> Option<Target> {
         let listing = self.volumes.find(volume, |listing| self.acl.allows(listing, host)).await?;
@@ -47,7 +61,11 @@ impl Reception {
         identity: Identity,
         recorder: Option<Recorder>,
     ) -> Result<(Berth, Accepted), Failure> {
-        self.lanes[usize::from(target.lane.0)].connect(target.clone(), identity, recorder).await
+        self.lane_of(target).connect(target.clone(), identity, recorder).await
+    }
+
+    fn lane_of(&self, target: &Target) -> &Inbox {
+        &self.lanes[usize::from(target.lane.0)]
     }
 
     /// Stops all lanes at once, and returns when their writes have been answered.
@@ -93,6 +111,10 @@ impl Exports for Reception {
             Some(_) => Err(Refusal::Other(NO_CLAIM.into())),
             None => self.claim_export(name, caller, terms).await,
         }
+    }
+
+    async fn hear_of_guest(&self, data: &[u8], caller: Caller<'_>) -> Result<String, Refusal> {
+        self.take_announcement(data, caller).await
     }
 
     fn hand_over(&self, berth: Berth, client: Client) {

@@ -11,7 +11,7 @@ use tempfile::NamedTempFile;
 use twinsite_nbd::Process;
 use twinsite_protocol::types::fence::ProcessRecord;
 
-use super::Key;
+use super::{Guests, Key};
 
 const FORMAT: u32 = 1;
 
@@ -22,6 +22,9 @@ pub(super) struct Header {
     /// When the records began, by [`Process::clock`].
     pub(super) since: u64,
     pub(super) past: Past,
+    /// A release that does not know them drops them, and its guests go on with their records.
+    #[serde(default, skip_serializing_if = "Guests::is_empty")]
+    pub(super) guests: Guests,
 }
 
 /// What the gateway had done in this boot before the records began.
@@ -45,7 +48,13 @@ pub(super) struct Line {
 
 impl Header {
     pub(super) fn new(boot: &str, past: Past) -> Header {
-        Header { format: FORMAT, boot: boot.into(), since: Process::clock(), past }
+        Header {
+            format: FORMAT,
+            boot: boot.into(),
+            since: Process::clock(),
+            past,
+            guests: Guests::default(),
+        }
     }
 }
 

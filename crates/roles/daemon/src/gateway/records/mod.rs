@@ -5,9 +5,11 @@
 //! dead: without it, the process would pass for a new one when it reconnects.
 
 mod file;
+mod guests;
+mod recorder;
 
-use std::cell::RefCell;
-use std::collections::HashMap;
+use std::cell::{Ref, RefCell};
+use std::collections::{HashMap, HashSet};
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -17,11 +19,13 @@ use std::time::Duration;
 
 use anyhow::Context;
 use tokio::sync::{Mutex, OwnedMutexGuard};
-use tokio::task::spawn_blocking;
+use tokio::task::{spawn_blocking, spawn_local};
 use twinsite_nbd::Process;
 use twinsite_protocol::types::fence::ProcessRecord;
 
 use self::file::{Header, Line, Past};
+pub(super) use self::guests::{Disk, Guest, Guests};
+pub(super) use self::recorder::Recorder;
 
 /// The most records, and the most of one process, so that none can use them all up.
 const RECORDS_MAX: usize = 1 << 17;
@@ -35,12 +39,17 @@ const LAST_BOOT: &str = "last-boot";
 
 pub(super) struct Records {
     path: PathBuf,
-    header: Header,
+    header: RefCell<Header>,
     /// It has only what has been saved.
     table: RefCell<Table>,
     /// Held while the file is written. It says whether a line can be added to it.
     is_file_whole: Mutex<bool>,
     turns: RefCell<HashMap<Key, Weak<Mutex<()>>>>,
+    /// How many each process has open to each export.
+    connections: RefCell<HashMap<Key, usize>>,
+    /// The processes whose records stay until the logs know that they have ended: the hook's guests, which
+    /// have locks, and those that the gateway's last run has served, which may never connect to this one.
+    watched: RefCell<HashSet<Process>>,
 }
 
 /// A process, and the export name that it has asked for.
@@ -77,6 +86,10 @@ impl Table {
     fn insert(&mut self, Line { pid, started, export, record }: Line) {
         let exports = self.processes.entry(Process { pid, started }).or_default();
         self.len += usize::from(exports.insert(export, record).is_none());
+    }
+
+    fn take(&mut self, (process, export): &Key) -> Option<ProcessRecord> {
+        self.processes.get_mut(process)?.remove(export).inspect(|_| self.len -= 1)
     }
 
     fn remove(&mut self, process: &Process) {
@@ -140,15 +153,18 @@ impl Records {
         }
         Ok(Records {
             path: path.into(),
-            header,
+            header: header.into(),
+            watched: RefCell::new(table.processes.keys().copied().collect()),
             table: table.into(),
             is_file_whole: true.into(),
             turns: RefCell::default(),
+            connections: RefCell::default(),
         })
     }
 
     pub(super) fn standing(&self, key: &Key) -> Standing {
-        let past = if key.0.started < self.header.since { self.header.past } else { Past::Nothing };
+        let header = self.header.borrow();
+        let past = if key.0.started < header.since { header.past } else { Past::Nothing };
         match (self.table.borrow().get(key), past) {
             (Some(record), _) => Standing::Recorded(record),
             (None, Past::Lost) => Standing::Forgotten,
@@ -199,9 +215,46 @@ impl Records {
         Ok(record)
     }
 
+    pub(super) fn guests(&self) -> Ref<'_, Guests> {
+        Ref::map(self.header.borrow(), |it| &it.guests)
+    }
+
+    /// Once this has succeeded, the change outlives the gateway. The future is safe to cancel.
+    pub(super) async fn change_guests<T>(
+        self: &Rc<Self>,
+        change: impl FnOnce(&mut Guests) -> T,
+    ) -> io::Result<T> {
+        let (this, before) = (self.clone(), self.guests().clone());
+        let result = change(&mut self.header.borrow_mut().guests);
+        if *self.guests() != before {
+            let save = async move {
+                let _writing = this.is_file_whole.lock().await;
+                this.rewrite(None).await
+            };
+            spawn_local(save).await??;
+        }
+        Ok(result)
+    }
+
+    pub(super) fn watch(&self, process: Process) {
+        self.watched.borrow_mut().insert(process);
+    }
+
+    pub(super) fn unwatch(&self, process: Process) {
+        self.watched.borrow_mut().remove(&process);
+    }
+
+    pub(super) fn watched(&self) -> HashSet<Process> {
+        self.watched.borrow().clone()
+    }
+
+    pub(super) fn of(&self, process: Process) -> HashMap<String, ProcessRecord> {
+        self.table.borrow().processes.get(&process).cloned().unwrap_or_default()
+    }
+
     async fn rewrite(&self, added: Option<Line>) -> io::Result<()> {
         let lines = Vec::from_iter(self.table.borrow().lines().chain(added));
-        let (path, header) = (self.path.clone(), self.header.clone());
+        let (path, header) = (self.path.clone(), self.header.borrow().clone());
         spawn_blocking(move || file::replace(&path, &header, lines)).await?
     }
 
@@ -215,11 +268,14 @@ impl Records {
     }
 
     async fn sweep(&self) -> io::Result<()> {
-        let all = Vec::from_iter(self.table.borrow().processes.keys().copied());
+        let mut all = Vec::from_iter(self.table.borrow().processes.keys().copied());
+        all.extend(self.guests().processes());
+        all.retain(|it| !self.watched.borrow().contains(it));
         let path = self.path.clone();
         let look =
             move || (Vec::from_iter(all.into_iter().filter(|it| it.has_ended())), path.exists());
         let (ended, has_file) = spawn_blocking(look).await?;
+        self.header.borrow_mut().guests.sweep(&ended);
         if ended.is_empty() && has_file {
             return Ok(());
         }

@@ -47,7 +47,10 @@ fn young(export: &str) -> Key {
 
 fn record(number: u64, first_use: Option<u64>) -> ProcessRecord {
     let grant = format!("{:016x}-0-{number:x}", 7).parse().unwrap();
-    ProcessRecord { grant, first_use: first_use.map(Index), is_inherited: false, born: None }
+    ProcessRecord {
+        first_use: first_use.map(Index),
+        ..ProcessRecord::new(grant, false, Default::default())
+    }
 }
 
 #[tokio::test]

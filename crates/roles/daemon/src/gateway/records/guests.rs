@@ -1,0 +1,135 @@
+//! The guests that libvirt's hook has announced, and the claims that are kept for their processes.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use twinsite_nbd::Process;
+use twinsite_protocol::types::fence::Grant;
+
+/// The most guests, and the most migrations that are expected.
+const GUESTS_MAX: usize = 4096;
+
+/// libvirt prepares a live migration at once. Nothing says that an offline one is over.
+const MIGRATION_WAIT: Duration = Duration::from_secs(60);
+
+/// How long claims are kept for a process that does not come, if the hook does not withdraw them.
+const PROCESS_WAIT: Duration = Duration::from_secs(3600);
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(in crate::gateway) struct Guests {
+    /// Since when a migration of each guest has been expected, by [`Process::clock`].
+    expected: BTreeMap<String, u64>,
+    prepared: Vec<Guest>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(in crate::gateway) struct Guest {
+    pub name: String,
+    /// Without one, each disk goes to the next process that asks for it.
+    uuid: Option<String>,
+    /// By [`Process::clock`].
+    since: u64,
+    /// Its id and its start, once it has connected.
+    process: Option<(i32, u64)>,
+    /// Whether its claims leave a migration's source alone.
+    pub is_handover: bool,
+    /// Those that it has yet to open, by the names that it will ask for.
+    pub disks: BTreeMap<String, Disk>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub(in crate::gateway) enum Disk {
+    /// The guest is not its only writer.
+    Unclaimed,
+    /// The guest writes it, and the gateway has made no claim. A handover in its name counts.
+    Named,
+    Claimed(Grant),
+}
+
+impl Guest {
+    pub(in crate::gateway) fn new(
+        name: String,
+        uuid: Option<String>,
+        is_handover: bool,
+        disks: BTreeMap<String, Disk>,
+    ) -> Guest {
+        Guest { name, uuid, since: Process::clock(), process: None, is_handover, disks }
+    }
+
+    fn process(&self) -> Option<Process> {
+        self.process.map(|(pid, started)| Process { pid, started })
+    }
+
+    /// An older process with its uuid is its former self.
+    fn may_be(&self, process: Process) -> bool {
+        self.process.is_none() && self.uuid.is_some() && self.since <= process.started
+    }
+}
+
+impl Guests {
+    pub(super) fn is_empty(&self) -> bool {
+        *self == Guests::default()
+    }
+
+    pub(in crate::gateway) fn is_full(&self) -> bool {
+        self.expected.len().max(self.prepared.len()) >= GUESTS_MAX
+            || self.prepared.iter().map(|it| it.disks.len()).sum::<usize>() >= super::RECORDS_MAX
+    }
+
+    pub(in crate::gateway) fn expect(&mut self, name: String) {
+        self.expected.insert(name, Process::clock());
+    }
+
+    /// Forgets what has been announced of a guest and has not happened. Says whether that was a migration.
+    pub(in crate::gateway) fn withdraw(&mut self, name: &str) -> bool {
+        self.prepared.retain(|it| it.name != name || it.process.is_some());
+        self.expected.remove(name).is_some()
+    }
+
+    /// Adds a guest, or replaces what is known of it.
+    pub(in crate::gateway) fn keep(&mut self, guest: Guest) {
+        self.prepared.retain(|it| (&it.name, it.process) != (&guest.name, guest.process));
+        self.prepared.push(guest);
+    }
+
+    pub(in crate::gateway) fn may_await(&self, process: Process) -> bool {
+        self.prepared.iter().any(|it| it.may_be(process))
+    }
+
+    /// Takes `process` for the guest that has been announced with its `uuid`, if any.
+    pub(in crate::gateway) fn recognise(&mut self, process: Process, uuid: &str) {
+        for guest in &mut self.prepared {
+            if guest.may_be(process) && guest.uuid.as_deref() == Some(uuid) {
+                guest.process = Some((process.pid, process.started));
+            }
+        }
+    }
+
+    pub(in crate::gateway) fn of(&self, process: Process) -> impl Iterator<Item = &Guest> {
+        self.prepared.iter().filter(move |it| it.process() == Some(process))
+    }
+
+    pub(in crate::gateway) fn has(&self, process: Process) -> bool {
+        self.of(process).next().is_some()
+    }
+
+    /// Gives a process what has been kept for it under this name. That happens once.
+    pub(in crate::gateway) fn take(&mut self, (process, export): &super::Key) -> Option<Disk> {
+        let is_its = |it: &&mut Guest| it.uuid.is_none() || it.process() == Some(*process);
+        self.prepared.iter_mut().rev().filter(is_its).find_map(|it| it.disks.remove(export))
+    }
+
+    pub(super) fn processes(&self) -> impl Iterator<Item = Process> {
+        self.prepared.iter().filter_map(Guest::process)
+    }
+
+    pub(super) fn sweep(&mut self, ended: &[Process]) {
+        self.expected.retain(|_, since| Process::time_since(*since) < MIGRATION_WAIT);
+        self.prepared.retain(|it| match it.process() {
+            Some(process) => !ended.contains(&process),
+            None => Process::time_since(it.since) < PROCESS_WAIT,
+        });
+    }
+}

@@ -1,0 +1,71 @@
+//! A connection's way from its lane to the record of its process.
+
+use std::io;
+use std::rc::Rc;
+
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::{JoinHandle, spawn_local};
+use twinsite_protocol::types::fence::ProcessRecord;
+
+use super::{Key, Records};
+
+/// A connection sends one message at a time.
+pub(in crate::gateway) struct Recorder(mpsc::UnboundedSender<Message>);
+
+enum Message {
+    Save(ProcessRecord, oneshot::Sender<io::Result<ProcessRecord>>),
+    Farewell,
+}
+
+impl Recorder {
+    /// Saves the record for as long as the process lives, and returns what is kept.
+    pub(in crate::gateway) fn save(
+        &self,
+        record: ProcessRecord,
+    ) -> impl Future<Output = io::Result<ProcessRecord>> + use<> {
+        let (answer, answered) = oneshot::channel();
+        let _ = self.0.send(Message::Save(record, answer));
+        async { answered.await.map_err(io::Error::other)? }
+    }
+
+    pub(in crate::gateway) fn note_farewell(&self) {
+        let _ = self.0.send(Message::Farewell);
+    }
+}
+
+impl Records {
+    /// The task ends with the connection. If a guest has then unplugged the disk, it returns the record,
+    /// which is forgotten. QEMU says farewell only when it gives up a disk and all that it knows of that.
+    /// Another program may come back with its caches.
+    pub(in crate::gateway) fn recorder(
+        self: &Rc<Self>,
+        key: Key,
+    ) -> (Recorder, JoinHandle<Option<ProcessRecord>>) {
+        let (this, (sender, mut messages)) = (self.clone(), mpsc::unbounded_channel());
+        *self.connections.borrow_mut().entry(key.clone()).or_default() += 1;
+        let task = spawn_local(async move {
+            let mut has_said_farewell = false;
+            while let Some(message) = messages.recv().await {
+                match message {
+                    Message::Save(record, answer) => {
+                        let _ = answer.send(this.clone().save(key.clone(), record).await);
+                    }
+                    Message::Farewell => has_said_farewell = true,
+                }
+            }
+            let others = this.connections.borrow_mut().remove(&key).expect("it was counted") - 1;
+            if others > 0 {
+                this.connections.borrow_mut().insert(key, others);
+                return None;
+            }
+            if !has_said_farewell || !this.guests().has(key.0) {
+                return None;
+            }
+            let record = this.table.borrow_mut().take(&key)?;
+            let mut is_whole = this.is_file_whole.lock().await;
+            *is_whole = this.rewrite(None).await.is_ok();
+            Some(record)
+        });
+        (Recorder(sender), task)
+    }
+}
