@@ -5,5 +5,6 @@ mod file_system;
 mod guest;
 mod holders;
 mod image;
+mod libvirt;
 mod monitor;
 mod package;

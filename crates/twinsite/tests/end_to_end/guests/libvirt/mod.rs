@@ -1,0 +1,130 @@
+//! What operators do with guests under a real libvirt that has the packaged hook.
+
+mod hypervisor;
+
+use std::fs;
+
+use self::hypervisor::Hypervisor;
+use crate::harness::{Expect, Host, Lab, Way, eventually, noise};
+
+/// Runs a test with a hypervisor at each site, and the volumes `v` and `w`.
+fn with_hypervisors(test: impl FnOnce(&Lab, &Hypervisor, &Hypervisor)) {
+    if !Hypervisor::can_run() {
+        return eprintln!("SKIPPED: this test needs libvirtd, and the right to make namespaces");
+    }
+    let lab = Lab::with_volume("8MiB");
+    lab.admin("volume create w --group g --size 8MiB").succeeds();
+    lab.wait_in_sync();
+    describe(&lab, &(disk("v") + &disk("w")));
+    test(&lab, &Hypervisor::start(&lab, "a"), &Hypervisor::start(&lab, "b"));
+}
+
+/// A SCSI disk can be unplugged without the guest's help.
+fn disk(export: &str) -> String {
+    let volume = &export[..1];
+    format!(
+        "<disk type='network'><driver name='qemu' type='raw' cache='none'/>
+        <source protocol='nbd' name='{export}'><host transport='unix' socket='/run/twinsite/nbd'/></source>
+        <target dev='sd{volume}' bus='scsi'/><alias name='ua-{volume}'/>
+        <address type='drive' unit='{}'/></disk>",
+        u8::from(volume == "w")
+    )
+}
+
+fn describe(lab: &Lab, disks: &str) {
+    let xml = format!(
+        "<domain type='qemu'><name>vm</name><uuid>1b4e28ba-2fa1-41d2-883f-0016d3cca427</uuid>
+        <memory unit='MiB'>32</memory><os><type arch='x86_64' machine='pc'>hvm</type></os>
+        <devices><emulator>{}</emulator><controller type='scsi' model='virtio-scsi'/>{disks}
+        <controller type='usb' model='none'/><memballoon model='none'/></devices></domain>",
+        lab.path("qemu").display()
+    );
+    fs::write(lab.path("vm.xml"), xml).unwrap();
+}
+
+fn tool_writes(lab: &Lab, site: &str, volume: &str) -> bool {
+    Host::start(lab, Way::Process, site, volume).connect().write(0, &noise(1, 4096)).is_ok()
+}
+
+#[track_caller]
+fn expect_locks(lab: &Lab) {
+    assert!(!tool_writes(lab, "a", "v") && !tool_writes(lab, "b", "w"), "a stray write has landed");
+}
+
+#[test]
+fn a_start_from_a_copied_definition_fences_the_old_guest_before_the_new_one_reads() {
+    with_hypervisors(|lab, a, b| {
+        a.virsh("define vm.xml").succeeds();
+        a.virsh("start vm").succeeds();
+        assert_eq!(a.writes(), [true; 2]);
+        a.virsh(&format!("migrate --offline --persistent vm {}", b.uri())).succeeds();
+        b.virsh("start vm").succeeds();
+        assert_eq!(a.writes(), [false; 2]);
+        assert!(!b.virsh("dumpxml --inactive vm").succeeds().contains('~'));
+        expect_locks(lab);
+        assert_eq!(b.writes(), [true; 2]);
+    });
+}
+
+#[test]
+fn a_grant_that_is_left_in_a_definition_neither_stops_its_guest_nor_spares_the_old_one() {
+    with_hypervisors(|lab, a, b| {
+        let name = |volume| lab.claim("b", &format!("{volume} --lock --handover")).succeeds();
+        let dead = name("v");
+        a.virsh("create vm.xml").succeeds();
+        describe(lab, &(disk(dead.trim()) + &disk(name("w").trim())));
+        b.virsh("create vm.xml").succeeds();
+        assert_eq!((a.writes(), b.writes()), ([false; 2], [true; 2]));
+    });
+}
+
+#[test]
+fn a_guest_that_never_writes_keeps_its_disks_through_migrations_and_a_restore() {
+    with_hypervisors(|lab, a, b| {
+        a.virsh("create vm.xml").succeeds();
+        expect_locks(lab);
+        a.migration(b).succeeds();
+        // The destination starts, and the source cannot reach it.
+        let nowhere = format!("migrate --live vm {} --migrateuri unix:///run/other", a.uri());
+        b.virsh(&nowhere).fails_saying("/run/other");
+        expect_locks(lab);
+        assert!(b.io("write", "v"));
+        b.virsh("save vm memory").succeeds();
+        a.virsh("restore memory").succeeds();
+        expect_locks(lab);
+        assert_eq!(a.writes(), [true; 2]);
+    });
+}
+
+#[test]
+fn a_migrated_guest_moves_on_with_an_overlay_and_commits_that() {
+    with_hypervisors(|lab, a, b| {
+        a.virsh("create vm.xml").succeeds();
+        a.migration(b).succeeds();
+        let overlay = lab.path("overlay");
+        let disks = format!("--diskspec sdv,file={} --diskspec sdw,snapshot=no", overlay.display());
+        b.virsh(&format!("snapshot-create-as vm --disk-only --no-metadata {disks}")).succeeds();
+        assert_eq!(b.writes(), [true; 2]);
+        b.migration(a).succeeds();
+        a.virsh("blockcommit vm sdv --active --pivot").succeeds();
+        assert_eq!(a.writes(), [true; 2]);
+        expect_locks(lab);
+    });
+}
+
+#[test]
+fn a_disk_that_is_plugged_in_is_locked_until_it_is_unplugged_and_may_then_return() {
+    with_hypervisors(|lab, a, _| {
+        describe(lab, "");
+        fs::write(lab.path("disk.xml"), disk("v")).unwrap();
+        a.virsh("create vm.xml").succeeds();
+        for _ in 0..2 {
+            a.virsh("attach-device vm disk.xml").succeeds();
+            assert!(a.io("write", "v"));
+            assert!(!tool_writes(lab, "b", "v"));
+            a.virsh("detach-device vm disk.xml").succeeds();
+            eventually("the lock has ended", || tool_writes(lab, "b", "v"));
+            eventually("libvirt knows", || !a.virsh("dumpxml vm").succeeds().contains("sdv"));
+        }
+    });
+}
