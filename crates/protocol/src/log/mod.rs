@@ -590,7 +590,8 @@ impl Log {
                 None
             }
             Entry::Fence { volume, policy } => {
-                self.fences.entry(volume).or_default().follow(self.tail.base.index, &policy);
+                let (now, version) = (self.tail.base.index, self.version());
+                self.fences.entry(volume).or_default().follow(now, version, &policy);
                 None
             }
             Entry::Clone { volume, origin, size } if !self.volumes.contains_key(&volume) => {

@@ -117,7 +117,8 @@ impl Fences {
     }
 
     /// Takes in whatever `wanted` has that is new. It undoes nothing, however old `wanted` is.
-    pub(crate) fn follow(&mut self, now: Index, wanted: &FencePolicy) {
+    pub(crate) fn follow(&mut self, now: Index, version: Version, wanted: &FencePolicy) {
+        let has_safeguards = version >= Version::SAFEGUARDS;
         let before = self.policy.clone();
         self.policy.merge(wanted);
         self.format_12 = None;
@@ -131,10 +132,13 @@ impl Fences {
         }
         if self.policy.release != before.release {
             let was_held = self.seats.plain.has_holder();
-            self.seats.release(&self.policy.release.grants, now);
-            if was_held && !self.seats.plain.has_holder() {
+            self.seats.release(&self.policy.release.grants, now, has_safeguards);
+            if was_held && !self.seats.plain.has_holder() && !(has_safeguards && self.is_shared()) {
                 self.anonymous_floor = now;
             }
+        }
+        if has_safeguards && before.access.access == Access::Shared && !self.is_shared() {
+            self.seats.end_sharing();
         }
         if self.policy.release != before.release || self.policy.access != before.access {
             self.refused = None;
@@ -281,7 +285,7 @@ impl Fences {
     ) -> Result<(), Failure> {
         self.format_12 = None;
         let issued = GrantId { era: now.era, number: now.index };
-        let spares_guests = version >= Version::SAFEGUARDS;
+        let has_safeguards = version >= Version::SAFEGUARDS;
         match *change {
             FenceChange::Issue { ref applicant, born } => {
                 self.check_applicant(now, applicant, born.unwrap_or(issued))
@@ -293,10 +297,10 @@ impl Fences {
                 let (id, occupant) =
                     (SeatId::of(name), Occupant::new(issued, now.index, None, locks));
                 if !is_handover {
-                    return self.seat(now.index, id, name, occupant);
+                    return self.seat(now.index, id, name, occupant, has_safeguards);
                 }
                 let seat = self.seats.list(id, name)?;
-                if spares_guests {
+                if has_safeguards {
                     let client = Client { gateway, host: applicant.host.clone() };
                     seat.presume_handover(locks.then_some(&client));
                 }
@@ -324,13 +328,13 @@ impl Fences {
                     return Err(Fenced::Detached.into());
                 }
                 if !self.check_writer(now, gateway, token)? {
-                    self.take(now.index, gateway, token, taker, spares_guests)
+                    self.take(now.index, gateway, token, taker, has_safeguards)
                         .inspect_err(|failure| self.note_refusal(gateway, token, *failure))?;
                 }
                 if self.is_shared() { Err(Failure::Shared) } else { Ok(()) }
             }
             FenceChange::Leave { token, was_answered, oldest } => {
-                self.leave(now, token, was_answered, oldest, spares_guests);
+                self.leave(now, token, was_answered, oldest, has_safeguards);
                 Ok(())
             }
             FenceChange::StartWriting { token, known, stamp, waited } => {
@@ -375,13 +379,13 @@ impl Fences {
         gateway: GatewayId,
         token: FencingToken,
         taker: &Taker,
-        spares_sources: bool,
+        has_safeguards: bool,
     ) -> Result<(), Failure> {
         let Authority::Granted { seat: id, grant, path } = token.authority else {
             unreachable!("an anonymous writer needs no seat");
         };
         if let Some(holder) = self.seats.get(id).presumed_holder(grant, path) {
-            return self.seat(now, id, None, holder);
+            return self.seat(now, id, None, holder, has_safeguards);
         }
         if self.seats.listed(id).map_or(Ok(false), |seat| seat.switch_path(grant, path))? {
             return Ok(());
@@ -395,7 +399,7 @@ impl Fences {
                 let seat = self.seats.listed(id).ok_or(Fenced::Replaced)?;
                 let heir = seat.heir(grant, path)?;
                 seat.check_handover(now, grant, *has_waited)?;
-                return self.seat(now, id, None, heir);
+                return self.seat(now, id, None, heir, has_safeguards);
             }
         };
         let is_inherited = matches!(taker, Taker::Process { is_inherited: true, .. });
@@ -408,10 +412,10 @@ impl Fences {
             return Err(Fenced::Replaced.into());
         }
         let locks = seat.awaits_locking_guest() || matches!(taker, Taker::Guest { .. });
-        seat.check_free(grant, *first_use, *has_waited, locks && spares_sources)?;
+        seat.check_free(grant, *first_use, *has_waited, locks && has_safeguards)?;
         let (grant, host) = (GrantId { era: token.era, number: grant }, host.clone());
         let holder = Occupant::new(grant, path, Some(Client { gateway, host }), locks);
-        self.seat(now, id, name.as_deref(), holder)
+        self.seat(now, id, name.as_deref(), holder, has_safeguards)
     }
 
     fn seat(
@@ -420,7 +424,11 @@ impl Fences {
         id: SeatId,
         name: Option<&str>,
         holder: Occupant,
+        has_safeguards: bool,
     ) -> Result<(), Failure> {
+        if has_safeguards && id == SeatId::NONE {
+            self.seats.fence_older_than(holder.number());
+        }
         self.seats.list(id, name)?.give_to(holder);
         self.refused = None;
         if id == SeatId::NONE {

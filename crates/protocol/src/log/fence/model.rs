@@ -380,7 +380,11 @@ impl World {
                 self.shard.follow(self.policy.clone());
                 if let Some(at) = self.holder.take_if(|at| Some(*at) == self.unwanted) {
                     self.hosts[at].is_replaced = true;
-                    scenario.rivals(&mut self.hosts, at).for_each(|it| it.is_replaced = true);
+                    let born = self.hosts[at].born;
+                    for it in scenario.rivals(&mut self.hosts, at) {
+                        it.is_replaced |=
+                            it.born < born || it.grant.is_none() || it.arrival.is_some();
+                    }
                 }
             }
             Split => self.stale = Some(self.shard.log.clone()),

@@ -44,7 +44,7 @@ impl Occupant {
         self.locks && self.tenant.is_connected
     }
 
-    fn number(&self) -> Index {
+    pub(super) fn number(&self) -> Index {
         self.tenant.grant.number
     }
 
@@ -179,9 +179,16 @@ impl Seat {
     }
 
     pub(super) fn give_to(&mut self, holder: Occupant) {
-        self.floor = self.floor.max(holder.number());
-        self.heir.take_if(|heir| heir.number() <= holder.number());
+        self.fence_older_than(holder.number());
+        self.heir.take_if(|heir| heir.number() == holder.number());
         self.holder = Some(holder);
+    }
+
+    fn fence_older_than(&mut self, grant: Index) {
+        self.floor = self.floor.max(grant);
+        for place in [&mut self.holder, &mut self.heir] {
+            place.take_if(|it| it.number() < grant);
+        }
     }
 
     pub(super) fn promise_to(&mut self, heir: Occupant) {
@@ -315,13 +322,32 @@ impl Seats {
         self.listed(id).into_iter().for_each(|seat| seat.last_write = Some(write));
     }
 
-    /// Empties the seats of these `grants`, and ends the writes there of all grants before `now`.
-    pub(super) fn release(&mut self, grants: &[GrantId], now: Index) {
+    /// Whoever writes a volume that is not shared fences all older grants, in whichever seat.
+    pub(super) fn fence_older_than(&mut self, grant: Index) {
+        self.all_mut().for_each(|seat| seat.fence_older_than(grant));
+        self.unlisted.fence_older_than(grant);
+    }
+
+    /// The last write of the shared volume counts as a takeover, unless that would break a lock.
+    pub(super) fn end_sharing(&mut self) {
+        let Seat { holder: Some(holder), last_write: Some(write), .. } = &self.plain else {
+            return;
+        };
+        if let Some(grant) = write.grant.filter(|it| *it > holder.number() && !holder.has_lock()) {
+            self.plain.fence_older_than(grant);
+        }
+    }
+
+    /// Empties the seats of these `grants`, and ends the writes there of all grants before `now`. One that
+    /// `spares_newer` grants than the seat's own does so unless one of those may be the guest of its claim.
+    pub(super) fn release(&mut self, grants: &[GrantId], now: Index, spares_newer: bool) {
         let is_named = |it: &Occupant| {
             grants.contains(&it.tenant.grant) || mutants::active(Mutant::ReleaseAnyHolder)
         };
         for seat in self.all_mut().filter(|seat| seat.occupants().any(is_named)) {
-            (seat.floor, seat.holder, seat.heir) = (now, None, None);
+            let newest = seat.occupants().map(Occupant::number).max();
+            let newest = newest.filter(|_| spares_newer && !seat.awaits_locking_guest());
+            seat.fence_older_than(newest.map_or(now, Index::next));
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod detachments;
 mod remainders;
+mod sharing;
 mod stamps;
 
 use serde::Serialize;
