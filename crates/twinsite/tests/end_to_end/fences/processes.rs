@@ -131,3 +131,22 @@ fn a_process_is_recorded_before_it_is_served_and_forgotten_once_it_has_ended() {
     fs::remove_dir(records(&lab)).unwrap();
     write(&mut host.connect(), 0).unwrap();
 }
+
+#[test]
+fn a_reader_of_a_deleted_snapshot_gets_the_next_of_that_name_only_if_it_had_closed_the_first() {
+    let lab = lab_with("auto");
+    let take = |seed| {
+        write(&mut reader(&lab, Way::Anonymous, "a").1, seed).unwrap();
+        lab.admin("snapshot create gold --group g").succeeds();
+    };
+    take(1);
+    let [done, reading] = [(); 2].map(|()| Host::start(&lab, Way::Process, "a", "v@gold"));
+    disconnect(done.connect());
+    let mut connection = reading.connect();
+    expect_block(&mut connection, 1);
+    lab.admin("snapshot delete gold --group g").succeeds();
+    take(2);
+    restart_gateway(&lab, "a");
+    expect_block(&mut done.connect(), 2);
+    assert!(reading.try_connect().is_err_and(|it| it.contains("has been deleted")));
+}

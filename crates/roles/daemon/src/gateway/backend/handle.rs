@@ -139,9 +139,9 @@ impl Connection {
         });
     }
 
-    /// Its client has had every reply, and has said that it is done with the volume.
-    pub(super) fn note_farewell(&self) {
-        self.recorder.iter().for_each(Recorder::note_farewell);
+    /// See [`Recorder::note_closed`].
+    pub(super) fn note_closed(&self, is_farewell: bool) {
+        self.recorder.iter().for_each(|it| it.note_closed(is_farewell));
     }
 
     pub(super) fn ask_manager(self: &Rc<Self>, volumes: &Volumes) {

@@ -198,8 +198,8 @@ impl nbd::Backend for Events<'_> {
         ending: Result<(), nbd::ConnectionError>,
     ) {
         handle.connection.was_answered.set(is_answered);
-        if is_answered && ending.is_ok() {
-            handle.connection.note_farewell();
+        if matches!(ending, Ok(()) | Err(nbd::ConnectionError::Gone)) {
+            handle.connection.note_closed(is_answered && ending.is_ok());
         }
     }
 }

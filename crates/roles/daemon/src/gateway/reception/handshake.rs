@@ -181,7 +181,7 @@ pub(super) fn seat_of(name: &ExportName) -> Option<String> {
 
 #[allow(clippy::needless_pass_by_value)]
 pub(super) fn unrecorded(error: io::Error) -> Refusal {
-    tracing::error!(%error, "cannot keep a record of a guest");
+    tracing::error!(%error, "cannot keep a record of a process");
     refusal(Failure::Unrecorded)
 }
 

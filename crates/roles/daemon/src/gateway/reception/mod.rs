@@ -87,7 +87,7 @@ impl Exports for Reception {
 
     async fn find(&self, name: &str, caller: Caller<'_>) -> Result<Export<Berth>, Refusal> {
         match SnapshotExport::parse(name) {
-            Some(name) => self.open_snapshot(name, caller).await,
+            Some(name) => self.describe_snapshot(name, caller).await,
             None => self.describe_export(name, caller).await,
         }
     }

@@ -1,16 +1,22 @@
 //! Opens the read-only export `VOLUME@SNAPSHOT`, for whoever may use the volume.
 
 use twinsite_api::words::NOT_IN_SNAPSHOT;
-use twinsite_nbd::{Bitmap, Caller, Export, Refusal};
+use twinsite_nbd::{Bitmap, Caller, Export, Origin, Refusal};
 use twinsite_protocol::gateway::Identity;
+use twinsite_protocol::types::fence::{Grant, GrantId, ProcessRecord, Role};
 use twinsite_protocol::types::outcome::Failure;
 
 use super::Reception;
-use super::handshake::refusal;
+use super::handshake::{refusal, unrecorded};
 use crate::gateway::backend::{Berth, Target};
+use crate::gateway::records::{Recorder, Standing};
 
 const NO_SUCH_SNAPSHOT: &str =
     "the volume's group has no such snapshot; `twinsite snapshot list` shows those that it has";
+const NAME_REUSED: &str = "the snapshot that this program was reading by that name has been deleted; \
+    to read the new one, restart the program";
+const FORGOTTEN: &str =
+    "the gateway has lost its records since this program started; restart the program";
 const GIVEN_UP: &str = "a promotion has given that snapshot up";
 pub(super) const NO_CLAIM: &str = "a snapshot is read-only, so it needs no grant";
 
@@ -52,14 +58,48 @@ impl Reception {
         Ok(bitmaps.collect())
     }
 
+    pub(super) async fn describe_snapshot(
+        &self,
+        name: SnapshotExport<'_>,
+        caller: Caller<'_>,
+    ) -> Result<Export<Berth>, Refusal> {
+        self.connect_to_snapshot(&self.resolve_snapshot(name, caller).await?, None).await
+    }
+
+    /// A process whose connection has broken gets the same image again, or none. Its record names that.
     pub(super) async fn open_snapshot(
         &self,
         name: SnapshotExport<'_>,
         caller: Caller<'_>,
     ) -> Result<Export<Berth>, Refusal> {
         let target = self.resolve_snapshot(name, caller).await?;
+        let Origin::Unix(Some(process)) = caller.origin else {
+            return self.connect_to_snapshot(&target, None).await;
+        };
+        let key = (process, format!("{}@{}", name.0, name.1));
+        let volume = target.snapshot.expect("it has been found").image_of(target.address.volume);
+        match self.records().standing(&key) {
+            Standing::Recorded(it) if it.grant.volume != volume => {
+                return Err(Refusal::Other(NAME_REUSED.into()));
+            }
+            Standing::Forgotten => return Err(Refusal::Other(FORGOTTEN.into())),
+            Standing::Recorded(_) | Standing::New { .. } => {}
+        }
+        let (recorder, _) = self.records().recorder(key);
+        let export = self.connect_to_snapshot(&target, Some(recorder.clone())).await?;
+        let record =
+            ProcessRecord::new(Grant { volume, id: GrantId::default() }, false, Role::Plain);
+        recorder.save(record).await.map_err(unrecorded)?;
+        Ok(export)
+    }
+
+    async fn connect_to_snapshot(
+        &self,
+        target: &Target,
+        recorder: Option<Recorder>,
+    ) -> Result<Export<Berth>, Refusal> {
         let is_given_up = |id| self.volumes.current().is_given_up(target.address.group, id);
-        match self.connect(&target, Identity::Anonymous, None).await {
+        match self.connect(target, Identity::Anonymous, recorder).await {
             Ok((berth, accepted)) => {
                 Ok(Export { is_read_only: true, ..Export::new(accepted.size, berth) })
             }

@@ -10,11 +10,12 @@ use twinsite_protocol::types::fence::ProcessRecord;
 use super::{Key, Records};
 
 /// A connection sends one message at a time.
+#[derive(Clone)]
 pub(in crate::gateway) struct Recorder(mpsc::UnboundedSender<Message>);
 
 enum Message {
     Save(ProcessRecord, oneshot::Sender<io::Result<ProcessRecord>>),
-    Farewell,
+    Closed { is_farewell: bool },
 }
 
 impl Recorder {
@@ -28,15 +29,17 @@ impl Recorder {
         async { answered.await.map_err(io::Error::other)? }
     }
 
-    pub(in crate::gateway) fn note_farewell(&self) {
-        let _ = self.0.send(Message::Farewell);
+    /// The client itself has closed the connection. That `is_farewell` if it has had every reply, and has
+    /// said that it is done.
+    pub(in crate::gateway) fn note_closed(&self, is_farewell: bool) {
+        let _ = self.0.send(Message::Closed { is_farewell });
     }
 }
 
 impl Records {
-    /// The task ends with the connection. If a guest has then unplugged the disk, it returns the record,
-    /// which is forgotten. QEMU says farewell only when it gives up a disk and all that it knows of that.
-    /// Another program may come back with its caches.
+    /// The task ends with the connection. If the process is then done with the export, it returns the
+    /// record, which is forgotten. A guest says farewell only when it gives up a disk and all that it knows of
+    /// that. Another program may come back with its caches, so it is only ever done with a snapshot.
     pub(in crate::gateway) fn recorder(
         self: &Rc<Self>,
         key: Key,
@@ -44,13 +47,15 @@ impl Records {
         let (this, (sender, mut messages)) = (self.clone(), mpsc::unbounded_channel());
         *self.connections.borrow_mut().entry(key.clone()).or_default() += 1;
         let task = spawn_local(async move {
-            let mut has_said_farewell = false;
+            let mut is_done = false;
             while let Some(message) = messages.recv().await {
                 match message {
                     Message::Save(record, answer) => {
                         let _ = answer.send(this.clone().save(key.clone(), record).await);
                     }
-                    Message::Farewell => has_said_farewell = true,
+                    Message::Closed { is_farewell } => {
+                        is_done = key.1.contains('@') || is_farewell && this.guests().has(key.0);
+                    }
                 }
             }
             let others = this.connections.borrow_mut().remove(&key).expect("it was counted") - 1;
@@ -58,7 +63,7 @@ impl Records {
                 this.connections.borrow_mut().insert(key, others);
                 return None;
             }
-            if !has_said_farewell || !this.guests().has(key.0) {
+            if !is_done {
                 return None;
             }
             let record = this.table.borrow_mut().take(&key)?;
