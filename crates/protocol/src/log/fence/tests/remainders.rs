@@ -175,3 +175,14 @@ fn another_handover_ends_the_last_only_if_its_source_returns() {
         shard.write(source.unwrap_or(destination), 0, 2).unwrap();
     }
 }
+
+#[test]
+#[should_panic(expected = "the destination is refused")]
+fn known_issue_a_destination_that_reads_a_header_and_has_no_handover_is_refused() {
+    let mut shard = Shard::new(Access::Auto);
+    let ((_, source), (_, token)) = (writer(&mut shard), shard.start(&local()));
+    let taker = taker(&local(), shard.now(), true);
+    shard.write(source, 99, 2).unwrap();
+    shard.change(leave(source, source, true)).unwrap();
+    shard.change(FenceChange::Take { token, taker }).expect("the destination is refused");
+}
