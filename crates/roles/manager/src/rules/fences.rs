@@ -12,7 +12,7 @@ use twinsite_protocol::types::fence::{FenceStatus, Fenced, NameHash, Refusal, Re
 use twinsite_protocol::types::ids::{ShardIndex, VolumeId};
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 
-use super::{deleted, revisions};
+use super::{deleted, revisions, unlisted};
 use crate::catalog::{Group, Volume};
 use crate::state::{Moment, State, Timestamped};
 
@@ -49,6 +49,15 @@ pub(crate) fn follow(state: &State, group: &Group) -> Option<Group> {
                 continue;
             }
             let volume = &mut changed.get_or_insert_with(|| group.clone()).volumes[at];
+            // The log keeps no name for a deleted volume, and the catalog's is not its last.
+            let has_missed_a_name =
+                policy.revoked.last_renaming() > volume.fence.revoked.last_renaming();
+            if has_missed_a_name
+                && policy.presence.is_deleted()
+                && policy.presence > volume.fence.presence
+            {
+                (volume.name, volume.deleted) = (unlisted::volume_name(volume.spec.id), None);
+            }
             deleted::follow(state, group, volume, policy.presence);
             let Volume { fence, fence_pending, hosts, detaching, former_names, .. } = volume;
             // The log may have an earlier detachment of the same name, which the catalog had forgotten.

@@ -45,6 +45,17 @@ fn an_old_catalog_keeps_just_the_hosts_that_have_not_been_detached() {
 }
 
 #[test]
+fn a_deleted_volume_is_not_listed_under_a_name_that_it_had_given_up() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    let backup = back_up(&mut lab);
+    lab.client.rename_volume(&name("v"), name("w")).unwrap();
+    lab.client.delete_volume(&name("w")).unwrap();
+    restore(&mut lab, &backup);
+    eventually(1, || lab.client.deleted_volumes(None).unwrap().len());
+    assert_refused(lab.client.undelete_volume(&name("v"), None), "no deleted volume");
+}
+
+#[test]
 fn an_old_catalog_withdraws_no_volume_that_has_been_undeleted() {
     let mut lab = Deployment::with_volume(GroupOptions::default());
     lab.client.delete_volume(&name("v")).unwrap();
