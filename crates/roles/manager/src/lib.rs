@@ -18,6 +18,7 @@
 //! The manager *hears* a process while that process's latest report is fresh, and otherwise the
 //! process is *silent*. A *copy* is one node's replica of one shard.
 
+mod caller;
 mod catalog;
 mod clock;
 mod error;

@@ -13,6 +13,7 @@ use twinsite_identity::Credential;
 use twinsite_settings::NodeEntry;
 
 use crate::COMMAND_TIMEOUT;
+use crate::caller::Command;
 use crate::catalog::{COMMIT_TIMEOUT, Catalog, CatalogError, Edit, Group, Record};
 use crate::error::Error;
 use crate::rules::{attachments, reconcile};
@@ -30,9 +31,8 @@ const CATALOG_RETRY: Duration = Duration::from_secs(1);
 #[derive(Clone)]
 pub(crate) struct Manager {
     shared: Arc<Shared>,
-    /// The operator to whom this handle's actions are attributed. `None` for the manager's own
-    /// actions.
-    operator: Option<Arc<str>>,
+    /// The command for which this handle acts. `None` for the manager's own actions.
+    command: Option<Arc<Command>>,
 }
 
 struct Shared {
@@ -77,16 +77,21 @@ impl Manager {
             fast_report_requests: watch::Sender::new(0),
             unreconciled: Notify::new(),
         });
-        Ok(Manager { shared, operator: None })
+        Ok(Manager { shared, command: None })
     }
 
     /// Returns a handle whose actions are recorded in the history under the operator's name.
-    pub(crate) fn acting_for(&self, operator: Arc<str>) -> Manager {
-        Manager { shared: self.shared.clone(), operator: Some(operator) }
+    pub(crate) fn acting_for(&self, command: Command) -> Manager {
+        Manager { shared: self.shared.clone(), command: Some(command.into()) }
     }
 
     pub(crate) fn operator(&self) -> Option<&str> {
-        self.operator.as_deref()
+        self.command.as_ref().map(|it| &*it.operator)
+    }
+
+    /// Fails if this would be the first change of a command whose caller has gone.
+    pub(crate) fn begin_change(&self) -> Result<(), Error> {
+        self.command.as_ref().map_or(Ok(()), |it| it.begin())
     }
 
     pub(crate) fn now(&self) -> Moment {
@@ -127,6 +132,7 @@ impl Manager {
         let work = tokio::task::spawn_blocking(move || {
             let (mut edits, outcome) = plan(&manager.state())?;
             if !edits.is_empty() {
+                manager.begin_change()?;
                 let sets = Vec::from_iter(attachments::unsaved_exclusions(&manager.state()));
                 edits.splice(..0, sets.into_iter().map(|set| Edit::Put(Record::HostSet(set))));
                 manager.commit(&mut **catalog, &edits)?;

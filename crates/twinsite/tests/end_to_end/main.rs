@@ -1,5 +1,6 @@
 //! The whole system, as real processes in a lab, driven through its public interface only.
 
+mod abandoned;
 mod backup_faults;
 mod backups;
 mod bad_input;

@@ -13,6 +13,7 @@ use twinsite_handshakes::Slot;
 use twinsite_identity::{Identity, Role};
 use twinsite_protocol::types::ids::{NodeId, Peer};
 
+use crate::caller::{Command, Line};
 use crate::error::Error;
 use crate::manager::Manager;
 
@@ -135,6 +136,8 @@ impl FromRequestParts<Manager> for Acting {
 
     async fn from_request_parts(parts: &mut Parts, manager: &Manager) -> Result<Acting, Error> {
         let operator = parts.extensions.remove::<Operator>().ok_or(Error::NoToken)?;
-        Ok(Acting(manager.acting_for(operator.name)))
+        let line = parts.extensions.remove::<Line>().ok_or(Error::AdminRequired)?;
+        let command = Command::new(operator.name, line);
+        command.check().map(|()| Acting(manager.acting_for(command)))
     }
 }

@@ -14,6 +14,8 @@ use tokio::net::{TcpListener, TcpStream};
 use tower_service::Service;
 use twinsite_handshakes::{Handshakes, Slot};
 
+use crate::caller::Socket;
+
 /// Each request carries its connection's [`Slot`], which is released once a token has been checked.
 pub(crate) async fn serve_plain(mut listener: TcpListener, routes: Router) -> Infallible {
     let slots = Handshakes::default();
@@ -27,8 +29,10 @@ pub(crate) async fn serve_plain(mut listener: TcpListener, routes: Router) -> In
 async fn answer(stream: TcpStream, routes: Router, slot: &Arc<Slot>) -> io::Result<()> {
     stream.set_nodelay(true)?;
     slot.wait_until_started(&stream).await?;
+    let socket = Socket::of(&stream)?;
     let service = service_fn(|mut request: Request<_>| {
         request.extensions_mut().insert(slot.clone());
+        request.extensions_mut().insert(socket.line());
         routes.clone().call(request)
     });
     let mut http = http1::Builder::new();

@@ -22,6 +22,7 @@ use twinsite_handshakes::{Handshakes, Slot};
 use twinsite_identity::{Anonymous, Credential, Identity, Role};
 
 use super::{Caller, HEAD_LEN_MAX};
+use crate::caller::Socket;
 
 /// The limit on a TLS handshake. It is longer than any client waits, so that a busy manager does
 /// not abort a handshake that would still be used.
@@ -83,9 +84,14 @@ impl Server {
         let mut certificate = self.credential.peer_certificate(stream.get_ref().1);
         let identity = Identity::of_peer(stream.get_ref().1).map_err(io::Error::other)?;
         let closes_at = (identity.role() == Role::Joiner).then(|| Instant::now() + JOINER_TIME_MAX);
+        let socket = (identity.role() == Role::Admin).then(|| Socket::of(stream.get_ref().0));
+        let socket = socket.transpose()?;
         let (caller, slot) = self.admit(identity);
         let service = service_fn(|mut request: Request<_>| {
             request.extensions_mut().insert(ConnectInfo(caller.clone()));
+            if let Some(socket) = &socket {
+                request.extensions_mut().insert(socket.line());
+            }
             self.routes.clone().call(request)
         });
         let mut http = http1::Builder::new();

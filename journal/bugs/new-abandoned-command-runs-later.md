@@ -1,0 +1,14 @@
+# A rollback that had failed was carried out minutes later
+
+**How it showed.** An independent test of the operator's tools paused the manager. `group rollback` failed, the guest was started again, and the manager rolled the group back under it when it woke.
+
+**Cause.** The request lay in the socket, and the manager ran it without asking whether its caller was there.
+
+**Fix.** Every command asks the kernel for its caller's close just before its first change: a commit of the catalog, a promotion, or the discarding of diverged data. After that it runs to its end, as before.
+A stamp from the manager's clock would also cover a close that the network loses, but only for callers that fetch one first.
+
+**Test.** `a_manager_that_was_paused_carries_out_no_command_that_has_been_given_up`.
+
+**Cost.** A second descriptor for each connection of an admin.
+
+**What remains.** A command that had begun when its manager was paused goes on afterwards, and so does one whose caller's close never arrives.
