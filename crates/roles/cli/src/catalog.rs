@@ -124,7 +124,8 @@ fn ids(backup: &[u8]) -> (HashSet<String>, HashSet<String>) {
         list.as_array().into_iter().flatten()
     }
     let id = |id: &Value| (!id.is_null()).then(|| id.to_string());
-    let backup: Value = serde_json::from_slice(backup).unwrap_or_default();
+    let backup: Value =
+        serde_json::from_str(&encoding_rs::UTF_8.decode(backup).0).unwrap_or_default();
     let (mut listed, mut deleted) = (HashSet::new(), HashSet::new());
     for record in items(&backup["records"]) {
         let (group, tombstone) = (&record["group"], &record["tombstone"]);
@@ -170,6 +171,15 @@ mod tests {
         let forgotten = backup(json!({"group": {"id": id, "volumes": []}}));
         let kept = keep_if_it_knows_more(&path, &forgotten).unwrap().unwrap();
         assert_eq!(std::fs::read(kept).unwrap(), good);
+
+        let utf_16 = good.iter().flat_map(|byte| [*byte, 0]);
+        for marked in [
+            [b"\xef\xbb\xbf", &good[..]].concat(),
+            [0xff, 0xfe].into_iter().chain(utf_16).collect(),
+        ] {
+            save(&path, &marked).unwrap();
+            assert!(keep_if_it_knows_more(&path, &forgotten).unwrap().is_some());
+        }
 
         save(&path, &forgotten).unwrap();
         assert_eq!(keep_if_it_knows_more(&path, &deleted).unwrap(), None);
