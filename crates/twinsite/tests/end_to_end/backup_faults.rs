@@ -2,12 +2,14 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
+use std::process::Command;
+use std::time::Duration;
 
 use serde_json::json;
 
 use crate::backups::{expect_same, update, update_command};
 use crate::harness::nbd::TRIM;
-use crate::harness::{Expect, KIB, Lab, MIB, TWINSITE, noise};
+use crate::harness::{Expect, KIB, Lab, MIB, TWINSITE, eventually, noise};
 
 fn flip(lab: &Lab, image: &str, at: u64) {
     let path = lab.path(&format!("kept/{image}.qcow2"));
@@ -18,6 +20,15 @@ fn flip(lab: &Lab, image: &str, at: u64) {
 
 fn restore_command(lab: &Lab) -> String {
     format!("backup restore kept --group g --suffix 2 --gateway {}", lab.gateway("a"))
+}
+
+/// Makes it look as if the restore had died before it named the volume. Returns the draft's name.
+fn unname(lab: &Lab, volume: &str) -> String {
+    let events = lab.admin("events").succeeds();
+    let draft =
+        events.split_once(&format!(" renamed to {volume}")).unwrap().0.rsplit(' ').next().unwrap();
+    lab.admin(&format!("volume rename {volume} {draft}")).succeeds();
+    draft.to_owned()
 }
 
 #[test]
@@ -80,6 +91,58 @@ fn an_update_that_goes_on_first_checks_what_it_has_copied() {
 }
 
 #[test]
+fn an_update_gives_up_a_snapshot_that_has_lost_a_block() {
+    let lab = Lab::with_volume("1MiB");
+    lab.admin("volume create u --group g --size 1MiB").succeeds();
+    lab.split(&[("g", "a")]);
+    lab.fill("a", "u", 0, MIB);
+    let block = noise(77, 4 * KIB);
+    lab.connect("a", "v").write(0, &block).unwrap();
+    // Recovery ends with a checkpoint, after which the journal can restore nothing.
+    let restart = |harm: &dyn Fn()| {
+        lab.control("stop a-node-0").succeeds();
+        harm();
+        lab.control("start a-node-0").succeeds();
+        for volume in ["u", "v"] {
+            let mut host = lab.await_connection("a", volume);
+            eventually("site a serves", || host.write(8 * KIB, &[1; 4096]).is_ok());
+        }
+    };
+    restart(&|| ());
+    restart(&|| ());
+    restart(&|| {
+        let (path, at) = lab.find_block("a-node-0", &block).unwrap();
+        File::options().write(true).open(path).unwrap().write_all_at(b"rot", at).unwrap();
+    });
+    let update = format!("backup update kept --group g --gateway {}", lab.gateway("a"));
+    lab.admin(&update).fails_saying("cannot copy volume v");
+    lab.connect("a", "v").write(0, &block).unwrap();
+    lab.admin(&update).fails_saying("has lost a block");
+    assert_eq!(lab.report(&update)["resumed"], false);
+    expect_same(&lab, "1/v", "v");
+}
+
+#[test]
+fn a_snapshot_that_a_killed_update_has_ordered_is_deleted_later() {
+    let lab = Lab::with_volume("1MiB");
+    update(&lab);
+    for point in 2..8 {
+        let mut command = Command::new(TWINSITE);
+        command.current_dir(lab.path("")).args(["--lab", "lab"]);
+        let mut killed = command.args(update_command(&lab).split(' ')).spawn().unwrap();
+        while !lab.path(&format!("kept/{point}")).exists() && killed.try_wait().unwrap().is_none() {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        std::thread::sleep(Duration::from_millis(3 * point));
+        killed.kill().unwrap();
+        killed.wait().unwrap();
+        update(&lab);
+    }
+    update(&lab);
+    assert_eq!(lab.report("snapshot list")["snapshots"].as_array().unwrap().len(), 1);
+}
+
+#[test]
 fn a_restore_knows_the_volumes_that_it_has_already_named() {
     let lab = Lab::with_volume("40MiB");
     lab.admin("volume create w --group g --size 1MiB").succeeds();
@@ -87,17 +150,25 @@ fn a_restore_knows_the_volumes_that_it_has_already_named() {
     let data = lab.fill("a", "w", 0, MIB);
     update(&lab);
     lab.admin(&restore_command(&lab)).succeeds();
-    // As if it had died between the two renames.
-    let events = lab.admin("events").succeeds();
-    let draft = events.split_once(" renamed to w2").unwrap().0.rsplit(' ').next().unwrap();
-    let interrupt = || lab.admin(&format!("volume rename w2 {draft}")).succeeds();
-    interrupt();
+    unname(&lab, "w2");
     assert_eq!(lab.report(&restore_command(&lab))["restored"], json!(["v2", "w2"]));
     lab.expect_contents("b", "w2", &data);
 
-    interrupt();
+    unname(&lab, "w2");
     lab.connect("a", "v2").write(39 * MIB, &[1; 512]).unwrap();
     lab.admin(&restore_command(&lab)).fails_saying("volume v2 exists");
+}
+
+#[test]
+fn a_restore_names_no_volume_that_has_changed_since_it_was_filled() {
+    let lab = Lab::with_volume("2MiB");
+    lab.fill("a", "v", 0, MIB);
+    update(&lab);
+    lab.admin(&restore_command(&lab)).succeeds();
+    let draft = unname(&lab, "v2");
+    lab.connect("a", &draft).write(MIB, &[1; 512]).unwrap();
+    lab.admin(&restore_command(&lab)).fails_saying("has been changed");
+    lab.admin("volume show v2").fails_saying("no volume v2");
 }
 
 #[test]

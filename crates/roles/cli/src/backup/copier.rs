@@ -1,9 +1,10 @@
 //! Copies runs of a snapshot into an image, in ascending order.
 
 use std::collections::VecDeque;
+use std::fmt;
 use std::ops::Range;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use twinsite_nbd_client::Export;
 
 use super::qcow2::Writer;
@@ -11,6 +12,16 @@ use super::{REQUEST_BYTES, REQUESTS};
 
 /// The least that is asked of a [`Base`] at once.
 const MAP_AHEAD: u64 = 64 << 20;
+
+/// The ranges of a read that has failed.
+#[derive(Debug)]
+pub(super) struct Unread(pub Vec<Range<u64>>);
+
+impl fmt::Display for Unread {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("cannot read its snapshot")
+    }
+}
 
 pub(super) struct Copier<F> {
     source: Export,
@@ -97,7 +108,8 @@ impl<F: FnMut(&Writer) -> Result<()>> Copier<F> {
     fn flush(&mut self) -> Result<()> {
         let (queue, cluster) =
             (std::mem::take(&mut self.queue), self.writer.extent.cluster() as usize);
-        for (mut data, bytes) in self.source.read(&queue)?.into_iter().zip(queue) {
+        let read = self.source.read(&queue).with_context(|| Unread(queue.clone()))?;
+        for (mut data, bytes) in read.into_iter().zip(queue) {
             self.read_bytes += data.len() as u64;
             data.resize(data.len().next_multiple_of(cluster), 0);
             for (offset, data) in bytes.step_by(cluster).zip(data.chunks(cluster)) {

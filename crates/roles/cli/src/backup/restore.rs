@@ -131,6 +131,16 @@ pub(super) fn run(
             format!("volume {name} is incomplete, and is called {draft} (run this again to go on)")
         })?;
     }
+    // A rollback or a promotion may have taken back what was written.
+    for (name, draft, _, chain) in &plan {
+        bar.set_message(format!("Reading {name} back"));
+        let is_whole = gateway.open(draft.as_str()).and_then(|volume| holds(volume, chain));
+        ensure!(
+            is_whole
+                .with_context(|| format!("cannot read {draft} back (run this again to go on)"))?,
+            "volume {draft} has been changed meanwhile (run this again, and if that does not help, delete it first)"
+        );
+    }
     for (name, draft, ..) in &plan {
         let renamed = client.rename_volume(draft, name.clone());
         renamed.with_context(|| format!("cannot name volume {name} (run this again to go on)"))?;

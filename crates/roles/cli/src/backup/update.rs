@@ -13,7 +13,7 @@ use twinsite_api::words::NOT_IN_SNAPSHOT;
 use twinsite_extents::{create_private_folder, sync_folder};
 use twinsite_nbd_client::{Export, Gateway};
 
-use super::copier::Copier;
+use super::copier::{Copier, Unread};
 use super::folder::{Folder, Image, Point, image_name, verify_data};
 use super::qcow2::{Extent, Writer};
 use super::{damage, locks};
@@ -65,10 +65,18 @@ pub(super) fn run(
         let end = bar.position() + image.extent.size_bytes;
         if !image.is_finished {
             bar.set_message(format!("Copying {volume}"));
-            read_bytes +=
-                copy(client, gateway, &mut folder, &point, volume, &bar).with_context(|| {
-                    format!("cannot copy volume {volume} (run this again to go on)")
-                })?;
+            let copied = copy(client, gateway, &mut folder, &point, volume, &bar);
+            let unread = copied.as_ref().err().and_then(|error| error.downcast_ref::<Unread>());
+            if unread.is_some_and(|it| is_lost_in(gateway, volume, &point.snapshot, it)) {
+                folder.obsolete.extend(folder.unfinished.take().map(|it| it.snapshot));
+                folder.save()?;
+                bail!(
+                    "the snapshot has lost a block of volume {volume} (run this again for a new one)"
+                );
+            }
+            read_bytes += copied.with_context(|| {
+                format!("cannot copy volume {volume} (run this again to go on)")
+            })?;
         }
         bar.set_position(end);
     }
@@ -88,9 +96,16 @@ pub(super) fn run(
         bail!("a file of volume {volume} is missing or damaged (run this again to copy it anew)");
     }
     folder.save()?;
-    delete_obsolete(client, &mut folder)
+    folder.obsolete = delete_obsolete(client, &folder)
         .context("the point is complete, but the last one's snapshot is left")?;
     folder.save().map(|()| updated)
+}
+
+/// Whether the snapshot fails again where the volume can be read. An outage would fail both.
+fn is_lost_in(gateway: &Gateway, volume: &Name, snapshot: &Name, Unread(ranges): &Unread) -> bool {
+    let read = |export: &str| gateway.open(export).map(|mut it| it.read(ranges).is_ok()).ok();
+    let has_volume = || read(volume.as_str()) == Some(true);
+    has_volume() && read(&format!("{volume}@{snapshot}")) == Some(false) && has_volume()
 }
 
 /// Whether the volume that has this name now was created after the snapshot.
@@ -135,6 +150,7 @@ fn begin(
     let (images, snapshot) = (folder.path.join(point.number.to_string()), point.snapshot.clone());
     folder.obsolete.extend(folder.unfinished.replace(point).map(|it| it.snapshot));
     folder.save()?;
+    // They stay listed until the point is complete, since a run that died may still be getting its own.
     delete_obsolete(client, folder)?;
     if images.exists() {
         fs::remove_dir_all(&images)?;
@@ -156,19 +172,19 @@ fn begin(
     Ok(())
 }
 
-/// One that somebody has locked or cloned is left for a later run.
-fn delete_obsolete(client: &Client, folder: &mut Folder) -> Result<()> {
+/// Returns those that are left for later, because they are locked, cloned or still being taken.
+fn delete_obsolete(client: &Client, folder: &Folder) -> Result<Vec<Name>> {
     let mut held = Vec::new();
     for snapshot in client.snapshots(Some(&folder.group))? {
         if folder.obsolete.contains(&snapshot.name) {
-            match snapshot.locked_until.is_some() || !snapshot.clones.is_empty() {
+            let is_held = snapshot.locked_until.is_some() || !snapshot.clones.is_empty();
+            match is_held || snapshot.state == SnapshotState::Creating {
                 true => held.push(snapshot.name),
                 false => client.delete_snapshot(&folder.group, &snapshot.name)?,
             }
         }
     }
-    folder.obsolete = held;
-    Ok(())
+    Ok(held)
 }
 
 /// Returns how many bytes it has read.
