@@ -274,6 +274,16 @@ pub enum Mutant {
     ResyncMissesClone,
     /// So does the loss of a clone's origin.
     ResyncMissesOrphan,
+    /// A layout deletes what a clone was made from, while one site lacks the clone.
+    DeleteClonesOrigin,
+    /// The same for a rollback.
+    DeleteRollbacksTarget,
+    /// A group that holds writes carries out a rollback.
+    RollBackWithComplements,
+    /// A joiner does not search its snapshots for the blocks that its source has lost.
+    SearchOnlyVolumes,
+    /// A snapshot makes a dirty log forget which sectors of a block have been written.
+    ForgetSectorsAtSnapshot,
 }
 
 impl Mutant {
@@ -369,6 +379,11 @@ impl Mutant {
         Mutant::ResyncMissesRollback,
         Mutant::ResyncMissesClone,
         Mutant::ResyncMissesOrphan,
+        Mutant::DeleteClonesOrigin,
+        Mutant::DeleteRollbacksTarget,
+        Mutant::RollBackWithComplements,
+        Mutant::SearchOnlyVolumes,
+        Mutant::ForgetSectorsAtSnapshot,
     ];
 }
 

@@ -4,6 +4,8 @@
 //! that had not committed here is **in doubt**: the other site may have it, and may even have
 //! acknowledged it. If not, its gateway sends it again and this site acknowledges it alone, so it
 //! counts when that repeat is applied.
+//!
+//! A rollback counts as one write in each shard that it changes. Only the store knows of how many bytes.
 
 use std::collections::BTreeSet;
 
@@ -48,6 +50,7 @@ impl AtRisk {
             {
                 self.count(write)
             }
+            Applied::RolledBack(volumes) => self.counted.writes += u64::from(!volumes.is_empty()),
             _ => {}
         }
     }

@@ -13,6 +13,7 @@ use crate::log::Entry;
 use crate::log::rollback::{Rollback, RollbackStep};
 use crate::mutants::{self, Mutant};
 use crate::node::shared::Cx;
+use crate::types::config::Config;
 use crate::types::ids::{NodeId, ShardIndex};
 use crate::types::snapshot::{RollbackOrder, SnapshotMark};
 use crate::types::time::{Instant, TICK};
@@ -28,10 +29,18 @@ pub(super) struct Poll {
     ask_at: Instant,
 }
 
+/// A rollback would spoil a site's ordered image as any write does. One that has been prepared waits too,
+/// since the copy that completes the image may have left before that.
+fn holds_writes(cx: &Cx) -> bool {
+    cx.membership().is_some_and(Config::holds_writes)
+        && !mutants::active(Mutant::RollBackWithComplements)
+}
+
 pub(super) fn may_prepare(cx: &Cx, order: &RollbackOrder) -> bool {
     let log = &cx.durable.log;
     let has_target = log.snapshots().marks().any(|mark| mark == order.to);
     cx.membership().is_some_and(|config| config.id == order.config)
+        && !holds_writes(cx)
         && log.rollbacks().is_news(order.revision)
         && (has_target || !order.holders.contains(&cx.durable.placement.shard))
 }
@@ -65,7 +74,9 @@ impl OpenView {
             Box::new(Poll { mark, awaited, began: cx.now, ask_at: cx.now })
         });
         if poll.awaited.is_empty() || mutants::active(Mutant::RollBackAlone) {
-            self.end_rollback(cx, RollbackStep::Commit(mark));
+            if !holds_writes(cx) {
+                self.end_rollback(cx, RollbackStep::Commit(mark));
+            }
         } else if cx.has_passed(poll.ask_at) {
             let asked = poll.awaited.iter().filter_map(|shard| cx.membership()?.sequencer(*shard));
             let asked = Vec::from_iter(asked);
