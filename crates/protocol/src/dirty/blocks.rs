@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::dirty_map::DirtyMap;
 use super::written_sectors::WrittenSectors;
+use crate::mutants::{self, Mutant};
 use crate::types::extent::{BLOCK, Content, Extent, Piece};
 use crate::types::ids::VolumeId;
 use crate::types::validate::{Validate, Validity};
@@ -137,7 +138,8 @@ impl DirtyBlocks {
         let (mut moved, later) = (self.take_as(from, to), self.take_as(to, to));
         if later.bytes() > 0 {
             // The rest of such a block may have been written since.
-            moved.sectors = WrittenSectors::default();
+            let forgets_all = mutants::active(Mutant::ForgetSectorsAtSnapshot);
+            moved.sectors.forget_each(to, |block| later.touches(to, block) || forgets_all);
         }
         moved.extend(&later);
         self.extend(&moved);

@@ -17,10 +17,11 @@ use serde::{Deserialize, Serialize};
 
 use super::bad_sectors::BadSectors;
 use super::blocks::{BlockKind, DirtyBlocks};
+use super::written_sectors::WrittenSectors;
 use crate::log::snapshots::Snapshots;
 use crate::log::{Applied, Log};
 use crate::mutants::{self, Mutant};
-use crate::types::extent::{BLOCK, Content, Extent, Piece};
+use crate::types::extent::{BLOCK, Content, Extent, Piece, SECTOR};
 use crate::types::ids::{NodeId, VolumeId};
 use crate::types::position::Index;
 use crate::types::resync::{Basis, ChunkId, ResumePoint, StagingId};
@@ -249,25 +250,48 @@ impl DirtyLog {
     /// Accounts for a write whose blocks have yet to be marked as dirty.
     fn track_sectors(&mut self, volume: VolumeId, written: Extent, snapshots: &Snapshots) {
         let mut sectors = std::mem::take(&mut self.dirty.sectors);
-        sectors.note_written(volume, written, |block| self.is_clean(volume, block, snapshots));
+        sectors.note_written(volume, written, |sectors, block| {
+            self.lacked_beneath(sectors, (volume, block), snapshots)
+        });
         self.dirty.sectors = sectors;
     }
 
-    /// Whether the joiner is known to have all of `block`, in its image or in its staged layer.
-    fn is_clean(&self, volume: VolumeId, block: Extent, snapshots: &Snapshots) -> bool {
+    /// The sectors of `block` that the joiner lacks in the volume's snapshots, if it is known to have all
+    /// the others, in its image or in its staged layers.
+    fn lacked_beneath(
+        &self,
+        sectors: &WrittenSectors,
+        (volume, block): (VolumeId, Extent),
+        snapshots: &Snapshots,
+    ) -> Option<Vec<Extent>> {
         let uncompared = self.uncompared.as_ref().and_then(|it| it.get(&volume));
         let is_pending =
             |image| self.dirty.touches(image, block) || self.is_in_flight(image, block);
-        // The joiner completes a block from the layers beneath, and would not follow a change to those.
-        let may_change = |image| is_pending(image) || self.bad_sectors.was_sent(image, block);
-        // A new clone has nothing beneath it until the admission.
-        let may_be_new_clone =
-            self.uncompared.is_some() && snapshots.clones().contains_key(&volume);
-        uncompared.is_none_or(|from| block.blocks().end <= *from)
-            && !self.levels.contains_key(&volume)
-            && !may_be_new_clone
-            && !is_pending(volume)
-            && !snapshots.images_of(volume).any(may_change)
+        // A new clone has nothing beneath it until the admission. It is uncompared until copying begins.
+        let may_be_new_clone = self.uncompared.is_some()
+            && self.basis.is_none()
+            && snapshots.clones().contains_key(&volume);
+        if uncompared.is_some_and(|from| block.blocks().end > *from)
+            || self.levels.contains_key(&volume)
+            || may_be_new_clone
+            || is_pending(volume)
+        {
+            return None;
+        }
+        let mut lacked = Vec::new();
+        for image in snapshots.images_of(volume) {
+            if is_pending(image) {
+                let mut written = sectors.within(image, block).peekable();
+                written.peek().filter(|_| !mutants::active(Mutant::ForgetSectorsAtSnapshot))?;
+                lacked.extend(written);
+            }
+            if self.bad_sectors.was_sent(image, block) {
+                let offsets = (block.offset..block.end()).step_by(SECTOR as usize);
+                let all = offsets.map(|offset| Extent { offset, len: SECTOR });
+                lacked.extend(all.filter(|it| self.bad_sectors.was_sent(image, *it)));
+            }
+        }
+        Some(lacked)
     }
 
     fn is_in_flight(&self, volume: VolumeId, extent: Extent) -> bool {
@@ -391,7 +415,7 @@ impl DirtyLog {
         let bad = std::mem::take(&mut self.bad_sectors).into_extents();
         for (volume, extents) in bad.filter(|(volume, _)| exists(*volume)) {
             for extent in &extents {
-                self.dirty.sectors.note_written(volume, *extent, |_| false);
+                self.dirty.sectors.note_written(volume, *extent, |_, _| None);
             }
             self.mark(BlockKind::Zeros, volume, &extents);
         }

@@ -3,6 +3,9 @@
 //! A block that has any sector in this set is current at the joiner in all its other sectors. Of a
 //! block that has none, nothing is known. So sectors may be added singly, but are taken out only by
 //! whole blocks.
+//!
+//! The joiner completes a block from the layers beneath it, in whichever order they are staged. So an
+//! image's sectors include those that the joiner lacks of the same block in older snapshots.
 
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +16,9 @@ use crate::types::validate::{Validate, Validity};
 
 /// The maps have a bit for each sector where others have one for each block.
 const SCALE: u64 = BLOCK / SECTOR;
+
+/// The most runs that are looked up one by one when two layers are joined, which holds up the shard.
+const JOINED_RUNS_MAX: usize = 1 << 18;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct WrittenSectors {
@@ -34,18 +40,18 @@ impl WrittenSectors {
         self.written.encoded_len() + self.removed.encoded_len()
     }
 
-    fn within(&self, volume: VolumeId, extent: Extent) -> impl Iterator<Item = Extent> {
+    pub(super) fn within(&self, volume: VolumeId, extent: Extent) -> impl Iterator<Item = Extent> {
         let runs = self.written.within(volume, scaled(extent));
         runs.map(|run| Extent { offset: run.offset / SCALE, len: run.len / SCALE })
     }
 
-    /// Records that the joiner lacks `extent`. `has_rest` says of a block whether the joiner had all of
-    /// it until now.
+    /// Records that the joiner lacks `extent`. `lacked` gives the sectors of a block that it lacked until
+    /// now, if those are known and take the place of the ones recorded.
     pub(crate) fn note_written(
         &mut self,
         volume: VolumeId,
         extent: Extent,
-        has_rest: impl Fn(Extent) -> bool,
+        lacked: impl Fn(&Self, Extent) -> Option<Vec<Extent>>,
     ) {
         let blocks = extent.blocks();
         let whole = extent.offset.div_ceil(BLOCK)..extent.end() / BLOCK;
@@ -56,14 +62,16 @@ impl WrittenSectors {
         for block in ends.filter(|it| !whole.contains(it)).map(|it| Extent::of_blocks(it..it + 1)) {
             let offset = extent.offset.max(block.offset);
             let part = Extent { offset, len: extent.end().min(block.end()) - offset };
+            let lacked = lacked(self, block);
+            if let Some(runs) = &lacked {
+                self.forget(volume, block);
+                runs.iter().for_each(|run| self.written.insert(volume, scaled(*run)));
+            }
             let before: u64 = self.within(volume, block).map(|run| run.len).sum();
             let again: u64 = self.within(volume, part).map(|run| run.len).sum();
-            if has_rest(block) {
+            if before - again + part.len == BLOCK {
                 self.forget(volume, block);
-                self.written.insert(volume, scaled(part));
-            } else if before - again + part.len == BLOCK {
-                self.forget(volume, block);
-            } else if before > 0 {
+            } else if before > 0 || lacked.is_some() {
                 self.written.insert(volume, scaled(part));
             }
         }
@@ -72,6 +80,17 @@ impl WrittenSectors {
     /// Records that the joiner may lack all of the blocks that `extent` touches.
     pub(crate) fn forget(&mut self, volume: VolumeId, extent: Extent) {
         self.written.remove(volume, scaled(Extent::of_blocks(extent.blocks())));
+    }
+
+    /// Forgets the blocks that `is_replaced`, and those that there is no time to ask about.
+    pub(crate) fn forget_each(&mut self, volume: VolumeId, is_replaced: impl Fn(Extent) -> bool) {
+        let all = self.within(volume, Extent { offset: 0, len: VOLUME_SIZE_MAX });
+        let runs = Vec::from_iter(all.take(JOINED_RUNS_MAX + 1));
+        if let Some(&Extent { offset, .. }) = runs.get(JOINED_RUNS_MAX) {
+            self.forget(volume, Extent { offset, len: VOLUME_SIZE_MAX - offset });
+        }
+        let blocks = runs.iter().flat_map(|it| it.blocks()).map(|it| Extent::of_blocks(it..it + 1));
+        blocks.filter(|it| is_replaced(*it)).for_each(|block| self.forget(volume, block));
     }
 
     pub(crate) fn remove_volume(&mut self, volume: VolumeId) {
@@ -190,7 +209,7 @@ mod tests {
                     _ => {
                         let first = |block: Extent| (block.offset / SECTOR - FIRST) as usize;
                         let is_clean = |block| !lacks[block_of(first(block))].contains(&true);
-                        set.note_written(VOLUME, extent, is_clean);
+                        set.note_written(VOLUME, extent, |_, it| is_clean(it).then(Vec::new));
                         lacks[sectors].fill(true);
                     }
                 }
@@ -218,9 +237,11 @@ mod tests {
     #[test]
     fn the_last_sector_of_the_largest_volume_is_in_range() {
         let mut set = WrittenSectors::default();
-        set.note_written(VOLUME, Extent { offset: VOLUME_SIZE_MAX - SECTOR, len: SECTOR }, |_| {
-            true
-        });
+        set.note_written(
+            VOLUME,
+            Extent { offset: VOLUME_SIZE_MAX - SECTOR, len: SECTOR },
+            |_, _| Some(Vec::new()),
+        );
         assert!(!set.is_empty() && set.validate().is_ok());
     }
 }

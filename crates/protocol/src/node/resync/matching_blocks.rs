@@ -2,8 +2,9 @@
 //!
 //! The source's index usually still has the checksum of such a block, and the chunk carries it. The
 //! joiner looks for a block with that checksum at the same address: in what it has ever staged, in
-//! its image, and in its image with the tail of its log. It stages what it finds in place of the lost
-//! sectors. That is the test which the source's own read would have had to pass, so nothing depends
+//! its image, in its image with the tail of its log, and in the snapshots from which a rollback or a clone
+//! may have taken it. It stages what it finds in place of the lost sectors.
+//! That is the test which the source's own read would have had to pass, so nothing depends
 //! on how old the joiner's block is, or on the timeline that it comes from.
 //!
 //! The source's block may have been written in part since. So the chunk also carries what the source's
@@ -13,6 +14,7 @@ use bytes::Bytes;
 
 use super::diverged_export::{READ_BUDGET, REPEAT_PAUSE, has_tail, unapplied_writes};
 use super::unread_extents;
+use crate::mutants::{self, Mutant};
 use crate::node::replica::Purpose;
 use crate::node::shared::Cx;
 use crate::types::extent::{BLOCK, Content, Extent, Piece, SECTOR};
@@ -30,9 +32,10 @@ pub(super) struct BlockSearch {
     /// What has yet to be found.
     wanted: Vec<LostSum>,
     found: Vec<Piece>,
-    /// The blocks that have yet to be read in the staged layer, or else in the image.
+    /// The blocks that have yet to be read in `image`, or before the first in the staged layer.
     unread: Vec<Extent>,
-    reads_image: bool,
+    image: Option<VolumeId>,
+    further_images: std::vec::IntoIter<VolumeId>,
     is_reading: bool,
     /// When the pause after a failed read ends.
     not_before: Instant,
@@ -86,6 +89,25 @@ pub(super) fn matching<'a>(
     Piece { offset: block.offset, content }.clip(wanted.extent)
 }
 
+/// The joiner's images that may have a block of the source's `volume`, the likeliest first.
+fn related_images(cx: &Cx, volume: VolumeId) -> Vec<VolumeId> {
+    if mutants::active(Mutant::SearchOnlyVolumes) {
+        return vec![volume];
+    }
+    let (own, layout) = (cx.durable.log.snapshots(), &cx.durable.layout);
+    let theirs = cx.durable.staging.as_ref().map_or(own, |it| &it.snapshots.followed);
+    let cloned_from = |clone| {
+        let origin = theirs.clones().get(&clone).or(layout.snapshots.clones.get(&clone))?;
+        Some(theirs.find(*origin).or(own.find(*origin))?.1)
+    };
+    let (mut images, mut next) = (Vec::new(), Some(volume));
+    while let Some(volume) = next.filter(|it| !images.contains(it)) {
+        images.extend(Vec::from_iter(own.chain(volume)).iter().rev().map(|link| link.image));
+        next = cloned_from(volume);
+    }
+    images
+}
+
 impl BlockSearch {
     pub(super) fn new(cx: &mut Cx, volume: VolumeId, wanted: Vec<LostSum>) -> BlockSearch {
         let id = Attempt(cx.shared.rng.next_u32());
@@ -96,7 +118,8 @@ impl BlockSearch {
             wanted,
             found,
             unread,
-            reads_image: false,
+            image: None,
+            further_images: related_images(cx, volume).into_iter(),
             is_reading: false,
             not_before: cx.now,
         };
@@ -112,14 +135,16 @@ impl BlockSearch {
 
     /// Reads more, and returns whether the search has ended.
     pub(super) fn advance(&mut self, cx: &mut Cx) -> bool {
-        if self.unread.is_empty() && !self.reads_image {
-            (self.unread, self.reads_image) = (self.wanted_blocks(), true);
+        if self.unread.is_empty()
+            && let Some(image) = self.further_images.next()
+        {
+            (self.unread, self.image) = (self.wanted_blocks(), Some(image));
         }
         if !self.is_reading && !self.unread.is_empty() && cx.has_passed(self.not_before) {
             let (volume, extents, budget) = (self.volume, self.unread.clone(), READ_BUDGET);
-            let read = match self.reads_image {
-                true => Query::Read { volume, extents, budget },
-                false => Query::ReadStaged { volume, extents, budget },
+            let read = match self.image {
+                Some(volume) => Query::Read { volume, extents, budget },
+                None => Query::ReadStaged { volume, extents, budget },
             };
             cx.query(read, Purpose::BlockSearch(self.id));
             self.is_reading = true;
@@ -130,8 +155,8 @@ impl BlockSearch {
     pub(super) fn handle_read(&mut self, cx: &Cx, pieces: &[Piece]) {
         (self.unread, self.is_reading) = (unread_extents(&self.unread, pieces), false);
         self.take_matches(pieces, &[]);
-        if self.reads_image && has_tail(cx) {
-            self.take_matches(pieces, &unapplied_writes(&cx.durable.log, self.volume, pieces));
+        if let Some(image) = self.image.filter(|_| has_tail(cx)) {
+            self.take_matches(pieces, &unapplied_writes(&cx.durable.log, image, pieces));
         }
     }
 

@@ -1,0 +1,67 @@
+//! A resync keeps the last good copy of a block, whatever has become of the snapshots during the split.
+
+use std::os::unix::fs::FileExt;
+
+use crate::harness::{Expect, KIB, Lab, SITES, eventually, noise};
+use crate::snapshots::{rewrite, take};
+
+const BLOCK: u64 = 4 * KIB;
+
+fn lab() -> (Lab, Vec<u8>) {
+    let lab = Lab::with_volume("1MiB");
+    let block = lab.fill("a", "v", 0, BLOCK);
+    (lab, block)
+}
+
+fn spoil_at_site_a(lab: &Lab, block: &[u8]) {
+    let mut place = None;
+    eventually("a checkpoint has stored the block", || {
+        place = lab.find_block("a-node-0", block);
+        place.is_some()
+    });
+    let (path, offset) = place.unwrap();
+    let file = std::fs::File::options().write(true).open(path).unwrap();
+    file.write_all_at(&noise(9, BLOCK), offset).and_then(|()| file.sync_all()).unwrap();
+}
+
+fn expect_after_the_resync(lab: &Lab, block: &[u8]) {
+    lab.control("heal").succeeds();
+    lab.wait_in_sync();
+    SITES.into_iter().for_each(|site| lab.expect_contents(site, "v", block));
+    lab.admin("group verify g").succeeds();
+}
+
+#[test]
+fn a_block_that_a_rollback_brought_back_is_found_in_the_joiners_snapshot() {
+    let (lab, block) = lab();
+    take(&lab, "s");
+    rewrite(&lab, &block, 1, 0, BLOCK);
+    lab.split(&[("g", "a")]);
+    lab.admin("group rollback g --to s").succeeds();
+    lab.admin("snapshot delete s --group g").succeeds();
+    spoil_at_site_a(&lab, &block);
+    expect_after_the_resync(&lab, &block);
+}
+
+#[test]
+fn sectors_that_nobody_wrote_before_or_after_a_snapshot_stay() {
+    let (lab, block) = lab();
+    lab.split(&[("g", "a")]);
+    let block = rewrite(&lab, &block, 1, 0, 512);
+    take(&lab, "s");
+    let block = rewrite(&lab, &block, 2, 0, 512);
+    spoil_at_site_a(&lab, &block);
+    expect_after_the_resync(&lab, &rewrite(&lab, &block, 3, 0, 512));
+}
+
+#[test]
+fn they_also_stay_if_the_snapshot_is_deleted_after_a_write_elsewhere() {
+    let (lab, block) = lab();
+    lab.split(&[("g", "a")]);
+    let block = rewrite(&lab, &block, 1, 0, 512);
+    take(&lab, "s");
+    lab.fill("a", "v", 8 * BLOCK, BLOCK);
+    lab.admin("snapshot delete s --group g").succeeds();
+    spoil_at_site_a(&lab, &block);
+    expect_after_the_resync(&lab, &rewrite(&lab, &block, 3, 0, 512));
+}
