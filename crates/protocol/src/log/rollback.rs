@@ -104,6 +104,23 @@ impl Log {
             })
     }
 
+    /// Whether a clone in this log's tail has yet to be made from the volume.
+    pub(crate) fn will_clone(&self, volume: VolumeId) -> bool {
+        self.unapplied().any(|(_, entry)| {
+            matches!(entry, Entry::Clone { origin, .. } if self.is_image_of(*origin, volume))
+        })
+    }
+
+    /// Whether `image` is the volume's in a snapshot that has been committed, or that the tail takes.
+    fn is_image_of(&self, image: VolumeId, volume: VolumeId) -> bool {
+        let pending = self.unapplied().filter_map(|(_, entry)| match entry {
+            Entry::Snapshot(mark) => Some(*mark),
+            Entry::Rollback(RollbackStep::Prepare(it)) => Some(it.keeps),
+            _ => None,
+        });
+        self.snapshots.marks().chain(pending).any(|mark| mark.id.image_of(volume) == image)
+    }
+
     /// The size of a snapshot's image. The manager may have heard of it while it is still in our tail.
     pub(crate) fn size_of_origin(&self, image: VolumeId) -> Option<u64> {
         let takes_it =

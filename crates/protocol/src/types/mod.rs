@@ -12,6 +12,7 @@ pub mod limit;
 pub mod outcome;
 pub mod position;
 pub(crate) mod report;
+pub mod restores;
 pub mod resync;
 pub mod scrub;
 pub(crate) mod slab;

@@ -8,6 +8,9 @@ use crate::confirm::Confirmation;
 use crate::output::{Format, date, moment, some_of, table};
 use crate::size;
 
+const DEFERRED: &str =
+    "will be purged once both sites have its clones, and can be undeleted until then.";
+
 pub(crate) fn delete(
     client: &Client,
     name: &Name,
@@ -26,6 +29,7 @@ pub(crate) fn delete(
         after.into_iter().find(|new| before.iter().all(|old| old.handle != new.handle))
     });
     let fate = match &kept {
+        Some(Some(_)) if options.purge => format!(" It {DEFERRED}"),
         Some(Some(it)) => format!(
             " `twinsite volume undelete {name}` brings it back until {}, unless its space is needed.",
             date(&it.kept_until)
@@ -35,6 +39,24 @@ pub(crate) fn delete(
     };
     let answer = json!({"deleted": name, "kept_until": kept.flatten().map(|it| it.kept_until)});
     format.print(&answer, |_| format!("Deleted volume {name}.{fate}"))
+}
+
+pub(crate) fn purge(
+    client: &Client,
+    name: &Name,
+    accept_data_loss: bool,
+    format: Format,
+) -> anyhow::Result<()> {
+    match accept_data_loss {
+        true => client.erase_volume(name)?,
+        false => client.purge_volume(name)?,
+    }
+    let kept = client.deleted_volumes(None).unwrap_or_default();
+    let is_deferred = kept.iter().any(|it| [&it.name, &it.handle].contains(&name));
+    format.print(&json!({"purged": name, "deferred": is_deferred}), |_| match is_deferred {
+        true => format!("Volume {name} {DEFERRED}"),
+        false => format!("Purged volume {name}."),
+    })
 }
 
 fn describe_loss(volume: &VolumeView, options: DeleteVolume) -> String {

@@ -58,6 +58,10 @@ enum Command {
     /// Delete a snapshot, and free what only it holds.
     Delete {
         name: Name,
+        /// Erase it in one group without waiting until both sites have the rollbacks and clones made from it.
+        /// A promotion may then lose data from before the split.
+        #[arg(long)]
+        accept_data_loss: bool,
         #[command(flatten)]
         groups: Groups,
         #[command(flatten)]
@@ -87,7 +91,19 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
         Command::Lock { name, groups, until, confirmation } => {
             (SnapshotAct::Lock { name, until }, groups, confirmation)
         }
-        Command::Delete { name, groups, confirmation } => {
+        Command::Delete { name, accept_data_loss: true, groups, confirmation } => {
+            let groups = Selection::from(groups);
+            let group = groups.only().context("--accept-data-loss takes one group, by its name")?;
+            confirm(
+                confirmation,
+                &SnapshotAct::Delete { name: name.clone() },
+                &format!("group {group}"),
+            )?;
+            client.erase_snapshot(group, &name)?;
+            let said = format!("Erased snapshot {name} of group {group}.");
+            return format.print(&json!({"deleted": name}), |_| said);
+        }
+        Command::Delete { name, groups, confirmation, .. } => {
             (SnapshotAct::Delete { name }, groups, confirmation)
         }
     };

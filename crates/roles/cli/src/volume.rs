@@ -160,6 +160,9 @@ enum Command {
     Purge {
         /// The name that it had, or its handle from `volume list --deleted`.
         name: Name,
+        /// Do not wait until both sites have its clones. A promotion may then lose data from before the split.
+        #[arg(long)]
+        accept_data_loss: bool,
         #[command(flatten)]
         confirmation: Confirmation,
     },
@@ -298,10 +301,9 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
                 format!("Volume {name} is back. It is attached only to its group's hosts, and its clients must be started anew.")
             })
         }
-        Command::Purge { name, confirmation } => {
+        Command::Purge { name, accept_data_loss, confirmation } => {
             confirmation.ask(&name, || Ok(format!("The deleted volume {name} will be erased at both sites now.")))?;
-            client.purge_volume(&name)?;
-            format.print(&json!({"purged": name}), |_| format!("Purged volume {name}."))
+            deleted::purge(client, &name, accept_data_loss, format)
         }
         Command::Import { file, access, options } => {
             let rows = std::fs::read(&file)
@@ -340,7 +342,14 @@ fn list(volumes: &[VolumeView]) -> String {
             volume.group.to_string(),
             size::show(volume.size_bytes),
             volume.used_bytes.map_or("-".to_owned(), size::show),
-            if volume.pending { "change pending" } else { "ready" }.to_owned(),
+            if volume.given_up {
+                "given up"
+            } else if volume.pending {
+                "change pending"
+            } else {
+                "ready"
+            }
+            .to_owned(),
             some_of(volume.hosts.iter().map(Name::as_str)),
             match volume.limit.is_unlimited() {
                 true => access(volume),

@@ -30,7 +30,13 @@ pub(crate) fn run(client: &Client, name: &Name, format: Format) -> anyhow::Resul
 
 fn describe(Report { volume, traffic, group_snapshots, .. }: &Report, group: &GroupView) -> String {
     let (mut text, serving) = (TextBlock::new(TermSize::of_stdout()), sites(&group.serving_sites));
-    let pending = if volume.pending { ", with a change pending" } else { "" };
+    let pending = if volume.given_up {
+        ", given up by a promotion"
+    } else if volume.pending {
+        ", with a change pending"
+    } else {
+        ""
+    };
     text.field("volume", [format!("{}{pending}", volume.name)]);
     let state = format!("{}, {}; serving: {serving}", group.name, group.state);
     let newest = group_snapshots.last().map(|it| {

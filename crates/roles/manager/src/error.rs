@@ -406,6 +406,11 @@ pub(crate) enum Error {
     #[error("a rollback of group {0} has yet to end; see `twinsite status`, and try again")]
     RollbackUnderWay(Name),
     #[error(
+        "group {0} takes no writes while a site has only some of its shards, and a rollback would spoil that \
+         site's image as they would; bring back the nodes that `twinsite status` names, and try again"
+    )]
+    RollbackWhileHeld(Name),
+    #[error(
         "group {group} was not rolled back, and nothing has changed, because its shards were not all ready at \
          once ({reason}); see `twinsite doctor`, and try again"
     )]

@@ -135,6 +135,21 @@ fn a_process_or_a_claimed_grant_can_read_a_group_that_refuses_writes() {
 }
 
 #[test]
+fn a_group_that_refuses_writes_refuses_a_rollback_until_it_takes_them_again() {
+    let scene = Scene::start("--nodes-per-site 2");
+    let lab = &scene.lab;
+    lab.admin("snapshot create s --group g").succeeds();
+    let w = lab.fill("a", "w", 0, MIB);
+    scene.cross();
+    lab.admin("group rollback g --to s").fails_saying("takes no writes");
+    lab.expect_contents("a", "w", &w);
+    scene.control("start", &[("a", 0), ("b", 1)]);
+    lab.wait_in_sync();
+    lab.admin("group rollback g --to s").succeeds();
+    lab.expect_contents("a", "w", &scene.w);
+}
+
+#[test]
 fn a_crossed_group_with_the_link_cut_is_promoted_only_where_that_helps() {
     let scene = Scene::start("--nodes-per-site 2");
     let lab = &scene.lab;

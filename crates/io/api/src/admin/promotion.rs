@@ -29,6 +29,9 @@ pub struct PromotionPlan {
     /// The rollbacks that they lack, each by the snapshot to which it returned.
     #[serde(default)]
     pub rollbacks_given_up: Vec<Name>,
+    /// The clones that they lack, and cannot make again.
+    #[serde(default)]
+    pub clones_given_up: Vec<Name>,
 }
 
 /// What a promotion would do to one shard and its volumes.
@@ -141,11 +144,16 @@ impl PromotionPlan {
             let names = Vec::from_iter(self.snapshots_given_up.iter().map(Name::as_str));
             clauses.push(format!("these snapshots are given up: {}", names.join(", ")));
         }
-        clauses.extend(
-            self.rollbacks_given_up.iter().map(|to| {
-                format!("the rollback to {to} is undone, unless every image had begun it")
-            }),
-        );
+        if !self.clones_given_up.is_empty() {
+            let names = Vec::from_iter(self.clones_given_up.iter().map(Name::as_str));
+            clauses.push(format!("these clones are given up: {}", names.join(", ")));
+        }
+        let exception = match self.older_images().next() {
+            Some(_) => "but only in the volumes that go back to before it",
+            None => "unless every image had begun it",
+        };
+        let rollbacks = self.rollbacks_given_up.iter();
+        clauses.extend(rollbacks.map(|to| format!("the rollback to {to} is undone, {exception}")));
         if self.needs_link() {
             let link = "the group serves only while the link works, until one site has every shard";
             clauses.push(link.to_owned());

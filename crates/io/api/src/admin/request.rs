@@ -152,6 +152,15 @@ pub struct DeleteVolume {
     pub purge: bool,
 }
 
+/// The query string of a purge, or of a snapshot's deletion.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, JsonSchema)]
+pub struct Erase {
+    /// Erase it now, even if one site lacks a rollback or a clone that was made from it. A promotion of
+    /// that site then loses data from before the split.
+    #[serde(default)]
+    pub accept_data_loss: bool,
+}
+
 /// The query string of an attachment.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, JsonSchema)]
 pub struct Attach {

@@ -417,6 +417,9 @@ pub struct VolumeView {
     pub limit: IoLimit,
     /// Whether a change has been ordered and is not yet known to be committed.
     pub pending: bool,
+    /// Whether it is a clone that a promotion has given up. It is not served, and can only be deleted.
+    #[serde(default)]
+    pub given_up: bool,
 }
 
 /// The client whose grant may write a volume, or one of its seats.

@@ -330,10 +330,10 @@ impl Joiner {
             }
             // The joiner deletes a volume when the source's log says so, but not when a layout
             // does. The members might never act on the layout, and the source would then not resend
-            // the volume's blocks.
+            // the volume's blocks. A promotion would apply the tail, so a clone there keeps its origin.
             ResyncMessage::Deleted(volumes) => {
                 for volume in volumes {
-                    if cx.durable.stores(volume) {
+                    if cx.durable.stores(volume) && !cx.durable.log.will_clone(volume) {
                         cx.record(Step::Staging(StagingStep::Delete(volume)));
                     }
                 }

@@ -40,7 +40,7 @@ pub(super) fn run(
     group: Name,
     bar: ProgressBar,
 ) -> Result<Updated> {
-    let (snapshots, volumes) = (client.snapshots(Some(&group))?, client.volumes(Some(&group))?);
+    let (snapshots, volumes) = (client.snapshots(Some(&group))?, served_volumes(client, &group)?);
     gateway.reach()?;
     let (mut folder, _lock) = locks::to_change(path, &group)?;
     let can_go_on = |point: &Point| {
@@ -162,7 +162,7 @@ fn begin(
     )?;
     let point = folder.unfinished.as_mut().expect("it has just been begun");
     // A volume may have been created since they were listed.
-    for volume in client.volumes(Some(&folder.group))? {
+    for volume in served_volumes(client, &folder.group)? {
         if !point.volumes.contains_key(&volume.name) && !is_newer(gateway, &volume.name, &snapshot)
         {
             point.volumes.extend([image(&volume)]);
@@ -255,4 +255,9 @@ fn changes(
     let base = has_base.then(|| gateway.open(&format!("{volume}@{snapshot}")).ok())??;
     let changes = gateway.open_changes(&format!("{volume}@{}", point.snapshot), snapshot.as_str());
     Some((base, changes.ok()?))
+}
+
+/// A clone that a promotion has given up has no data to copy.
+fn served_volumes(client: &Client, group: &Name) -> Result<Vec<VolumeView>> {
+    Ok(client.volumes(Some(group))?.into_iter().filter(|it| !it.given_up).collect())
 }

@@ -60,6 +60,7 @@ impl Volume {
 
     pub(crate) fn order_deletion(&mut self) {
         self.ordered_deletion = self.ordered_deletion.or(Some(self.next_presence(None)));
+        self.is_purge_deferred = false;
     }
 
     pub(crate) fn order_purge(&mut self, revision: u64) {
@@ -92,6 +93,7 @@ impl Volume {
         self.fence.presence = self.next_presence(Some(NameHash::of(name.as_str())));
         self.former_names.extend(self.deleted.is_none().then(|| self.name.clone()));
         (self.name, self.deleted, self.fence_pending) = (name, None, true);
+        self.is_purge_deferred = false;
         let epoch = self.next_epoch();
         self.fence.revoked.add_renaming(epoch);
         self.hosts.values_mut().for_each(|it| *it = epoch);

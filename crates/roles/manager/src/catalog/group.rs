@@ -14,6 +14,7 @@ use twinsite_protocol::types::fence::{
 use twinsite_protocol::types::ids::{GroupId, GroupKey, NodeId, ShardIndex, Site, VolumeId};
 use twinsite_protocol::types::layout::{Layout, Placement, Resume, ResyncPolicy, VolumeSpec};
 use twinsite_protocol::types::limit::IoLimit;
+use twinsite_protocol::types::restores::Restores;
 
 use super::{Deleted, Origin, Phase, Rollback, Schedule, Snapshot};
 use crate::clock;
@@ -81,6 +82,8 @@ pub(crate) struct Group {
     /// It stays in the layout, so that a new copy answers the shards that have yet to end it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_rollback: Option<Box<Rollback>>,
+    #[serde(default, skip_serializing_if = "Restores::is_empty")]
+    pub restores: Restores,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub schedules: BTreeMap<Name, Schedule>,
     /// The oldest first.
@@ -136,6 +139,9 @@ pub(crate) struct Volume {
     /// Set once the shard has committed a deletion that keeps the data. `deleted_in` orders the purge.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub deleted: Option<Deleted>,
+    /// Whether that deletion stands in for a purge, until both sites have the volume's clones.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_purge_deferred: bool,
     /// Such a deletion, until it is committed. It is never saved, so a restart withdraws it.
     #[serde(skip)]
     pub ordered_deletion: Option<Presence>,
@@ -200,6 +206,7 @@ impl Group {
             acknowledged: [0; 2],
             verify: 0,
             last_rollback: None,
+            restores: Restores::default(),
             scrub_period_seconds: None,
             schedules: BTreeMap::new(),
             snapshots: Vec::new(),
@@ -374,6 +381,7 @@ impl Volume {
             created_in: 0,
             deleted_in: None,
             deleted: None,
+            is_purge_deferred: false,
             ordered_deletion: None,
             has_returned: false,
             unconfirmed: false,
@@ -390,7 +398,7 @@ impl Volume {
     /// nodes have either carried that out already or never will.
     pub(crate) fn mark_unconfirmed(&mut self) {
         (self.unconfirmed, self.committed, self.deleted_in) = (true, None, None);
-        self.has_returned = false;
+        (self.has_returned, self.is_purge_deferred) = (false, false);
     }
 
     pub(crate) fn is_being_deleted(&self) -> bool {

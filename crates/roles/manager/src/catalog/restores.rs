@@ -2,9 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::ids::VolumeId;
+use twinsite_protocol::types::restores::Restore;
 use twinsite_protocol::types::snapshot::{RollbackOrder, SnapshotMark, SnapshotOrder};
 
-use super::{Group, Snapshot, Volume};
+use super::{Group, Phase, Snapshot, Volume};
 
 /// It is under way for as long as the snapshot that it keeps is [ordered](super::Phase::Ordered).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,10 +43,44 @@ impl Group {
         }
     }
 
+    /// The deleted snapshots that no copy is told to erase yet.
+    pub(crate) fn deferred_snapshots(&self) -> impl Iterator<Item = &Snapshot> {
+        self.snapshots.iter().filter(|it| it.is_deleted() && self.restores.defer_deletion(it.order))
+    }
+
+    /// Whether a deletion or a purge waits for both sites to have `restore`.
+    pub(crate) fn has_deferred_for(&self, restore: &Restore) -> bool {
+        let is_origin = |it: &Volume| restore.origin_volume() == Some(it.spec.id);
+        self.deferred_snapshots().any(|it| it.order == restore.from.order)
+            || self.volumes.iter().any(|it| it.is_purge_deferred && is_origin(it))
+    }
+
+    /// Takes back the deletions that relied on what a promotion has undone. The snapshot leaves its schedule.
+    pub(crate) fn keep_origin(&mut self, restore: &Restore, has_snapshot: bool) {
+        for volume in &mut self.volumes {
+            volume.is_purge_deferred &= restore.origin_volume() != Some(volume.spec.id);
+        }
+        let SnapshotMark { order, id } = restore.from;
+        let Some(at) = self.snapshots.iter().position(|it| it.order == order) else { return };
+        let name = &self.snapshots[at].name;
+        let is_reused = self.kept_snapshots().any(|it| it.name == *name && it.order != order);
+        let snapshot = &mut self.snapshots[at];
+        if has_snapshot {
+            (snapshot.phase, snapshot.schedule) = (Phase::Taken(id), None);
+            if is_reused {
+                snapshot.name =
+                    format!("found-{:016x}", order.0).parse().expect("the name is valid");
+            }
+        } else if snapshot.is_deleted() {
+            self.delete_snapshot(order);
+        }
+    }
+
     /// What a clone was made from, unless that has gone.
     pub(crate) fn origin_of(&self, clone: &Volume) -> Option<(&Volume, &Snapshot)> {
         let origin = clone.origin?;
-        let volume = self.volumes.iter().find(|it| it.spec.id == origin.volume);
+        let volume =
+            self.volumes.iter().find(|it| it.spec.id == origin.volume && !it.is_purge_deferred);
         volume.zip(self.kept_snapshots().find(|it| it.order == origin.snapshot.order))
     }
 

@@ -90,6 +90,7 @@ impl Group {
         for snapshot in self.snapshots.iter_mut().filter(|it| it.order == order) {
             snapshot.phase = Phase::DeletedIn(self.revision);
         }
+        self.restores.forget(|it| it.is_undone && it.is_rollback_with(order));
     }
 
     pub(super) fn snapshot_orders(&self) -> SnapshotOrders {
@@ -102,7 +103,7 @@ impl Group {
             rollback: self.last_rollback.as_ref().map(|it| Box::new(it.order.clone())),
             clones: clones.collect(),
             take: self.ordered_snapshot().map(|it| it.order).filter(|_| !is_withdrawn),
-            deleted: deleted.collect(),
+            deleted: deleted.filter(|it| !self.restores.defer_deletion(*it)).collect(),
             locks: taken.filter_map(|it| Some((it.order, it.locked_until?))).collect(),
         }
     }

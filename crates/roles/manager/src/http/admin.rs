@@ -202,7 +202,7 @@ async fn delete_group(Acting(manager): Acting, name: NamePath) -> Answer<()> {
 }
 
 async fn loss(State(manager): State<Manager>, name: NamePath) -> Answer<Loss> {
-    inspect::loss(&manager.state(), &name?.0).map(Json)
+    bulk::loss(&manager, &name?.0).await.map(Json)
 }
 
 async fn promote(
@@ -253,9 +253,16 @@ async fn create_snapshot(
     run_detached(snapshots::create(manager, group?.0, body?.0)).await
 }
 
-async fn delete_snapshot(Acting(manager): Acting, names: TwoNamePath) -> Answer<()> {
+async fn delete_snapshot(
+    Acting(manager): Acting,
+    names: TwoNamePath,
+    options: Result<Query<Erase>, QueryRejection>,
+) -> Answer<()> {
     let Path((group, name)) = names?;
-    run_detached(snapshots::delete(manager, group, name)).await
+    match options?.0.accept_data_loss {
+        true => run_detached(restores::erase_snapshot(manager, group, name)).await,
+        false => run_detached(snapshots::delete(manager, group, name)).await,
+    }
 }
 
 async fn roll_back(
@@ -514,8 +521,12 @@ async fn rename_volume(
     run_detached(deletion::rename(manager, name?.0, body?.0.name)).await
 }
 
-async fn purge_volume(Acting(manager): Acting, name: NamePath) -> Answer<()> {
-    run_detached(deletion::purge(manager, name?.0)).await
+async fn purge_volume(
+    Acting(manager): Acting,
+    name: NamePath,
+    options: Result<Query<Erase>, QueryRejection>,
+) -> Answer<()> {
+    run_detached(deletion::purge(manager, name?.0, options?.0)).await
 }
 
 async fn lock_snapshot(

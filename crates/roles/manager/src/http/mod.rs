@@ -147,6 +147,7 @@ fn status_of(error: &Error) -> StatusCode {
         | SnapshotGivenUp { .. }
         | SnapshotHasClones { .. }
         | RollbackUnderWay(_)
+        | RollbackWhileHeld(_)
         | NothingToSnapshot(_)
         | TooManySnapshots(_)
         | SnapshotUnderWay { .. }

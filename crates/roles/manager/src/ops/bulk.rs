@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures_util::{StreamExt, stream};
 use twinsite_api::Name;
 use twinsite_api::admin::{
-    Bulk, ChangeSnapshots, Failure, GroupLoss, Outcomes, Promote, Promotions, ResumeSite, Serving,
-    SetGroup, SetVolume, SnapshotAct, Switchover,
+    Bulk, ChangeSnapshots, Failure, GroupLoss, Loss, Outcomes, Promote, Promotions, ResumeSite,
+    Serving, SetGroup, SetVolume, SnapshotAct, Switchover,
 };
 
 use super::{hosts, inspect, preference, recovery, resync, snapshots};
@@ -72,6 +72,13 @@ async fn await_verdict(manager: &Manager, name: &Name, began: Moment) -> bool {
         _ => Some(false),
     };
     manager.wait_until(2 * REPORT_TTL, verdict).await.unwrap_or(false)
+}
+
+/// What a promotion of one group would lose, even if its survivor has only just gone.
+pub(crate) async fn loss(manager: &Manager, name: &Name) -> Result<Loss, Error> {
+    let (_fast_reports, began) = (manager.request_fast_reports(), manager.now());
+    await_verdict(manager, name, began).await;
+    inspect::loss(&manager.state(), name)
 }
 
 pub(crate) async fn resume(manager: Manager, bulk: Bulk<ResumeSite>) -> Result<Outcomes, Error> {

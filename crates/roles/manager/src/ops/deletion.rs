@@ -1,7 +1,7 @@
 //! Deletes, undeletes, renames and purges volumes. Each returns once hosts can see the change.
 
 use twinsite_api::Name;
-use twinsite_api::admin::{DeleteVolume, DeletedVolume, UndeleteVolume, VolumeView};
+use twinsite_api::admin::{DeleteVolume, DeletedVolume, Erase, UndeleteVolume, VolumeView};
 use twinsite_protocol::types::version::Version;
 
 use super::volumes::{await_commit, await_unused, change, check_new};
@@ -48,7 +48,11 @@ pub(crate) async fn delete(
         next
     };
     let deed = if purge { "deleted and purged" } else { "deleted" };
-    change(&manager, &name, plan, format!("volume {name} {deed}")).await?;
+    let event = match manager.state().wanted.volume(&name) {
+        Ok((group, it)) if purge && group.restores.defer_purge(it.spec.id) => deferral(&name),
+        _ => format!("volume {name} {deed}"),
+    };
+    change(&manager, &name, plan, event).await?;
     // Whoever deletes a volume to make room has that room when the command returns.
     let _fast_reports = manager.request_fast_reports();
     let purged = housekeeping::purge_now(&manager, group).await?;
@@ -105,11 +109,30 @@ pub(crate) async fn rename(manager: Manager, old: Name, new: Name) -> Result<Vol
     inspect::volume(&manager.state(), &new)
 }
 
-pub(crate) async fn purge(manager: Manager, which: Name) -> Result<(), Error> {
+pub(crate) async fn purge(
+    manager: Manager,
+    which: Name,
+    Erase { accept_data_loss }: Erase,
+) -> Result<(), Error> {
     let (_, handle, former_name) = names_of(&manager.state(), &which)?;
     let planned = handle.clone();
-    let plan = move |state: &State| revise(state, deleted::find(state, &planned)?, order_purge);
-    change(&manager, &handle, plan, format!("deleted volume {former_name} purged")).await
+    let plan = move |state: &State| {
+        revise(state, deleted::find(state, &planned)?, |group, volume| {
+            group.restores.forget(|it| accept_data_loss && it.involves(volume.spec.id));
+            order_purge(group, volume)
+        })
+    };
+    let event = match deleted::find(&manager.state(), &handle) {
+        Ok((group, it)) if !accept_data_loss && group.restores.defer_purge(it.spec.id) => {
+            deferral(&former_name)
+        }
+        _ => format!("deleted volume {former_name} purged"),
+    };
+    change(&manager, &handle, plan, event).await
+}
+
+fn deferral(name: &Name) -> String {
+    format!("volume {name} deleted, and to be purged once both sites have its clones")
 }
 
 /// Purges all that a group keeps, if `check` passes.
@@ -123,6 +146,7 @@ pub(super) async fn purge_all(
         let mut group = revisions::next_for_erasing(state, state.wanted.founded_group(&planned)?)?;
         check(state, &group)?;
         let (id, count) = (group.id, group.volumes.len());
+        group.restores.forget(|_| true);
         for at in 0..count {
             edit_volume(&mut group, at, order_purge)?;
         }
@@ -144,6 +168,16 @@ fn names_of(state: &State, which: &Name) -> Result<(Name, Name, Name), Error> {
 
 pub(super) fn order_purge(group: &mut Group, volume: &mut Volume) -> Result<(), Error> {
     snapshots::require_purgeable(group, volume)?;
+    let id = volume.spec.id;
+    if group.restores.defer_purge(id) && !volume.is_being_deleted() {
+        if volume.deleted.is_none() {
+            volume.order_deletion();
+        }
+        volume.is_purge_deferred = true;
+        group.restores.forget(|it| it.is_undone && it.origin_volume() == Some(id));
+        return Ok(());
+    }
+    group.restores.forget(|it| it.involves(id));
     volume.order_purge(group.revision);
     // A volume that was given up stays if its copies return before the group is promoted.
     group.given_up.remove(&volume.spec.id);

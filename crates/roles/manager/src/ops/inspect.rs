@@ -20,7 +20,7 @@ use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::health::{self, GroupHealth};
 use crate::rules::unlisted::{self, UnlistedGroup};
-use crate::rules::{capacity, fences, guests, names};
+use crate::rules::{capacity, fences, guests, names, restores};
 use crate::state::{Measured, REPORT_TTL, State};
 
 /// Enough time for a running process to reconnect to a manager that has just started.
@@ -275,5 +275,6 @@ fn volume_view(
         clone_of: group.origin_of(volume).map(|(of, at)| format!("{}@{}", of.name, at.name)),
         limit: volume.limit,
         pending: volume.is_pending(),
+        given_up: restores::is_given_up(state, group, volume),
     }
 }

@@ -4,9 +4,11 @@ use std::time::Duration;
 
 use twinsite_api::Name;
 use twinsite_api::admin::{CloneVolume, RollBack, RolledBack, SnapshotState, VolumeView};
+use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::extent::SECTOR;
 use twinsite_protocol::types::fence::Access;
 use twinsite_protocol::types::ids::GroupId;
+use twinsite_protocol::types::restores::Made;
 use twinsite_protocol::types::snapshot::{RollbackOrder, SnapshotMark, SnapshotOrder};
 use twinsite_protocol::types::version::Version;
 
@@ -83,6 +85,9 @@ pub(crate) async fn roll_back(
 fn check(state: &State, group: &Name, request: &RollBack) -> Result<Name, Error> {
     let group = state.wanted.founded_group(group)?;
     ready(state, group, &request.snapshot)?;
+    if state.config(group.id).is_some_and(Config::holds_writes) {
+        return Err(Error::RollbackWhileHeld(group.name.clone()));
+    }
     let is_free = |name: &Name| group.kept_snapshots().all(|it| it.name != *name);
     let mut defaults = (1..).filter_map(|number| format!("before-rollback-{number}").parse().ok());
     let name =
@@ -93,7 +98,7 @@ fn check(state: &State, group: &Name, request: &RollBack) -> Result<Name, Error>
 fn order(state: &State, name: &Name, request: &RollBack) -> Result<(Group, RolledBack), Error> {
     let kept_as = check(state, name, request)?;
     let mut group = revisions::next(state, state.wanted.founded_group(name)?)?;
-    let config = state.config(group.id).ok_or_else(|| Error::MembersUnheard(name.clone()))?.id;
+    let config = state.config(group.id).ok_or_else(|| Error::MembersUnheard(name.clone()))?;
     let kept = add_order(state, &mut group, kept_as.clone())?;
     kept.before_rollback_to = Some(request.snapshot.clone());
     let (keeps, shards) = (kept.order, kept.shards.clone());
@@ -116,8 +121,9 @@ fn order(state: &State, name: &Name, request: &RollBack) -> Result<(Group, Rolle
             .map(|it| it.spec.id)
             .collect(),
         revision: group.revision,
-        config,
+        config: config.id,
     };
+    group.restores.add(to, Made::Rollback { keeps }, order.shards.clone(), config.era);
     group.last_rollback = Some(Box::new(Rollback { order, withdrawn_in: None, is_awaited: true }));
     Ok((group, RolledBack { group: name.clone(), snapshot, kept_as, volumes, unchanged }))
 }
@@ -142,6 +148,28 @@ async fn withdraw(manager: &Manager, id: GroupId, keeps: SnapshotOrder) -> Resul
     manager.edit(plan).await
 }
 
+/// Erases a snapshot whose deletion has been deferred, or else deletes one so that it is not.
+pub(crate) async fn erase_snapshot(manager: Manager, group: Name, name: Name) -> Result<(), Error> {
+    let deferred = |group: &Group, name: &Name| {
+        group.deferred_snapshots().find(|it| it.name == *name).map(|it| it.order)
+    };
+    if deferred(manager.state().wanted.founded_group(&group)?, &name).is_none() {
+        super::snapshots::delete(manager.clone(), group.clone(), name.clone()).await?;
+    }
+    let event = format!("snapshot {name} erased, although one site may lack what was made from it");
+    let of = group.clone();
+    let plan = move |state: &State| {
+        let mut next = revisions::next_for_erasing(state, state.wanted.founded_group(&of)?)?;
+        let Some(order) = deferred(&next, &name) else { return Ok((Vec::new(), false)) };
+        next.restores.forget(|it| it.from.order == order);
+        Ok((vec![next.into()], true))
+    };
+    if manager.edit(plan).await? {
+        record(&manager, Some(&group), event);
+    }
+    Ok(())
+}
+
 pub(crate) async fn clone(
     manager: Manager,
     of: Name,
@@ -164,10 +192,14 @@ pub(crate) async fn clone(
         }
         names::require_unused(state, [&planned].into_iter())?;
         let mut next = revisions::next(state, group)?;
+        let config =
+            state.config(group.id).ok_or_else(|| Error::MembersUnheard(group.name.clone()))?;
         let added = next.add_volume(planned.clone(), volume.spec.shard, SECTOR);
         added.origin = Some(Origin { volume: volume.spec.id, snapshot: mark });
         added.set_access(access.unwrap_or(Access::Auto), state.promotions(group.id));
         Inheritance::of(state).pass_to(group.id, added);
+        let made = Made::Clone { volume: added.spec.id, of: volume.spec.id };
+        next.restores.add(mark, made, [volume.spec.shard].into(), config.era);
         Ok(next)
     };
     volumes::await_directories(&manager).await;

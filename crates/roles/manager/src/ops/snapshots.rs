@@ -71,7 +71,7 @@ pub(super) fn check_new(group: &Group, name: &Name) -> Result<(), Error> {
         Err(Error::SnapshotExists { group: group.name.clone(), snapshot: name.clone() })
     } else if group.live_volumes().all(|volume| volume.is_being_deleted()) {
         Err(Error::NothingToSnapshot(group.name.clone()))
-    } else if group.kept_snapshots().count() >= SNAPSHOTS_MAX {
+    } else if group.kept_snapshots().chain(group.deferred_snapshots()).count() >= SNAPSHOTS_MAX {
         Err(Error::TooManySnapshots(group.name.clone()))
     } else {
         Ok(())
@@ -183,6 +183,7 @@ pub(crate) async fn delete(manager: Manager, group: Name, name: Name) -> Result<
     // A shard that is late deletes it when it next serves, and no gateway opens it meanwhile.
     let is_gone = |state: &State| {
         find(state, id, order)
+            .filter(|(group, _)| !group.restores.defer_deletion(order))
             .is_none_or(|(group, it)| !snapshots::is_served(state, group, it))
             .then_some(())
     };

@@ -82,6 +82,7 @@ pub(crate) fn due(group: &Group, needed: &room::Needed) -> Vec<(VolumeId, String
     let (surplus, now) = (kept.len().saturating_sub(KEPT_MAX), clock::wall_time());
     let judge = |(age, (volume, deleted)): (usize, (&Volume, &Deleted))| {
         let why = match needed.volumes.get(&volume.spec.id) {
+            _ if volume.is_purge_deferred => "both sites now have its clones".to_owned(),
             _ if deleted.kept_until() <= now => "its day had passed".to_owned(),
             Some(node) => format!("{node} needed its space"),
             None if age < surplus => format!("a group keeps {KEPT_MAX} at most"),
@@ -98,6 +99,7 @@ pub(crate) fn due(group: &Group, needed: &room::Needed) -> Vec<(VolumeId, String
 pub(super) fn may_purge(group: &Group, volume: &Volume) -> bool {
     volume.fence.presence.is_deleted()
         && !volume.unconfirmed
+        && !group.restores.need_volume(volume.spec.id)
         && snapshots::require_purgeable(group, volume).is_ok()
 }
 

@@ -17,6 +17,7 @@ pub(crate) mod placement;
 pub(crate) mod preference;
 pub(crate) mod reconcile;
 pub(crate) mod relocation;
+pub(crate) mod restores;
 pub(crate) mod revisions;
 mod rollback;
 pub(crate) mod room;

@@ -9,7 +9,8 @@ use std::time::Duration;
 use twinsite_protocol::types::ids::GroupId;
 
 use super::{
-    deleted, fences, gateways, relocation, revisions, rollback, snapshots, versions, volumes,
+    deleted, fences, gateways, relocation, restores, revisions, rollback, snapshots, versions,
+    volumes,
 };
 use crate::catalog::{Edit, Group, Key, LastKnown, Record};
 use crate::state::State;
@@ -45,6 +46,7 @@ fn advance(state: &State, group: &Group) -> Option<Group> {
         .or_else(|| deleted::list_survivors(state, group))
         .or_else(|| snapshots::follow(state, group))
         .or_else(|| rollback::follow(state, group))
+        .or_else(|| restores::follow(state, group))
         .or_else(|| relocation::forget_cancelled(state, group))
 }
 

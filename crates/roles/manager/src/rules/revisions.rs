@@ -15,7 +15,7 @@ use twinsite_protocol::types::layout::{LayoutSettings, Resume};
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 
 use super::health::GroupHealth;
-use super::{fences, snapshots, volumes};
+use super::{fences, restores, snapshots, volumes};
 use crate::catalog::Group;
 use crate::clock;
 use crate::error::Error;
@@ -45,6 +45,7 @@ pub(crate) fn next_for_erasing(state: &State, group: &Group) -> Result<Group, Er
         return Err(Error::Unavailable { group: group.name.clone(), reason: health.reason() });
     }
     let group = fences::follow(state, &group).unwrap_or(group);
+    let group = restores::follow(state, &group).unwrap_or(group);
     Ok(raised(&snapshots::follow(state, &group).unwrap_or(group)))
 }
 

@@ -1,8 +1,9 @@
 //! Follows a rollback that is under way. The shards decide it, and [`snapshots::follow`] notes its success.
 
+use twinsite_protocol::types::restores::Made;
 use twinsite_protocol::types::status::ReplicaState;
 
-use super::{revisions, snapshots};
+use super::{restores, revisions, snapshots};
 use crate::catalog::{Group, Phase, Rollback};
 use crate::state::State;
 
@@ -26,7 +27,10 @@ pub(super) fn follow(state: &State, group: &Group) -> Option<Group> {
         match snapshots::first_mark(state, group, kept) {
             Some(mark) => next.snapshots[at].phase = Phase::Taken(mark.id),
             // It is not deleted, so that it is found if a promotion should finish the rollback after all.
-            None => _ = next.snapshots.remove(at),
+            None => {
+                next.snapshots.remove(at);
+                next.restores.forget(|it| it.made == Made::Rollback { keeps: kept.order });
+            }
         }
     } else if !is_awaited
         || snapshots::is_overdue(kept)
@@ -48,13 +52,5 @@ pub(super) fn warnings(state: &State, group: &Group) -> impl Iterator<Item = Str
     let closed = is_closed.then(|| {
         "a rollback has begun, and the group's volumes refuse requests until all its shards serve and have ended it".into()
     });
-    let given_up = group.kept_snapshots().filter(|it| it.is_given_up);
-    let lost = given_up.flat_map(|it| group.clones_of(it.order)).filter(|clone| {
-        snapshots::serving(state, group)
-            .iter()
-            .all(|copy| copy.volumes.iter().all(|(id, _)| *id != clone.spec.id))
-    });
-    closed.into_iter().chain(lost.map(|clone| {
-        format!("a promotion has given up clone {} with its snapshot; delete them both", clone.name)
-    }))
+    closed.into_iter().chain(restores::warnings(state, group))
 }

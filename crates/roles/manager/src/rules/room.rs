@@ -116,7 +116,9 @@ fn snapshots_giving_way(state: &State) -> HashMap<GroupId, BTreeMap<SnapshotOrde
             let held = held_on_disks(state, group, |it| it == node.id).remove(&node.id)?;
             let newest_first = group.snapshots.iter().zip(held).rev();
             let may_go = newest_first.filter(|(it, _)| {
-                it.mark().is_some() && snapshots::require_deletable(group, it).is_ok()
+                it.mark().is_some()
+                    && snapshots::require_deletable(group, it).is_ok()
+                    && !group.restores.need_snapshot(it.order)
             });
             let may_go = Vec::from_iter(may_go.map(|(it, held)| (it.order, held)));
             let total = may_go.iter().map(|(_, held)| *held).fold(0, u64::saturating_add);

@@ -59,7 +59,9 @@ pub(crate) fn surplus(state: &State, group: &Group) -> Vec<SnapshotOrder> {
         for snapshot in taken_by(group, name).rev() {
             if wanted > 0 {
                 wanted -= usize::from(!snapshots::is_given_up(state, group, snapshot));
-            } else if snapshots::require_deletable(group, snapshot).is_ok() {
+            } else if snapshots::require_deletable(group, snapshot).is_ok()
+                && !group.restores.need_snapshot(snapshot.order)
+            {
                 surplus.push(snapshot.order);
             }
         }

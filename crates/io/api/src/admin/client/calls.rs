@@ -110,6 +110,11 @@ impl Client {
         self.delete(&format!("groups/{group}/snapshots/{name}"))
     }
 
+    /// The same, even if one site lacks a rollback or a clone that was made from it.
+    pub fn erase_snapshot(&self, group: &Name, name: &Name) -> Result<(), Error> {
+        self.delete(&format!("groups/{group}/snapshots/{name}?accept_data_loss=true"))
+    }
+
     /// Returns once every shard has carried it out.
     pub fn roll_back(&self, group: &Name, request: &RollBack) -> Result<RolledBack, Error> {
         self.post(&format!("groups/{group}/rollback"), request, Some(CHANGE_TIMEOUT))
@@ -348,6 +353,11 @@ impl Client {
 
     pub fn purge_volume(&self, volume: &Name) -> Result<(), Error> {
         self.delete(&format!("deleted-volumes/{volume}"))
+    }
+
+    /// The same, even if one site lacks its clones.
+    pub fn erase_volume(&self, volume: &Name) -> Result<(), Error> {
+        self.delete(&format!("deleted-volumes/{volume}?accept_data_loss=true"))
     }
 
     pub fn import(&self, request: &Import) -> Result<Imported, Error> {

@@ -8,7 +8,7 @@ use twinsite_protocol::types::status::{
 
 use super::GroupHealth;
 use crate::clock;
-use crate::rules::snapshots;
+use crate::rules::{restores, snapshots};
 
 impl GroupHealth<'_> {
     /// Returns a plan for each site that could be promoted.
@@ -18,16 +18,12 @@ impl GroupHealth<'_> {
             let is_chosen =
                 |copy: &&ReplicaStatus| images.iter().any(|it| it.placement == copy.placement);
             let chosen = Vec::from_iter(self.copies.iter().copied().filter(is_chosen));
-            let snapshots_given_up = snapshots::lacking_from(self.group, &chosen);
-            let given_up =
-                self.group.kept_snapshots().filter(|it| snapshots_given_up.contains(&it.name));
-            let rollbacks_given_up =
-                given_up.filter_map(|it| it.before_rollback_to.clone()).collect();
             Some(PromotionPlan {
                 site,
                 shards: self.shard_plans(images),
-                snapshots_given_up,
-                rollbacks_given_up,
+                snapshots_given_up: snapshots::lacking_from(self.group, &chosen),
+                rollbacks_given_up: restores::rollbacks_lacking_from(self.group, &chosen),
+                clones_given_up: restores::clones_lacking_from(self.group, &chosen),
             })
         };
         Site::BOTH.into_iter().filter_map(plan).collect()
