@@ -11,9 +11,9 @@ use twinsite_protocol::types::status::{GroupStatus, ReplicaState, ReplicaStatus}
 
 use crate::agenda::Time;
 use crate::check::{
-    Verdict, Violation, p1_durable, p2_diverged, p2_exposure, p2_previews, p3_fresh_reads,
-    p4_write_order, p5_one_winner, p6_short_stall, p7_isolation, p8_humble_resync, p9_recovery,
-    p10_fences, p11_rollbacks, p11_snapshots, require, together,
+    Verdict, Violation, p1_durable, p2_diverged, p2_exposure, p2_origins, p2_previews,
+    p3_fresh_reads, p4_write_order, p5_one_winner, p6_short_stall, p7_isolation, p8_humble_resync,
+    p9_recovery, p10_fences, p11_rollbacks, p11_snapshots, require, together,
 };
 use crate::coverage::Mark;
 use crate::evidence::{Evidence, Image, Inquest, Reign, Verb};
@@ -130,6 +130,7 @@ impl Referee {
             }
         }
         self.diverged.on_copy(world, copy);
+        p2_origins::on_copy(world, evidence, copy)?;
         p10_fences::on_copy(world, evidence, copy);
         p5_one_winner::on_copy(world, evidence, copy)?;
         p5_one_winner::on_omissions(world, copy)?;
@@ -292,6 +293,8 @@ impl Referee {
             .snapshots
             .uneven
             .extend((left_early || has_unknown && accepted_older).then_some(group));
+        let sound_splits = (!has_unknown).then_some(&splits);
+        p2_origins::on_promotion(evidence, (group, config.id.timeline), sound_splits);
         if !has_unknown {
             let (history, splits) = (evidence.history.clone(), splits.clone());
             let (config, images) = (config.clone(), Vec::new());

@@ -12,7 +12,7 @@ use crate::actors::draw_first_placements;
 use crate::agenda::{Time, ms};
 use crate::evidence::sector::Pattern;
 use crate::rng::Rng;
-use crate::script::{Script, availability, safety, slowness};
+use crate::script::{Operator, Script, availability, restores, safety, slowness};
 use crate::topology::Topology;
 use crate::world::Medium;
 
@@ -54,6 +54,8 @@ pub enum Family {
     HotBlocks,
     /// Hosts take a volume from each other, and some of their claims lock it.
     Locks,
+    /// Snapshots, rollbacks and clones are made while copies are out. The survivor then rots or is lost.
+    Restores,
 }
 
 impl Family {
@@ -91,6 +93,7 @@ impl Family {
                 let scenario = scenario.unwrap_or_else(|| Scenario::under(rng, faults));
                 Scenario { fenced_volume: true, locks: true, ..scenario }
             }
+            Restores => restores::draw(rng),
             Aftershocks => Scenario::with_aftershocks(rng),
             LostTakeovers => {
                 let faults = vec![Fault::LinkCut, Fault::SurvivorLoss];
@@ -476,6 +479,14 @@ impl Scenario {
             load: Load::Small,
             pattern: None,
             medium: Medium::Values,
+        }
+    }
+
+    pub(crate) fn operator(&self) -> Operator {
+        if let Weather::Scripted(script) = &self.weather {
+            script.operator
+        } else {
+            Operator::Rests
         }
     }
 

@@ -18,8 +18,8 @@ use crate::agenda::{Time, ms};
 use crate::campaign::Options;
 use crate::check::p9_aftershocks::{self, Situation};
 use crate::check::{
-    Verdict, Violation, p2_exposure, p6_short_stall, p9_recovery, p11_rollbacks, p11_snapshots,
-    require,
+    Verdict, Violation, p2_exposure, p4_write_order, p6_short_stall, p9_last_copies, p9_recovery,
+    p11_rollbacks, p11_snapshots, require,
 };
 use crate::coverage::{self, Mark};
 use crate::evidence::{Evidence, Verb};
@@ -132,6 +132,9 @@ impl Simulation {
         for group in self.evidence.groups() {
             p9_recovery::at_end(&mut self.world, &self.evidence, group)?;
             p11_snapshots::at_end(&mut self.world, &mut self.evidence, group)?;
+            for node in self.world.topology.nodes() {
+                p9_last_copies::on_copy(&mut self.world, &self.evidence, group, node)?;
+            }
             p11_rollbacks::at_end(&self.evidence, group)?;
         }
         self.referee.diverged.at_end(&self.evidence)?;
@@ -375,6 +378,7 @@ impl Simulation {
             }
             Notice::Held(_) => {}
             Notice::RollsBack(node, group, mark) => {
+                p4_write_order::on_rollback(evidence, mark)?;
                 p11_rollbacks::on_decision(evidence, node, group, mark)
             }
             Notice::Copies(node, copies) => self.take_copies(node, copies)?,
@@ -388,6 +392,7 @@ impl Simulation {
                 referee.diverged.on_admitted(node, group);
                 referee.diverged.forgive_inherited(world, evidence, node, group);
                 p11_snapshots::on_copy(world, evidence, group, node)?;
+                p9_last_copies::on_copy(world, evidence, group, node)?;
                 referee.admissions.check(world, evidence, group, node)?
             }
             Notice::Groups(witness, groups) => self.take_groups(witness, groups)?,

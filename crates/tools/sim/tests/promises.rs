@@ -92,6 +92,17 @@ fn rollbacks_and_clones_survive_every_fault() {
 }
 
 #[test]
+fn what_is_restored_in_a_split_outlives_the_loss_or_the_rot_of_the_survivor() {
+    for lanes in [Lanes::default(), Lanes { most: 2, ..LANES }] {
+        let summary = sweep(0..SEEDS / 20, Options { lanes, ..only(Family::Restores) }, 20);
+        assert_eq!(summary.failed(), 0, "{summary}");
+        for state in ["promotion OriginExamined", "rule crossed", "copy Repaired"] {
+            assert!(summary.reach.seeds(state) > 0, "no seed reached {state}\n{}", summary.reach);
+        }
+    }
+}
+
+#[test]
 fn every_promise_holds_through_an_upgrade() {
     let summary = sweep(0..SEEDS / 10, Options { upgrade: true, ..Options::default() }, 20);
     assert_eq!(summary.failed(), 0, "{summary}");
@@ -369,6 +380,11 @@ fn every_deliberate_bug_is_caught() {
             | Mutant::IgnoreRecall
             | Mutant::SkipRecallWait
             | Mutant::IgnoreJournalEnd => Family::Rollbacks,
+            Mutant::DeleteClonesOrigin
+            | Mutant::DeleteRollbacksTarget
+            | Mutant::RollBackWithComplements
+            | Mutant::SearchOnlyVolumes
+            | Mutant::ForgetSectorsAtSnapshot => Family::Restores,
             Mutant::StayDeposed => Family::Availability,
             _ => Family::Mixed,
         };

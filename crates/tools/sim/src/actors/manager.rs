@@ -21,6 +21,7 @@ use crate::campaign::Options;
 use crate::coverage::Mark;
 use crate::evidence::{Evidence, Volume};
 use crate::scenario::{Load, Scenario, Weather};
+use crate::script::Operator;
 use crate::trace::trace;
 use crate::world::{Input, Obstacle, Route, World};
 
@@ -59,7 +60,7 @@ enum Task {
 impl Manager {
     pub(crate) fn new(scenario: &Scenario, options: Options) -> Manager {
         let mut agenda = Agenda::default();
-        if options.snapshots {
+        if options.snapshots || scenario.operator() != Operator::Rests {
             agenda.add(ms(1500), Task::Snapshot);
         }
         if scenario.is_stormy() {
@@ -74,7 +75,8 @@ impl Manager {
             waits: BTreeSet::new(),
             has_node_restarted: false,
             // A rollback fails requests, which the checks of a single fault do not allow.
-            restores: options.restores && scenario.is_stormy(),
+            restores: options.restores && scenario.is_stormy()
+                || scenario.operator() == Operator::Restores,
         }
     }
 
@@ -146,8 +148,9 @@ impl Manager {
             Some(Task::Snapshot) => {
                 let is_taking = evidence.layouts.iter().any(|it| it.snapshots.take.is_some());
                 if world.now < evidence.scenario.storm.end + ms(1000) || is_taking {
-                    self.agenda
-                        .add(world.now + world.rng.spread(ms(60)..=ms(2000)), Task::Snapshot);
+                    let rests = evidence.scenario.operator() == Operator::Rests;
+                    let pause = world.rng.spread(ms(60)..=ms(if rests { 2000 } else { 500 }));
+                    self.agenda.add(world.now + pause, Task::Snapshot);
                     if let Some(group) = snapshots::chore(world, evidence) {
                         if self.restores {
                             restores::chore(world, evidence, group);
@@ -351,9 +354,8 @@ impl Manager {
             }
             1 => layout.volumes[index].size += sectors * SECTOR,
             2 if count > 1 => {
-                let volume = layout.volumes.remove(index).id;
-                layout.deleted_volumes.push(volume);
-                evidence.history.volume_mut(volume).deleted = true;
+                let volume = layout.volumes[index].id;
+                restores::purge(world, evidence, group, volume);
             }
             _ => layout.verify += 1,
         }

@@ -1,15 +1,20 @@
 //! An operator who rolls groups back and clones volumes, and the manager's part in that.
 
+use std::collections::BTreeSet;
+
 use twinsite_protocol::gateway::Tag;
 use twinsite_protocol::types::extent::{BLOCK, SECTOR};
-use twinsite_protocol::types::ids::{GroupId, VolumeId};
-use twinsite_protocol::types::snapshot::{RollbackOrder, SnapshotMark};
+use twinsite_protocol::types::ids::{GroupId, ShardIndex, VolumeId};
+use twinsite_protocol::types::restores::Made;
+use twinsite_protocol::types::snapshot::{RollbackOrder, SnapshotMark, SnapshotOrder};
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 
 use super::manager::create_volume;
+use super::snapshots::serving;
 use crate::coverage::Mark;
 use crate::evidence::sector::Value;
-use crate::evidence::{Evidence, Rollback};
+use crate::evidence::{Evidence, Reliance, Rollback};
+use crate::script::Operator;
 use crate::world::World;
 
 const VOLUMES_MAX: usize = 6;
@@ -37,8 +42,90 @@ pub(super) fn chore(world: &mut World, evidence: &mut Evidence, group: GroupId) 
         let clone = create_volume(evidence, group, shard, size);
         evidence.layouts[group.0 as usize].snapshots.clones.insert(clone, mark.id.image_of(of));
         evidence.history.order_restore(clone, tag_of(clone), values, world.now);
-        evidence.snapshots.origins.push((clone, mark, of));
+        note_origin(world, evidence, (clone, mark, of));
+        record(evidence, group, mark, Made::Clone { volume: clone, of }, [shard].into());
+    } else if evidence.scenario.operator() == Operator::Restores && world.rng.chance(0.2) {
+        let is_live = |volume| !evidence.history.volume(volume).deleted;
+        let origins = evidence.snapshots.origins.iter();
+        let cloned =
+            origins.filter(|&&(clone, _, of)| clone != of && is_live(clone) && is_live(of));
+        if let Some(&(.., of)) = world.rng.pick(cloned) {
+            purge(world, evidence, group, of);
+        }
     }
+}
+
+fn note_origin(world: &World, evidence: &mut Evidence, origin: (VolumeId, SnapshotMark, VolumeId)) {
+    let (volume, mark, of) = origin;
+    evidence.snapshots.origins.push(origin);
+    evidence.snapshots.reliances.push(Reliance {
+        volume,
+        mark,
+        of,
+        since: world.now,
+        owed_in: None,
+    });
+}
+
+fn record(
+    evidence: &mut Evidence,
+    group: GroupId,
+    from: SnapshotMark,
+    made: Made,
+    shards: BTreeSet<ShardIndex>,
+) {
+    let era = evidence.membership(group).newest().era;
+    evidence.snapshots.restores.entry(group).or_default().add(from, made, shards, era);
+}
+
+/// Whether a deletion goes into the layout. The operator gives up the data that it `erases` by insisting
+/// on it, or by ordering it after a promotion.
+fn goes_ahead(
+    world: &mut World,
+    evidence: &mut Evidence,
+    is_deferred: bool,
+    erases: impl Fn(&Reliance) -> bool,
+) -> bool {
+    let insists = is_deferred && world.now < evidence.scenario.storm.end && world.rng.chance(0.4);
+    evidence.snapshots.reliances.retain(|it| !(erases(it) && (insists || it.owed_in.is_some())));
+    insists || !is_deferred
+}
+
+pub(super) fn may_delete(
+    world: &mut World,
+    evidence: &mut Evidence,
+    group: GroupId,
+    order: SnapshotOrder,
+) -> bool {
+    let is_deferred =
+        evidence.snapshots.restores.get(&group).is_some_and(|it| it.defer_deletion(order));
+    goes_ahead(world, evidence, is_deferred, |it| it.mark.order == order)
+}
+
+pub(super) fn purge(world: &mut World, evidence: &mut Evidence, group: GroupId, volume: VolumeId) {
+    let is_deferred =
+        evidence.snapshots.restores.get(&group).is_some_and(|it| it.defer_purge(volume));
+    if goes_ahead(world, evidence, is_deferred, |it| it.of == volume) {
+        erase(evidence, group, volume);
+    }
+}
+
+fn erase(evidence: &mut Evidence, group: GroupId, volume: VolumeId) {
+    let layout = &mut evidence.layouts[group.0 as usize];
+    layout.volumes.retain(|it| it.id != volume);
+    layout.deleted_volumes.push(volume);
+    evidence.history.volume_mut(volume).deleted = true;
+    evidence.snapshots.restores.entry(group).or_default().forget(|it| it.involves(volume));
+}
+
+fn follow(evidence: &mut Evidence, group: GroupId) {
+    let Some(mut restores) = evidence.snapshots.restores.remove(&group) else { return };
+    let (serving, layout) = (Vec::from_iter(serving(evidence, group)), evidence.layout(group));
+    let ended_by = layout.snapshots.wanted_rollback().is_none().then_some(layout.revision);
+    for restore in restores.clone().iter() {
+        restore.fate(&serving, ended_by).into_iter().for_each(|fate| restores.note(restore, fate));
+    }
+    evidence.snapshots.restores.insert(group, restores);
 }
 
 /// Those of the snapshot's volumes that are left, if every sector of them is known.
@@ -80,8 +167,9 @@ fn roll_back(
     let volumes = contents.iter().map(|(volume, _)| *volume).collect();
     for (volume, values) in contents {
         evidence.history.order_restore(volume, tag, values, world.now);
-        evidence.snapshots.origins.push((volume, to, volume));
+        note_origin(world, evidence, (volume, to, volume));
     }
+    record(evidence, group, to, Made::Rollback { keeps: order.keeps }, order.shards.clone());
     let rollback = Rollback {
         group,
         order,
@@ -99,6 +187,7 @@ fn roll_back(
 pub(super) fn on_copy(world: &mut World, evidence: &mut Evidence, copy: &ReplicaStatus) -> bool {
     let has = |volume| copy.volumes.iter().any(|it| it.0 == volume);
     let mut has_changed = false;
+    follow(evidence, copy.group);
     for (clone, mark, of) in evidence.snapshots.origins.clone() {
         let (volume, shard) = (evidence.history.volume(clone), copy.placement.shard);
         if clone == of || (volume.address.group, volume.address.shard) != (copy.group, shard) {
@@ -110,10 +199,7 @@ pub(super) fn on_copy(world: &mut World, evidence: &mut Evidence, copy: &Replica
             && !volume.deleted
             && !(has(of) && copy.snapshots.contains(&mark))
         {
-            let layout = &mut evidence.layouts[copy.group.0 as usize];
-            layout.volumes.retain(|it| it.id != clone);
-            layout.deleted_volumes.push(clone);
-            evidence.history.volume_mut(clone).deleted = true;
+            erase(evidence, copy.group, clone);
             create_volume(evidence, copy.group, shard, 4 * BLOCK);
             has_changed = true;
         }

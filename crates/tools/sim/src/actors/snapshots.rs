@@ -5,6 +5,7 @@ use twinsite_protocol::types::snapshot::{SnapshotMark, SnapshotOrder};
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 use twinsite_protocol::types::version::Version;
 
+use super::restores;
 use crate::agenda::ms;
 use crate::evidence::{Evidence, Ordered};
 use crate::world::World;
@@ -31,7 +32,9 @@ pub(super) fn chore(world: &mut World, evidence: &mut Evidence) -> Option<GroupI
         all.iter().filter(|(order, it)| it.group == group && !orders.deleted.contains(order));
     let kept = Vec::from_iter(kept.map(|(order, _)| *order));
     if world.rng.within(1..=2 * KEPT) <= kept.len() + 1 {
-        orders.deleted.push(world.rng.pick(kept)?);
+        let order = world.rng.pick(kept)?;
+        restores::may_delete(world, evidence, group, order).then_some(())?;
+        evidence.layouts[group.0 as usize].snapshots.deleted.push(order);
     } else {
         let (order, volumes) = (SnapshotOrder(world.rng.seed()), layout.volumes.iter());
         let volumes = volumes.map(|volume| volume.id).collect();
@@ -41,19 +44,24 @@ pub(super) fn chore(world: &mut World, evidence: &mut Evidence) -> Option<GroupI
     Some(group)
 }
 
+/// The copies that serve in the group's timeline.
+pub(super) fn serving(evidence: &Evidence, group: GroupId) -> impl Iterator<Item = &ReplicaStatus> {
+    let timeline = evidence.membership(group).newest().id.timeline;
+    let serves = move |copy: &&ReplicaStatus| {
+        copy.group == group
+            && copy.state == ReplicaState::Serving
+            && copy.config.as_ref().is_some_and(|it| it.id.timeline == timeline)
+    };
+    evidence.copies.iter().flatten().filter(serves)
+}
+
 /// The snapshot that is being taken and a copy of each of its shards, once those all report it.
 pub(crate) fn completed(
     evidence: &Evidence,
     group: GroupId,
 ) -> Option<(SnapshotMark, Vec<NodeId>)> {
     let order = evidence.layout(group).snapshots.take?;
-    let timeline = evidence.membership(group).newest().id.timeline;
-    let serves = |copy: &&ReplicaStatus| {
-        copy.group == group
-            && copy.state == ReplicaState::Serving
-            && copy.config.as_ref().is_some_and(|it| it.id.timeline == timeline)
-    };
-    let serving = || evidence.copies.iter().flatten().filter(serves);
+    let serving = || serving(evidence, group);
     let mark = *serving().flat_map(|copy| &copy.snapshots).find(|mark| mark.order == order)?;
     let holder = |volume: &_| {
         let shard = evidence.history.volume(*volume).address.shard;

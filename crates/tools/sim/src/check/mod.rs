@@ -8,6 +8,7 @@ pub(crate) mod p11_snapshots;
 pub(crate) mod p1_durable;
 pub(crate) mod p2_diverged;
 pub(crate) mod p2_exposure;
+pub(crate) mod p2_origins;
 pub(crate) mod p2_previews;
 pub(crate) mod p3_fresh_reads;
 pub(crate) mod p4_write_order;
@@ -16,6 +17,7 @@ pub(crate) mod p6_short_stall;
 pub(crate) mod p7_isolation;
 pub(crate) mod p8_humble_resync;
 pub(crate) mod p9_aftershocks;
+pub(crate) mod p9_last_copies;
 pub(crate) mod p9_recovery;
 pub(crate) mod together;
 

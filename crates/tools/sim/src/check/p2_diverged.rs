@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use twinsite_protocol::gateway::Tag;
 use twinsite_protocol::node::Diverged;
 use twinsite_protocol::types::config::{Config, Timeline};
-use twinsite_protocol::types::extent::Piece;
+use twinsite_protocol::types::extent::{Extent, Piece, SECTOR};
 use twinsite_protocol::types::ids::{GroupId, NodeId, VolumeId};
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 use twinsite_protocol::types::store::ImageId;
@@ -176,6 +176,14 @@ impl DivergedData {
             for held in writes_in(&evidence.image(world, group, node)).filter(is_inherited) {
                 self.owed.remove(&held);
             }
+            // A write of the new timeline that came with the seal replaces the sector, and not the resync.
+            let mut unsettled = world.salvage(node);
+            let mut is_stored = |it: &Held| {
+                let extent = Extent { offset: it.sector as u64 * SECTOR, len: SECTOR };
+                let pieces = unsettled.read(ImageId { group, volume: it.volume }, extent);
+                pieces.iter().flat_map(values).any(|(_, value)| value == Value::Written(it.write))
+            };
+            self.owed.retain(|it| !(is_inherited(it) && is_stored(it)));
         }
     }
 

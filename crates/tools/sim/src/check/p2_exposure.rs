@@ -229,7 +229,10 @@ fn possibly_exposed(evidence: &Evidence, group: GroupId, spell: &Spell) -> Expos
     let writes = evidence.history.writes(group).filter(|write| {
         spell.get(&write.address.shard).is_some_and(|since| !write.acknowledged_before(*since))
     });
-    writes.fold(Exposure::default(), |sum, write| Exposure {
+    // The manager hears of a rollback from one member, and another may commit it only after the split.
+    let rollbacks = evidence.snapshots.rollbacks.values().filter(|it| it.group == group);
+    let rollbacks = rollbacks.flat_map(|it| it.commits.keys()).filter(|it| spell.contains_key(it));
+    writes.fold(Exposure { writes: rollbacks.count() as u64, bytes: 0 }, |sum, write| Exposure {
         writes: sum.writes
             + write.extent.len.div_ceil(PART_MIN)
             + u64::from(write.extent.len > PART_MIN),
@@ -255,7 +258,16 @@ fn surely_exposed(
             && spell.get(&write.address.shard).is_some_and(is_exposed)
             && write.acknowledged_before(until)
     });
-    writes.fold(Exposure::default(), |sum, write| Exposure {
+    let rollbacks = evidence.snapshots.rollbacks.iter().filter(|(order, it)| {
+        let ordered = evidence.snapshots.ordered[order].at;
+        let mut volumes = it.volumes.iter().map(|volume| evidence.history.volume(*volume));
+        it.group == group
+            && it.ended.is_some_and(|at| at < until)
+            && volumes.any(|it| {
+                !it.deleted && spell.get(&it.address.shard).is_some_and(|at| *at < ordered)
+            })
+    });
+    writes.fold(Exposure { writes: rollbacks.count() as u64, bytes: 0 }, |sum, write| Exposure {
         writes: sum.writes + 1,
         bytes: sum.bytes + write.extent.len,
     })

@@ -1,15 +1,16 @@
 //! P4: if B was issued after A was acknowledged, no copy of the group holds B without A.
 
 use twinsite_protocol::types::config::Config;
-use twinsite_protocol::types::ids::Site;
+use twinsite_protocol::types::ids::{GroupId, Site};
+use twinsite_protocol::types::snapshot::SnapshotMark;
 
 use super::{Verdict, require, unless};
-use crate::evidence::{Evidence, History, Image, Inquest, Request};
+use crate::agenda::Time;
+use crate::evidence::{Evidence, History, Image, Inquest, Ordered, Request};
 
 /// A site that had every shard, and has come to have only some, still has one image of the group on
 /// its disks. No write may reach a part of it, unless a disk is harmed or the operator has promoted.
-pub(crate) fn on_acknowledgement(evidence: &Evidence, write: &Request) -> Verdict {
-    let group = write.address.group;
+fn may_have_taken_writes(evidence: &Evidence, group: GroupId, since: Time) -> bool {
     let membership = evidence.membership(group);
     let has_image = |config: &Config, site| {
         let is_partial = |it: &&Config| it.has_site(site) && !it.is_whole_at(site);
@@ -24,10 +25,24 @@ pub(crate) fn on_acknowledgement(evidence: &Evidence, write: &Request) -> Verdic
             })
     };
     let is_free = |config| !Site::BOTH.into_iter().any(|site| has_image(config, site));
+    membership.since(since).any(is_free)
+}
+
+pub(crate) fn on_acknowledgement(evidence: &Evidence, write: &Request) -> Verdict {
     require!(
-        membership.since(write.issued).any(is_free),
+        may_have_taken_writes(evidence, write.address.group, write.issued),
         "P4 a write spoilt a site's image",
         "{write}"
+    );
+    Ok(())
+}
+
+pub(crate) fn on_rollback(evidence: &Evidence, keeps: SnapshotMark) -> Verdict {
+    let Ordered { group, at, .. } = evidence.snapshots.ordered[&keeps.order];
+    require!(
+        evidence.is_deleted(group) || may_have_taken_writes(evidence, group, at),
+        "P4 a rollback spoilt a site's image",
+        "{keeps:?}"
     );
     Ok(())
 }

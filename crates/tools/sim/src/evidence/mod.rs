@@ -30,7 +30,7 @@ pub(crate) use self::inquest::Inquest;
 pub(crate) use self::membership::{Membership, Reign, may_be_set_aside};
 use self::replies::Replies;
 use self::snapshots::Snapshots;
-pub(crate) use self::snapshots::{Commit, Ordered, Rollback, SnapshotImage};
+pub(crate) use self::snapshots::{Commit, Ordered, Reliance, Rollback, SnapshotImage};
 use self::unreadable::Unreadable;
 use self::watermarks::Watermarks;
 use crate::agenda::Time;

@@ -7,6 +7,7 @@ use twinsite_protocol::types::config::Timeline;
 use twinsite_protocol::types::extent::{Extent, SECTOR};
 use twinsite_protocol::types::ids::{GroupId, ShardIndex, VolumeId};
 use twinsite_protocol::types::position::Index;
+use twinsite_protocol::types::restores::Restores;
 use twinsite_protocol::types::snapshot::{RollbackOrder, SnapshotId, SnapshotMark, SnapshotOrder};
 use twinsite_protocol::types::store::ImageId;
 
@@ -29,6 +30,22 @@ pub(crate) struct Snapshots {
     pub(crate) uneven: BTreeSet<GroupId>,
     /// Every size that each volume has been given.
     pub(crate) sizes: BTreeSet<(VolumeId, u64)>,
+    /// The manager's record. No checker reads it.
+    pub(crate) restores: BTreeMap<GroupId, Restores>,
+    pub(crate) reliances: Vec<Reliance>,
+    /// The sectors that an absent copy had when they rotted at the survivor.
+    pub(crate) last_copies: BTreeSet<(VolumeId, usize)>,
+}
+
+/// The operator has had `volume` restored from an image, and has not knowingly given that data up.
+#[derive(Debug)]
+pub(crate) struct Reliance {
+    pub(crate) volume: VolumeId,
+    pub(crate) mark: SnapshotMark,
+    pub(crate) of: VolumeId,
+    pub(crate) since: Time,
+    /// That of a promotion which has gone back to between the snapshot and the restore.
+    pub(crate) owed_in: Option<Timeline>,
 }
 
 pub(crate) struct Ordered {

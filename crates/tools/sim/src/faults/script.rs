@@ -7,6 +7,7 @@ use twinsite_protocol::types::layout::{Placement, ResyncLimit};
 
 use super::harm::swap_disk;
 use super::{Nemesis, Step, freeze, network};
+use crate::check::p9_last_copies;
 use crate::coverage::Mark;
 use crate::evidence::Evidence;
 use crate::script::{Action, Disk, Outage};
@@ -49,6 +50,15 @@ impl Nemesis {
                 let capture = self.captures.last().filter(|_| action == Action::RollBack(node));
                 for lane in self.struck_lanes(world, node) {
                     swap_disk(world, evidence, lane, capture);
+                }
+            }
+            Action::SpoilData(node) => {
+                for lane in world.topology.lanes_of(node) {
+                    for group in evidence.groups() {
+                        p9_last_copies::before_rot(world, evidence, group, lane);
+                    }
+                    evidence.rot.push((world.now, lane));
+                    world.spoil_data(lane);
                 }
             }
             Action::ReplaceWitnessDisk(disk) => {

@@ -5,6 +5,7 @@
 //! [`Demand`]s that the run must meet. The seed still draws the victims, the offsets and the load.
 
 pub(crate) mod availability;
+pub(crate) mod restores;
 pub(crate) mod safety;
 pub(crate) mod slowness;
 
@@ -31,6 +32,17 @@ pub(crate) struct Script {
     pub(crate) demands: Vec<Demand>,
     /// Whether the demands rest on each fault taking all the lanes of its node.
     pub(crate) takes_whole_nodes: bool,
+    pub(crate) operator: Operator,
+}
+
+/// What the operator does several times a second, whatever the campaign's options are.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Operator {
+    #[default]
+    Rests,
+    TakesSnapshots,
+    /// Also rolls back, clones, and purges the volumes that have been cloned.
+    Restores,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,6 +59,8 @@ pub(crate) enum Action {
     RollBack(NodeId),
     /// Stops a node and empties its disk, whatever that loses.
     Wipe(NodeId),
+    /// Nearly every sector of a running node's data rots.
+    SpoilData(NodeId),
     /// Stops the witness and gives it another disk.
     ReplaceWitnessDisk(Disk),
     /// Pauses or resumes the resyncs that a node is the source of.

@@ -403,6 +403,16 @@ impl World {
         trace!(self, "fault", "{} rots in {file:?}, unreadable: {unreadable}", Name::from(node));
     }
 
+    /// Flips so many bits that hardly a sector of a small store is spared.
+    pub(crate) fn spoil_data(&mut self, node: NodeId) {
+        self.has_harmed_a_disk = true;
+        let Drive { disk, engine, .. } = &mut self.drives[node];
+        if let Some(engine) = engine {
+            engine.has_rotted_in_checkpoint |= engine.is_checkpointing();
+        }
+        (0..4000).for_each(|_| _ = disk.rot(FileKind::Data, |bound| self.rng.below(bound)));
+    }
+
     /// Flips a bit that the journal has been given since the disk was `old`, and often one of the last.
     /// Says whether there was any.
     pub(crate) fn rot_newest_batches(&mut self, node: NodeId, old: &SimDisk) -> bool {
