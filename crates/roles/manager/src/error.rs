@@ -460,7 +460,9 @@ pub(crate) enum Error {
     VolumeDeleted(Name),
     #[error("another volume is called {0} now; give this one a new name, with --as")]
     NameReused(Name),
-    #[error("nothing was changed: a client has volume {volume} open at {gateway}; stop it first")]
+    #[error(
+        "nothing was changed: a client has volume {volume} open at {gateway}; stop it first, or run `twinsite volume release` if it has gone"
+    )]
     OpenAtRename { volume: Name, gateway: String },
 
     #[error("volume {volume} is in use: {how}; add --force to delete it all the same")]
