@@ -187,6 +187,25 @@ impl Chain {
         Ok((at.len < goal.len && !self.is_damaged).then_some(at))
     }
 
+    /// Cuts off what a checkpoint that never ended has appended.
+    pub(crate) fn cut_files(&self, disk: &mut impl Disk) -> Result<(), DiskError> {
+        files(self.slot).into_iter().try_for_each(|file| disk.shorten(file, self.len))
+    }
+
+    /// Has the next save start a new chain if this one is far longer than its map, as release 0.4 could
+    /// leave it. Returns whether it is.
+    pub(crate) fn end_if_bloated(&mut self, map_bytes_max: u64) -> bool {
+        let is_bloated = self.len > 2 * map_bytes_max + STEP as u64;
+        self.limit = if is_bloated { 0 } else { self.limit };
+        is_bloated
+    }
+
+    /// Makes room for its own replacement, unless the first copy is bad.
+    pub(crate) fn remove_second_copy(&mut self, disk: &mut impl Disk) -> Result<(), DiskError> {
+        let [first, second] = files(self.slot);
+        if self.read(disk, first, |_| ())?.is_ok() { disk.remove(second) } else { Ok(()) }
+    }
+
     pub(crate) fn remove_all_but(
         disk: &mut impl Disk,
         kept: Option<Chain>,

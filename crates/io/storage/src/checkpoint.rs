@@ -83,6 +83,22 @@ impl Checkpoint {
         }
     }
 
+    /// Takes a whole checkpoint during a recovery. It records the earlier `losses`, and adds its own.
+    pub(crate) fn take_at_once(
+        disk: &mut impl Disk,
+        point: ReplayPoint,
+        store: &mut Store,
+        state: EncodedState,
+        losses: &mut BTreeSet<GroupId>,
+    ) -> Result<(), DiskError> {
+        let mut checkpoint = Checkpoint::new(point, store.begin_checkpoint(), state);
+        checkpoint.losses = std::mem::take(losses);
+        checkpoint.save(disk)?;
+        checkpoint.finish_store(store);
+        *losses = checkpoint.losses;
+        Ok(())
+    }
+
     /// Writes the checkpoint to disk. It must not be called while the store [has stale
     /// reads](Store::has_stale_reads). It may be retried if the disk is full.
     pub fn save(&mut self, disk: &mut impl Disk) -> Result<(), DiskError> {
@@ -105,6 +121,7 @@ impl Checkpoint {
                 self.parts.insert((table, Arc::new(filed)))
             }
         };
+        map.save_note(disk, &self.frozen.root)?;
         disk.sync_folder()?;
         let (point, state, chain) = (self.point, self.state.rest.clone(), self.chain);
         let root = if chain.is_some() { SavedRoot::without_map(root) } else { SavedRoot::of(map) };

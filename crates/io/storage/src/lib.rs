@@ -25,6 +25,7 @@ mod file_scrub;
 mod folder;
 mod format;
 pub mod format_12;
+mod full_start;
 mod geometry;
 mod journal;
 mod marker;

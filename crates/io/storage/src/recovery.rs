@@ -36,13 +36,14 @@ use twinsite_protocol::types::store::{Change, EncodedState, Part};
 use twinsite_protocol::types::validate::Validity;
 
 use crate::checkpoint::{Checkpoint, Saved};
-use crate::disk::{Disk, DiskError, FileId};
+use crate::disk::{Disk, FileId};
 use crate::error::{OpenError, Senseless};
 use crate::format::Format;
+use crate::full_start::make_room;
 use crate::geometry::Geometry;
 use crate::journal::{Journal, Replay, ReplayPoint, Superblock};
 use crate::owner::Owner;
-use crate::store::Store;
+use crate::store::{Store, resume_freeing};
 use crate::{format_12, marker};
 
 /// The result of recovery. Everything in it is durable.
@@ -149,10 +150,13 @@ pub fn recover_as<L: Fold>(
         marker::write(disk, Owner::Node(node))?;
     }
     let marked = marker::check_or_format(disk, Owner::Node(node), |disk| {
+        // An earlier try may have filled the disk with a larger journal.
+        disk.shorten(FileId::Ring, Journal::file_len(geometry))?;
         Journal::reserve(disk, geometry)?;
         let mut store = Store::empty(geometry.store);
         let point = ReplayPoint::first(geometry, node, seed);
-        open_incarnation(disk, point, &mut store, &L::default(), BTreeSet::new()).map(drop)
+        let state = L::default().encode();
+        Checkpoint::take_at_once(disk, point, &mut store, state, &mut BTreeSet::new())
     })?;
     recover_marked(disk, geometry, node, seed, marked).map_err(|error| match error {
         // The caller would start with an empty disk, and an upgrade does this to every copy at once.
@@ -176,9 +180,16 @@ fn recover_marked<L: Fold>(
     disk.sync(FileId::Ring)?;
     disk.sync(FileId::Spill)?;
 
-    let superblock = Superblock::read(disk)?;
-    let Saved { point, root: (root, space), mut state, chain, losses, parts, format } =
-        Saved::load(disk, &superblock, node)?;
+    let mut superblock = Superblock::read(disk)?;
+    let Saved {
+        mut point,
+        root: (mut root, mut space),
+        mut state,
+        chain,
+        mut losses,
+        parts,
+        format,
+    } = Saved::load(disk, &superblock, node)?;
     let (parts, filed_parts) = parts.load(disk, L::decode_part)?;
     let undecodable = |reason| OpenError::Undecodable { lsn: point.lsn, reason };
     if let Cow::Owned(upgraded) = format.upgraded(&state, &format_12::STATE).map_err(undecodable)? {
@@ -186,8 +197,20 @@ fn recover_marked<L: Fold>(
     }
     let mut durable_state = L::decode(EncodedState { rest: state, parts }).map_err(undecodable)?;
     let short_files = space.short_files(&root, disk)?;
+    resume_freeing(disk, &mut root, &mut space)?;
     let mut store = Store::restore(root, space, chain);
     store.filed_parts = Arc::new(filed_parts);
+    // A checkpoint here must neither hide damage nor upgrade the folder.
+    if superblock.names(&point)
+        && short_files.is_empty()
+        && [marked, format] == [Format::CURRENT; 2]
+    {
+        let loaded = point.sequence;
+        point = make_room(disk, point, &mut store, || durable_state.encode(), &mut losses)?;
+        if point.sequence != loaded {
+            superblock = Superblock::read(disk)?;
+        }
+    }
     let mut replay = Replay::new(point);
     while let Some(record) = replay.next_record(disk, |it| decode(it, format, &durable_state))? {
         apply(&record, &mut durable_state, &mut store);
@@ -226,13 +249,13 @@ fn recover_marked<L: Fold>(
         disk.sync(file)?;
     }
     let point = point.next_incarnation(geometry, last, seed);
-    let losses = open_incarnation(disk, point, &mut store, &durable_state, losses)?;
+    Checkpoint::take_at_once(disk, point, &mut store, durable_state.encode(), &mut losses)?;
     if may_give_up {
         // Starting the journal makes this durable.
         disk.remove(FileId::GiveUpJournal)?;
     }
     let journal = Journal::start(disk, point)?;
-    Ok(Recovered { durable_state, last, damaged, losses, journal, store })
+    Ok(Recovered { durable_state, last, damaged, losses: Vec::from_iter(losses), journal, store })
 }
 
 fn decode<L: Fold>(
@@ -249,21 +272,6 @@ fn apply<L: Fold>(record: &L::Record, durable_state: &mut L, store: &mut Store) 
     let mut changes = Vec::new();
     durable_state.apply(record, &mut changes);
     changes.into_iter().for_each(|change| store.apply(change));
-}
-
-/// Saves an incarnation's first checkpoint, and returns its losses together with the earlier ones.
-fn open_incarnation(
-    disk: &mut impl Disk,
-    point: ReplayPoint,
-    store: &mut Store,
-    durable_state: &impl Fold,
-    earlier_losses: BTreeSet<GroupId>,
-) -> Result<Vec<GroupId>, DiskError> {
-    let mut checkpoint = Checkpoint::new(point, store.begin_checkpoint(), durable_state.encode());
-    checkpoint.losses = earlier_losses;
-    checkpoint.save(disk)?;
-    checkpoint.finish_store(store);
-    Ok(checkpoint.losses())
 }
 
 #[test]

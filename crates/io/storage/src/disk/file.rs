@@ -228,15 +228,6 @@ impl FileDisk {
             .map_err(|error| failed("sync", &self.path(id), error))
     }
 
-    /// Cuts off whatever a file has beyond `len` bytes.
-    pub(crate) fn shorten(&self, id: FileId, len: u64) -> Result<(), DiskError> {
-        let shorten =
-            |file: &File| if file.metadata()?.len() > len { file.set_len(len) } else { Ok(()) };
-        self.if_present(id, Access::Other, shorten)
-            .map(drop)
-            .map_err(|error| failed("shorten", &self.path(id), error))
-    }
-
     /// A view of the disk whose reads never block, and so succeed only if the folder is in memory.
     pub(crate) fn cached(&self) -> impl ReadDisk {
         Cached(self)
@@ -359,6 +350,21 @@ impl Disk for FileDisk {
             self.write_at(id, offset, &zeros[..JOURNAL_STEP.min((len - offset) as usize)])?;
         }
         Ok(())
+    }
+
+    fn shorten(&mut self, id: FileId, len: u64) -> Result<(), DiskError> {
+        self.send_writes()?;
+        let shorten =
+            |file: &File| if file.metadata()?.len() > len { file.set_len(len) } else { Ok(()) };
+        self.if_present(id, Access::Other, shorten)
+            .map(drop)
+            .map_err(|error| failed("shorten", &self.path(id), error))
+    }
+
+    fn room(&mut self) -> Result<u64, DiskError> {
+        self.watch(Access::Other, || Ok(rustix::fs::statvfs(&*self.dir)?))
+            .map(|stats| stats.f_bavail * stats.f_frsize)
+            .map_err(|error| failed("measure", &self.dir, error))
     }
 
     fn sync(&mut self, id: FileId) -> Result<(), DiskError> {

@@ -75,6 +75,14 @@ pub trait Disk: ReadDisk {
     /// space.
     fn reserve(&mut self, file: FileId, len: u64) -> Result<(), DiskError>;
 
+    /// Cuts off whatever a file has beyond `len` bytes.
+    fn shorten(&mut self, file: FileId, len: u64) -> Result<(), DiskError>;
+
+    /// How many more bytes the file system takes.
+    fn room(&mut self) -> Result<u64, DiskError> {
+        Ok(u64::MAX)
+    }
+
     fn sync(&mut self, file: FileId) -> Result<(), DiskError>;
 
     /// The file's length in bytes, or `None` if it is missing.
@@ -127,6 +135,8 @@ pub enum FileId {
     },
     /// Copy 0 or copy 1 of the large parts of the durable state.
     Parts(u8),
+    /// Says where the store has space left to give back.
+    FreeingNote,
 }
 
 /// What a file is for.
@@ -138,6 +148,7 @@ pub enum FileKind {
     Data,
     Index,
     Checkpoint,
+    FreeingNote,
 }
 
 impl FileId {
@@ -169,6 +180,7 @@ impl FileId {
             | FileId::CheckpointDraft
             | FileId::Map { .. }
             | FileId::Parts(_) => FileKind::Checkpoint,
+            FileId::FreeingNote => FileKind::FreeingNote,
         }
     }
 }
@@ -192,6 +204,7 @@ impl fmt::Display for FileId {
             FileId::CheckpointDraft => f.write_str("checkpoint.draft"),
             FileId::Map { slot, copy } => write!(f, "map-{}.{copy}", u8::from(*slot)),
             FileId::Parts(copy) => write!(f, "dirty-maps.{copy}"),
+            FileId::FreeingNote => f.write_str("freeing"),
         }
     }
 }

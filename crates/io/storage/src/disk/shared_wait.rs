@@ -109,6 +109,10 @@ impl<D: Disk> Disk for Tolerant<'_, D> {
         self.disk.reserve(file, len)
     }
 
+    fn shorten(&mut self, file: FileId, len: u64) -> Result<(), DiskError> {
+        self.disk.shorten(file, len)
+    }
+
     fn sync(&mut self, file: FileId) -> Result<(), DiskError> {
         self.disk.sync(file)
     }

@@ -165,7 +165,7 @@ impl Checkpointer {
                 Some(hole) => hole.punch(&mut context.disk)?,
                 None => std::thread::sleep(Duration::from_millis(1)),
             }
-            if Instant::now() >= end {
+            if Instant::now() >= end && !lock(&self.store).owes_holes() {
                 break;
             }
         }

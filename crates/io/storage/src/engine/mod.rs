@@ -37,7 +37,7 @@ use self::journal_writer::{JournalHandle, JournalJob};
 use self::performer::Performer;
 use self::readers::Readers;
 use self::threads::Threads;
-use crate::disk::{DiskError, FileId};
+use crate::disk::{Disk, DiskError, FileId};
 use crate::error::OpenError;
 use crate::folder::{ClaimError, Folder};
 use crate::geometry::Geometry;
@@ -113,6 +113,13 @@ impl Engine {
     pub fn usage_reader(&self) -> Arc<dyn Fn() -> Usage + Send + Sync> {
         let store = self.performer.store.clone();
         Arc::new(move || lock(&store).usage())
+    }
+
+    /// Returns a function by which any thread can [say](crate::Store::set_short) whether the disk is short
+    /// of space.
+    pub fn shortage_setter(&self) -> impl Fn(bool) + Send + use<> {
+        let store = self.performer.store.clone();
+        move |is_short| lock(&store).set_short(is_short)
     }
 
     fn start(

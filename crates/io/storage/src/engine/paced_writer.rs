@@ -135,6 +135,10 @@ impl Disk for PacedWriter<'_> {
         self.disk.reserve(file, len)
     }
 
+    fn shorten(&mut self, file: FileId, len: u64) -> Result<(), DiskError> {
+        self.disk.shorten(file, len)
+    }
+
     fn sync(&mut self, file: FileId) -> Result<(), DiskError> {
         self.files.remove(&file);
         self.disk.sync(file)

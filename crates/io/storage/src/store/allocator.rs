@@ -6,6 +6,9 @@
 //!
 //! Only a checkpoint allocates and frees, so the bitmaps are changed in place. Blocks that a
 //! checkpoint frees are not reused until the next, because the previous one still refers to them.
+//!
+//! A free block is **spare** for as long as it takes space in the file system. While the disk is short
+//! of space none is kept so, and each checkpoint gives back as many blocks as it has taken.
 
 use std::collections::BTreeSet;
 
@@ -53,6 +56,10 @@ pub(super) struct Allocator {
     emptied: BTreeSet<usize>,
     /// The segments whose free space should go back to the file system.
     to_punch: BTreeSet<usize>,
+    /// About how many spare blocks each segment has. A start knows only which segments may have one.
+    spare: MaxTree,
+    /// How many of the blocks that the last checkpoint took from a short disk are still to be made up for.
+    owed: u64,
     changes: Changes,
 }
 
@@ -83,9 +90,9 @@ impl Space {
         self.index.begin();
     }
 
-    pub(super) fn commit(&mut self) {
-        self.data.commit();
-        self.index.commit();
+    pub(super) fn commit(&mut self, is_short: bool) {
+        self.data.commit(is_short);
+        self.index.commit(is_short);
     }
 
     /// How many segments have space to return to the file system.
@@ -93,8 +100,33 @@ impl Space {
         self.data.to_punch.len() + self.index.to_punch.len()
     }
 
-    pub(super) fn take_hole(&mut self, root: &Root) -> Option<Hole> {
-        self.data.take_hole(&root.data).or_else(|| self.index.take_hole(&root.index))
+    pub(super) fn has_spare_blocks(&self) -> bool {
+        self.data.most_spare().or(self.index.most_spare()).is_some()
+    }
+
+    pub(super) fn owes_holes(&self) -> bool {
+        self.data.owes_holes() || self.index.owes_holes()
+    }
+
+    pub(super) fn take_hole(&mut self, root: &Root, is_short: bool) -> Option<Hole> {
+        let urgency = |it: &Allocator| {
+            (it.owes_holes(), !it.to_punch.is_empty(), it.most_spare().map(|(_, blocks)| blocks))
+        };
+        match urgency(&self.data) >= urgency(&self.index) {
+            true => self.data.take_hole(&root.data, is_short),
+            false => self.index.take_hole(&root.index, is_short),
+        }
+    }
+
+    /// Cuts off what a checkpoint that never ended has added to the heaps' files.
+    pub(super) fn cut_files(&self, root: &Root, disk: &mut impl Disk) -> Result<(), DiskError> {
+        for (heap, Allocator { bitmap, .. }) in
+            [(&root.data, &self.data), (&root.index, &self.index)]
+        {
+            let (file, end) = heap.locate(bitmap.address(bitmap.used.len(), 0));
+            [file].into_iter().chain(file.copy()).try_for_each(|it| disk.shorten(it, end))?;
+        }
+        Ok(())
     }
 
     /// The files that are missing or end too soon, each with the offset of its last block in use.
@@ -130,14 +162,16 @@ impl Allocator {
     /// The bitmap must be valid.
     pub(super) fn new(bitmap: Bitmap) -> Allocator {
         let (mut live, mut room, mut to_punch) = (0, MaxTree::default(), BTreeSet::new());
+        let mut spare = MaxTree::default();
         for (segment, used) in bitmap.used.iter().enumerate() {
             live += u64::from(used.count());
             room.set(segment, worth(bitmap.whole_segment() - *used));
+            spare.set(segment, (*used != bitmap.whole_segment()).into());
             // A crash may have kept this space from being returned.
             to_punch.extend(used.is_empty().then_some(segment));
         }
         let (emptied, changes) = Default::default();
-        Allocator { bitmap, live, room, emptied, to_punch, changes }
+        Allocator { bitmap, live, room, emptied, to_punch, spare, owed: 0, changes }
     }
 
     pub(super) fn bitmap(&self) -> &Bitmap {
@@ -146,6 +180,15 @@ impl Allocator {
 
     pub(super) fn changes(&self) -> &Changes {
         &self.changes
+    }
+
+    pub(super) fn to_punch(&self) -> &BTreeSet<usize> {
+        &self.to_punch
+    }
+
+    /// Has the free space of these segments returned to the file system.
+    pub(super) fn punch_later(&mut self, is_due: impl Fn(usize) -> bool) {
+        self.to_punch.extend((0..self.bitmap.used.len()).filter(|segment| is_due(*segment)));
     }
 
     pub(super) fn allocate(&mut self) -> Address {
@@ -169,7 +212,7 @@ impl Allocator {
     }
 
     /// Takes back the frees of these blocks.
-    pub(super) fn spare(&mut self, kept: &BTreeSet<Address>) {
+    pub(super) fn keep(&mut self, kept: &BTreeSet<Address>) {
         self.changes.freed.retain(|(address, _)| !kept.contains(address));
     }
 
@@ -183,17 +226,23 @@ impl Allocator {
         self.changes.excess = spare.saturating_sub(allowed);
     }
 
-    fn commit(&mut self) {
+    fn commit(&mut self, is_short: bool) {
         let mut changes = std::mem::take(&mut self.changes);
         if let Some((segment, blocks)) = changes.taken.last_mut() {
             *blocks = *blocks - changes.left;
             self.release(*segment, changes.left);
         }
+        self.owed = 0;
+        for (segment, blocks) in &changes.taken {
+            self.add_spare(*segment, 0);
+            self.owed += u64::from(is_short) * u64::from(blocks.count());
+        }
         changes.freed.retain(|(address, _)| self.bitmap.is_used(*address));
         for (address, cause) in &changes.freed {
             let (segment, block) = self.bitmap.segment_of(*address);
             self.release(segment, block);
-            if *cause == Cause::Dropped {
+            self.add_spare(segment, 1);
+            if *cause == Cause::Dropped || is_short {
                 self.to_punch.insert(segment);
             } else if self.bitmap.used[segment].is_empty() {
                 self.emptied.insert(segment);
@@ -205,8 +254,25 @@ impl Allocator {
         self.changes = Changes { is_committed: true, ..changes };
     }
 
-    fn take_hole(&mut self, heap: &Heap) -> Option<Hole> {
-        let segment = self.to_punch.pop_first()?;
+    /// No more blocks are spare than are free.
+    fn add_spare(&mut self, segment: usize, blocks: u16) {
+        let free = self.free_in(segment).count() as u16;
+        self.spare.set(segment, free.min(self.spare.get(segment) + blocks));
+    }
+
+    fn most_spare(&self) -> Option<(usize, u16)> {
+        self.spare.max().filter(|(_, blocks)| *blocks > 0)
+    }
+
+    fn owes_holes(&self) -> bool {
+        self.owed > 0 && !self.to_punch.is_empty()
+    }
+
+    fn take_hole(&mut self, heap: &Heap, is_short: bool) -> Option<Hole> {
+        let due = self.to_punch.pop_first();
+        let segment = due.or_else(|| Some(self.most_spare().filter(|_| is_short)?.0))?;
+        self.owed = self.owed.saturating_sub(self.spare.get(segment).into());
+        self.spare.set(segment, 0);
         Some(heap.hole(segment as u64, self.free_in(segment)))
     }
 
@@ -217,6 +283,7 @@ impl Allocator {
         let has_room = |it: &(usize, _)| u64::from(self.free_in(it.0).count()) >= needed;
         let Some((best, _)) = self.room.max().filter(has_room) else {
             self.bitmap.used.push(Mask::default());
+            self.spare.set(self.bitmap.used.len() - 1, 0);
             return self.bitmap.used.len() - 1;
         };
         self.emptied.remove(&best);
@@ -252,7 +319,7 @@ mod tests {
         let (mut requests, mut last) = (0, Address(0));
         for write in 0..LIVE {
             if write.is_multiple_of(CHECKPOINT) {
-                heap.commit();
+                heap.commit(false);
                 heap.begin();
                 requests = 0;
             }
@@ -261,7 +328,7 @@ mod tests {
             heap.free(std::mem::replace(&mut places[block as usize], new), Cause::Rewritten);
             requests += u64::from(new.0 != std::mem::replace(&mut last, new).0 + 1);
         }
-        heap.commit();
+        heap.commit(false);
         assert!(heap.live == LIVE && heap.bitmap.holds_once_each(places.into_iter()));
         assert!(heap.bitmap.used.len() as u64 * 256 <= LIVE + SPARE_BLOCKS + 2 * CHECKPOINT);
         // Filling every gap of a segment takes 62.

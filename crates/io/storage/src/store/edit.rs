@@ -20,7 +20,7 @@ use super::lookup::Lookup;
 use super::overlay::{Overlays, Room};
 use super::patches::{Patch, Patches};
 use super::root::{Layers, Root};
-use super::schedule::Due;
+use super::schedule::{Backlog, Due};
 use super::stacks::{Folding, LayerId, Stacks};
 use super::{FrozenStore, schedule};
 use crate::checksum;
@@ -124,6 +124,8 @@ impl NewRoot {
         }
         let due = schedule::after_data(&layers, shape, context.added);
         context.write_out(due, &stacks, &mut layers, &mut losses)?;
+        let due = schedule::to_free(&layers, shape, frozen.is_short, buffered_max);
+        context.write_out(due, &stacks, &mut layers, &mut losses)?;
         layers.retain(|_, layer| !layer.is_empty());
         context.free_dropped_leaves()?;
 
@@ -141,17 +143,17 @@ impl NewRoot {
         let omits_unreadable = overlay_room.was_short;
         let leaves = layers.values().flat_map(|layer| layer.all_leaves()).chain(&to_free);
         leaks.advance(disk, leaves, &old.index, data.allocator)?;
-        data.allocator.spare(&kept.blocks());
+        data.allocator.keep(&kept.blocks());
         data.finish(disk)?;
         index.finish(disk)?;
         let (data, index, cache) = (old.data.clone(), old.index.clone(), old.cache.clone());
         origins.retain(|to, from| *from < *to && layers.contains_key(to));
-        let has_ripe_zone = schedule::has_ripe_zone(&layers, shape);
+        let backlog = Backlog::of(&layers, shape);
         let root = Arc::new(Root {
             stacks,
             layers,
             origins,
-            has_ripe_zone,
+            backlog,
             to_free,
             data,
             index,
@@ -220,7 +222,7 @@ impl<D: Disk> CheckpointContext<'_, D> {
         let layer = layer_mut(layers, top);
         let edits = self.write_blocks(patches, &mut lookup, &mut layer.marks.overlays)?;
         layer.edit(self, &edits, Cause::Rewritten)?;
-        Ok((edits.entries.len() + edits.zeros.iter().count()) as u64)
+        Ok((edits.entries.len() + edits.zeros.run_count()) as u64)
     }
 
     fn write_blocks(
@@ -281,9 +283,13 @@ impl<D: Disk> CheckpointContext<'_, D> {
                 return Ok(());
             }
         }
-        match contents {
-            Some((bytes, lost)) => edits.entries.push(self.put(block, &bytes, lost)?),
-            None => edits.zeros.insert(block..block + 1),
+        let Some((bytes, lost)) = contents else {
+            edits.zeros.insert(block..block + 1);
+            return Ok(());
+        };
+        edits.entries.push(self.put(block, &bytes, lost)?);
+        if patches.within(block * BLOCK..(block + 1) * BLOCK).all(|it| it.write.payload() == 0) {
+            edits.trimmed.insert(block..block + 1);
         }
         Ok(())
     }

@@ -43,6 +43,9 @@ pub(super) struct Edits {
     pub(super) entries: Vec<Entry>,
     pub(super) zeros: Ranges,
     pub(super) lost: Ranges,
+    /// The entries that hold what a trim has left of a block. A full disk takes trims too, so the
+    /// blocks that these replace cannot wait to be freed.
+    pub(super) trimmed: Ranges,
 }
 
 impl Layer {
@@ -98,12 +101,13 @@ impl Layer {
             self.zones.sort_by_key(|zone| zone.start);
         }
 
-        let worn = context.worn;
+        let (worn, mut unpaged) = (context.worn, cleared.clone());
+        edits.trimmed.iter().for_each(|blocks| unpaged.insert(blocks));
         for zone in &mut self.zones {
-            if cleared.overlaps(shape.zone_of(zone.start))
+            if unpaged.overlaps(shape.zone_of(zone.start))
                 || !worn.is_empty() && zone.all_leaves().any(|leaf| worn.contains(&leaf.page))
             {
-                zone.clear(context, &mut self.marks, &cleared)?;
+                zone.clear(context, &mut self.marks, &cleared, &unpaged)?;
             }
         }
         self.zones.retain(|zone| !zone.is_empty());

@@ -26,6 +26,10 @@ impl MaxTree {
         }
     }
 
+    pub(super) fn get(&self, index: usize) -> u16 {
+        self.0[0][index]
+    }
+
     /// The largest value, with the lowest index that has it.
     pub(super) fn max(&self) -> Option<(usize, u16)> {
         let max = self.0.last()?[0];

@@ -27,6 +27,7 @@ mod buffer;
 mod crash_tests;
 mod edit;
 mod flushed;
+mod freeing_note;
 mod heap;
 mod kept;
 mod layer;
@@ -48,6 +49,8 @@ mod scale;
 mod schedule;
 #[cfg(test)]
 mod snapshot_tests;
+#[cfg(test)]
+mod space_tests;
 mod stacks;
 mod steps;
 #[cfg(test)]
@@ -68,6 +71,7 @@ use twinsite_protocol::util::tables::{Map, UnorderedMap};
 pub(crate) use self::allocator::Space;
 pub(crate) use self::edit::NewRoot;
 use self::flushed::FlushedGeneration;
+pub(crate) use self::freeing_note::resume_freeing;
 use self::heap::Address;
 pub use self::heap::Hole;
 use self::kept::{Request, Requests};
@@ -115,6 +119,7 @@ pub struct Store {
     space: Option<Space>,
     /// How many holes that had when the last checkpoint took it.
     frozen_holes: usize,
+    is_short: bool,
 }
 
 type Generation = Map<LayerId, Patches>;
@@ -125,6 +130,7 @@ pub(crate) struct FrozenStore {
     generation: Arc<Generation>,
     keeping: Arc<Requests>,
     worn: BTreeSet<Address>,
+    is_short: bool,
     pub(crate) root: Arc<Root>,
     space: Option<Space>,
     pub(crate) chain: Option<Chain>,
@@ -151,6 +157,7 @@ impl Store {
             former: Weak::new(),
             space: Some(space),
             frozen_holes: 0,
+            is_short: false,
             root: Arc::new(root),
             chain,
             has_damaged_file: false,
@@ -220,11 +227,22 @@ impl Store {
         self.unsaved_drop
     }
 
+    /// Says whether the disk is short of space. While it is, the store keeps no block that it can give back.
+    pub fn set_short(&mut self, is_short: bool) {
+        self.is_short = is_short;
+    }
+
     /// Whether a checkpoint would fold a layer, merge a zone, mend a page or a file, or give space back, even with nothing unsaved.
     pub fn has_cleanup_work(&self) -> bool {
         self.root.has_cleanup_work()
+            || self.is_short && self.root.backlog.hides_blocks
             || self.has_damaged_file
             || self.chain.is_some_and(|chain| chain.is_damaged())
+    }
+
+    /// Whether a checkpoint on a short disk may free blocks, even with nothing unsaved.
+    pub(crate) fn can_free_blocks(&self) -> bool {
+        self.root.is_freeing() || self.root.backlog.hides_blocks
     }
 
     /// Whether a read still uses the previous root. No checkpoint may be saved meanwhile,
@@ -240,6 +258,26 @@ impl Store {
     /// Whether it has any once the stale reads have ended.
     pub(crate) fn will_have_holes(&self) -> bool {
         self.holes() > 0
+            || self.is_short && self.space.as_ref().is_some_and(Space::has_spare_blocks)
+    }
+
+    /// Whether it has holes that should be punched before the next checkpoint takes more of a short disk.
+    pub fn owes_holes(&self) -> bool {
+        self.space.as_ref().is_some_and(Space::owes_holes)
+    }
+
+    /// Removes from the disk what a checkpoint that never ended has written past the ends of the files.
+    pub(crate) fn remove_leftovers(&mut self, disk: &mut impl Disk) -> Result<(), DiskError> {
+        let space = self.space.as_ref().expect("no checkpoint has begun");
+        space.cut_files(&self.root, disk)?;
+        Chain::remove_all_but(disk, self.chain)?;
+        self.chain.map_or(Ok(()), |chain| chain.cut_files(disk))
+    }
+
+    /// More bytes than a new chain would take.
+    pub(crate) fn map_bytes_max(&self) -> u64 {
+        let heaps = self.space.iter().flat_map(|space| [&space.data, &space.index]);
+        self.root.map_bytes_max() + heaps.map(|it| 50 * it.bitmap().used.len() as u64).sum::<u64>()
     }
 
     fn holes(&self) -> usize {
@@ -249,7 +287,7 @@ impl Store {
     /// Returns one segment's free space, to be given back to the file system. The hole must be
     /// punched before the next checkpoint is saved, or not at all.
     pub fn take_hole(&mut self) -> Option<Hole> {
-        self.has_holes().then(|| self.space.as_mut()?.take_hole(&self.root))?
+        self.has_holes().then(|| self.space.as_mut()?.take_hole(&self.root, self.is_short))?
     }
 
     /// Takes what remains of the last flushed generation, so that the caller can free it outside
@@ -270,6 +308,7 @@ impl Store {
             generation,
             keeping: self.frozen_keeping.clone(),
             worn: root.index.worn.take(),
+            is_short: self.is_short,
             root,
             space: self.space.take(),
             chain: self.chain,
@@ -358,7 +397,7 @@ impl FrozenStore {
             );
             return Err(DiskError::Failed { action: "read", name: "the store".into(), reason });
         }
-        space.commit();
+        space.commit(self.is_short);
         // The last checkpoint and the journal are still whole if the process ends here.
         assert!(
             new.root.is_valid_after(&self.root, space),

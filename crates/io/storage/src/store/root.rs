@@ -11,6 +11,7 @@ use super::layer::{self, Layer};
 use super::leaf::Leaf;
 use super::leak_search::Leaks;
 use super::page_cache::PageCache;
+use super::schedule::Backlog;
 use super::stacks::{LayerId, Stacks};
 use super::zone::Zone;
 use crate::geometry::Shape;
@@ -29,8 +30,7 @@ pub(crate) struct Root {
     /// For each layer that has taken over another's contents in a fold, the id under which the
     /// previous root has those. That id is the lower of the two, and is no longer in use.
     pub(super) origins: BTreeMap<LayerId, LayerId>,
-    /// Whether a checkpoint has left a zone for the next, whose entries hide many blocks.
-    pub(super) has_ripe_zone: bool,
+    pub(super) backlog: Backlog,
     /// Leaves that have been dropped from their layers. Each page must still be read to free its
     /// data blocks.
     pub(super) to_free: Vec<Leaf>,
@@ -50,6 +50,15 @@ impl Root {
     pub(crate) fn is_small(&self) -> bool {
         self.leaves().nth(self.shape().small_map_leaves()).is_none()
             && self.zones().all(Zone::is_merged)
+    }
+
+    /// More bytes than the steps of its layers and leaves take.
+    pub(super) fn map_bytes_max(&self) -> u64 {
+        let marks = self.layers.values().map(|layer| &layer.marks);
+        let marks = marks
+            .map(|it| 1 + it.zeros.run_count() + it.lost.run_count() + 128 * it.overlays.len());
+        let buffered = self.zones().map(|zone| zone.buffer.len());
+        40 * (self.leaves().count() + marks.chain(buffered).sum::<usize>()) as u64
     }
 
     /// Checks the invariants that the store relies on. A checksum shows only that a checkpoint is
@@ -98,11 +107,12 @@ impl Root {
         let kept = LazyCell::new(|| self.kept.pages());
         self.to_free.iter().any(|leaf| !kept.contains(&leaf.page))
             || self.stacks.folding().any(|it| it.layers.len() > 1)
+            || self.backlog.hides_dropped
     }
 
     pub(super) fn has_cleanup_work(&self) -> bool {
         self.is_freeing()
-            || self.has_ripe_zone
+            || self.backlog.has_ripe_zone
             || !self.index.worn.is_empty()
             || self.leaks.is_search_due()
     }

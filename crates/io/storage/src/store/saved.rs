@@ -17,6 +17,7 @@ use super::mask::Mask;
 use super::overlay::Overlays;
 use super::page_cache::PageCache;
 use super::root::Root;
+use super::schedule::Backlog;
 use super::stacks::{LayerId, Stacks};
 use super::steps::{Map, Step};
 use super::zone::Zone;
@@ -120,9 +121,9 @@ impl SavedRoot {
         let [data, index] = [HeapKind::Data, HeapKind::Index].map(|kind| Heap::new(kind, shape));
         let root = Root {
             stacks,
+            backlog: Backlog::of(&layers, shape),
             layers,
             origins: BTreeMap::new(),
-            has_ripe_zone: false,
             to_free,
             data,
             index,

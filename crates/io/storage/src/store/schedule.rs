@@ -21,6 +21,27 @@ pub(super) type Due = BTreeMap<LayerId, BTreeMap<usize, Tier>>;
 /// A zone's layer, and its position there.
 type Place = (LayerId, usize);
 
+/// What a checkpoint has left for the next ones to write out.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Backlog {
+    pub(super) has_ripe_zone: bool,
+    /// Whether waiting entries may hide blocks at all, and whether a fold has left such entries.
+    pub(super) hides_blocks: bool,
+    pub(super) hides_dropped: bool,
+}
+
+impl Backlog {
+    pub(super) fn of(layers: &Layers, shape: Shape) -> Backlog {
+        let mut backlog = Backlog::default();
+        for (_, zone) in unmerged(layers) {
+            backlog.has_ripe_zone |= has_for_each_page(zone, ripe_entries(shape), shape);
+            backlog.hides_blocks |= zone.may_hide_blocks();
+            backlog.hides_dropped |= zone.hides_dropped && zone.may_hide_blocks();
+        }
+        backlog
+    }
+}
+
 /// The better of two is the greater.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Candidate {
@@ -70,8 +91,14 @@ pub(super) fn after_data(layers: &Layers, shape: Shape, added: usize) -> Due {
     due
 }
 
-pub(super) fn has_ripe_zone(layers: &Layers, shape: Shape) -> bool {
-    unmerged(layers).any(|(_, zone)| has_for_each_page(zone, ripe_entries(shape), shape))
+/// What it writes out only to free the blocks that entries hide: those that have been deleted or, if the
+/// disk `is_short` of space, all. Such zones may never ripen, least of all on a node that refuses writes.
+pub(super) fn to_free(layers: &Layers, shape: Shape, is_short: bool, buffered_max: usize) -> Due {
+    let (mut due, pages) =
+        (Due::new(), shape.small_map_leaves().max(buffered_max / shape.leaf_entries));
+    let is_due = |zone: &Zone| (zone.hides_dropped || is_short) && zone.may_hide_blocks();
+    choose(layers, shape, is_due, pages, &mut due);
+    due
 }
 
 /// Chooses among the zones with `per_page` entries for each page. It allows half as many pages again as
@@ -84,10 +111,21 @@ fn choose_ripe(
     added: usize,
     due: &mut Due,
 ) -> usize {
-    let (mut pages, mut buffered) = (shape.small_map_leaves() + 3 * added / (2 * per_page), 0);
-    let ripe = unmerged(layers).filter(|(_, zone)| has_for_each_page(zone, per_page, shape));
+    let pages = shape.small_map_leaves() + 3 * added / (2 * per_page);
+    choose(layers, shape, |zone| has_for_each_page(zone, per_page, shape), pages, due)
+}
+
+/// Chooses the best of the zones that qualify, until their bases take about so many `pages`.
+fn choose(
+    layers: &Layers,
+    shape: Shape,
+    qualifies: impl Fn(&Zone) -> bool,
+    mut pages: usize,
+    due: &mut Due,
+) -> usize {
+    let (zones, mut buffered) = (unmerged(layers).filter(|(_, zone)| qualifies(zone)), 0);
     let candidate = |(place, zone)| Candidate::new(place, zone, Tier::Base, shape);
-    let mut candidates = BinaryHeap::from_iter(ripe.map(candidate));
+    let mut candidates = BinaryHeap::from_iter(zones.map(candidate));
     while let Some(best) = candidates.pop().filter(|_| pages > 0) {
         (buffered, pages) = (buffered + best.buffered, pages.saturating_sub(best.pages));
         add(due, best.place, best.tier);

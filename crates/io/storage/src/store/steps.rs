@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::allocator::Space;
 use super::buffer;
 use super::heap::{Address, HeapKind};
-use super::layer::{Layer, Marks};
+use super::layer::Marks;
 use super::leaf::{Entry, Leaf};
 use super::mask::Mask;
 use super::overlay::Overlays;
@@ -86,7 +86,7 @@ impl Map<'_> {
         for (id, layer) in &new.layers {
             let before = new.before(id, &old.layers).unwrap_or(&none);
             if !Arc::ptr_eq(before, layer) {
-                steps.select(*id, layer);
+                steps.select(*id, &layer.marks);
                 layer.pair_zones(before, |old, new| steps.zone(old, new));
             }
         }
@@ -132,17 +132,21 @@ impl Map<'_> {
     }
 
     /// Writes at least one zone of the next layer, and stops once `steps` has reached `end`.
+    ///
+    /// Selecting a layer replaces its marks, which can be far longer than a part. So they follow its
+    /// last zone, and until then the unfinished sweep has none.
     fn sweep_zones(&self, from: LayerId, start: u64, steps: &mut Encoder, end: usize) -> Part {
         let Some((&id, layer)) = self.root.layers.range(from..).next() else {
             return Part::Segment(HeapKind::Data, 0);
         };
-        steps.select(id, layer);
+        steps.select(id, &Marks::default());
         for zone in layer.zones_from(if id == from { start } else { 0 }) {
             steps.zone(&Zone::new(zone.start), zone);
             if steps.0.len() >= end {
                 return Part::Zone(id, zone.start + 1);
             }
         }
+        steps.select(id, &layer.marks);
         Part::Zone(id.next(), 0)
     }
 }
@@ -153,8 +157,8 @@ impl Encoder<'_> {
         *self.0 = encoded.expect("a step can be encoded");
     }
 
-    fn select(&mut self, id: LayerId, layer: &Layer) {
-        let Marks { zeros, lost, overlays } = layer.marks.clone();
+    fn select(&mut self, id: LayerId, marks: &Marks) {
+        let Marks { zeros, lost, overlays } = marks.clone();
         self.push(Step::Layer(id, zeros, lost, overlays));
     }
 

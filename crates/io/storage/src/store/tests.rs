@@ -52,6 +52,10 @@ impl Disk for WithoutData {
         self.0.reserve(file, len)
     }
 
+    fn shorten(&mut self, file: FileId, len: u64) -> Result<(), DiskError> {
+        self.0.shorten(file, len)
+    }
+
     fn sync(&mut self, file: FileId) -> Result<(), DiskError> {
         self.0.sync(file)
     }

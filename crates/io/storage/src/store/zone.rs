@@ -30,8 +30,7 @@ pub(super) struct Zone {
     pub(super) buffer: Buffer,
     pub(super) spill: List<Leaf>,
     pub(super) base: List<Leaf>,
-    /// Whether a fold has hidden blocks, whose space should go back to the file system. After a
-    /// restart it is only reused.
+    /// Whether a fold has hidden blocks, whose space should go back to the file system.
     pub(super) hides_dropped: bool,
 }
 
@@ -71,6 +70,12 @@ impl Zone {
         self.buffer.len() == 0 && self.spill.is_empty()
     }
 
+    /// Whether it has entries in several tiers, so that some may hide others.
+    pub(super) fn may_hide_blocks(&self) -> bool {
+        let tiers = [self.buffer.len(), self.spill.len(), self.base.len()];
+        tiers.into_iter().filter(|len| *len > 0).count() > 1
+    }
+
     /// The number of entries that have not reached the base.
     pub(super) fn waiting(&self) -> usize {
         self.buffer.len() + self.spill.iter().map(|leaf| usize::from(leaf.entries)).sum::<usize>()
@@ -103,18 +108,20 @@ impl Zone {
         new: &[Entry],
         cause: Cause,
     ) {
-        self.hides_dropped |= cause == Cause::Dropped;
         context.added += new.len();
         self.buffer.add(self.start, new, |gone| context.data.free(gone.address, cause));
+        self.hides_dropped |= cause == Cause::Dropped && self.may_hide_blocks();
     }
 
-    /// Removes the `cleared` blocks from every tier, so that their space is returned promptly, and
-    /// rewrites the pages that are worn. `marks` must have those blocks already.
+    /// Removes the `cleared` blocks from the buffer and the `unpaged` ones from the pages, so that their
+    /// space is returned promptly, and rewrites the pages that are worn. `marks` or the buffer must
+    /// have those blocks already.
     pub(super) fn clear<D: Disk>(
         &mut self,
         context: &mut CheckpointContext<D>,
         marks: &mut Marks,
         cleared: &Ranges,
+        unpaged: &Ranges,
     ) -> Result<(), DiskError> {
         let kept = pages::merge(self.buffered().collect(), &[], cleared, |gone, _| {
             context.data.free(gone.address, Cause::Dropped);
@@ -122,9 +129,9 @@ impl Zone {
         if kept.len() < self.buffer.len() {
             self.buffer = Buffer::of(self.start, &kept);
         }
-        let damaged = pages::rewrite(context, &mut self.spill, &[], cleared, Cause::Dropped)?;
+        let damaged = pages::rewrite(context, &mut self.spill, &[], unpaged, Cause::Dropped)?;
         marks.note_damage(context, damaged, &kept);
-        let damaged = pages::rewrite(context, &mut self.base, &[], cleared, Cause::Dropped)?;
+        let damaged = pages::rewrite(context, &mut self.base, &[], unpaged, Cause::Dropped)?;
         if !damaged.is_empty() {
             // Only the spill's entries can say for which blocks those pages still count.
             let newer = self.take_waiting(context, marks)?;

@@ -64,6 +64,7 @@ impl Lanes {
             diverged_data: diverged_data.clone(),
             usage: UsageMeter::new(engine.usage_reader()),
         });
+        let set_short = engine.shortage_setter();
         let environment = NodeEnvironment {
             store: Delegation::new(self.assistant.clone(), engine.performer()),
             engine: ManuallyDrop::new(engine),
@@ -71,7 +72,7 @@ impl Lanes {
             ops: Vec::new(),
             monitor: self.monitor.for_lane(lane),
             synced: last,
-            written: self.space.add_lane(move |input| for_space.order(input)),
+            written: self.space.add_lane(move |input| for_space.order(input), set_short),
             completions,
             diverged_data,
             mailbox,

@@ -52,10 +52,14 @@ pub(super) struct SpaceWatcher {
 }
 
 impl SpaceWatcher {
-    pub(super) fn add_lane(&self, report: impl Fn(NodeInput) + Send + 'static) -> SpaceUse {
+    /// `set_short` tells the lane's store whether the node has no free space beyond its reserves.
+    pub(super) fn add_lane(
+        &self,
+        report: impl Fn(NodeInput) + Send + 'static,
+        set_short: impl Fn(bool) + Send + 'static,
+    ) -> SpaceUse {
         let reserved = Arc::<AtomicU64>::default();
-        let listener =
-            Listener { report: Box::new(report), reserved: reserved.clone(), room: None };
+        let listener = Listener::new(report, set_short, reserved.clone());
         self.join.send(listener).expect("the thread never ends");
         self.thread.unpark();
         SpaceUse {
@@ -217,6 +221,19 @@ struct Listener {
     /// What the lane's resyncs have yet to stage.
     reserved: Arc<AtomicU64>,
     room: Option<u64>,
+    set_short: Box<dyn Fn(bool) + Send>,
+    is_short: Option<bool>,
+}
+
+impl Listener {
+    fn new(
+        report: impl Fn(NodeInput) + Send + 'static,
+        set_short: impl Fn(bool) + Send + 'static,
+        reserved: Arc<AtomicU64>,
+    ) -> Listener {
+        let (report, set_short) = (Box::new(report), Box::new(set_short));
+        Listener { report, reserved, room: None, set_short, is_short: None }
+    }
 }
 
 impl Told {
@@ -231,7 +248,11 @@ impl Told {
     fn update(&mut self, disk: DiskUse, full: bool) {
         self.lanes.sort_by_cached_key(|lane| lane.reserved.load(Relaxed) == 0);
         let (mut free, nearly_full) = (disk.free_bytes, disk.refuses_writes);
+        let is_short = free == 0;
         for lane in &mut self.lanes {
+            if lane.is_short.replace(is_short) != Some(is_short) {
+                (lane.set_short)(is_short);
+            }
             if lane.room.replace(free) != Some(free) {
                 (lane.report)(NodeInput::FreeSpace(free));
             }
@@ -267,7 +288,7 @@ mod tests {
                     room.store(free, Relaxed);
                 }
             };
-            told.add(Listener { report: Box::new(report), reserved, room: None });
+            told.add(Listener::new(report, drop, reserved));
         }
         let rooms_after = |(lane, bytes): (usize, u64)| {
             reserved[lane].store(bytes, Relaxed);

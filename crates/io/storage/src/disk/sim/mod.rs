@@ -80,6 +80,7 @@ pub struct SimDisk {
     bytes_written: u64,
     dead_from: Option<u64>,
     full: bool,
+    capacity: Option<u64>,
     sync_fails: bool,
     read_fault: Option<PendingReadFault>,
     paused: Duration,
@@ -140,6 +141,26 @@ impl SimDisk {
 
     pub fn set_full(&mut self, full: bool) {
         self.full = full;
+    }
+
+    /// Makes the disk full whenever its files would take more than `bytes`.
+    pub fn set_capacity(&mut self, bytes: u64) {
+        self.capacity = Some(bytes);
+    }
+
+    /// The space that all files take, with what has been reserved for them.
+    pub fn bytes_taken(&self) -> u64 {
+        let files = self.names.values().map(|inode| &self.files[inode]);
+        files.map(|file| file.reserved.max((file.pages.len() * PAGE) as u64)).sum()
+    }
+
+    fn free_bytes(&self) -> u64 {
+        self.capacity.map_or(u64::MAX, |capacity| capacity.saturating_sub(self.bytes_taken()))
+    }
+
+    fn check_room_for(&self, bytes: u64) -> Result<(), DiskError> {
+        let fits = bytes == 0 || !self.full && bytes <= self.free_bytes();
+        if fits { Ok(()) } else { Err(DiskError::Full) }
     }
 
     /// Flips a bit in a file of that kind, and names the file, unless none holds anything.
@@ -267,8 +288,9 @@ impl ReadDisk for SimDisk {
 impl Disk for SimDisk {
     fn write_at(&mut self, name: FileId, offset: u64, data: &[u8]) -> Result<(), DiskError> {
         self.begin("write")?;
-        if self.full && !self.file(name).is_some_and(|file| file.has_room(offset, data.len())) {
-            return Err(DiskError::Full);
+        if self.full || self.capacity.is_some() {
+            let whole = data.len().max(1).next_multiple_of(PAGE) as u64;
+            self.check_room_for(self.file(name).map_or(whole, |it| it.lacks(offset, data.len())))?;
         }
         self.create(name).write(offset, data);
         self.bytes_written += data.len() as u64;
@@ -285,13 +307,24 @@ impl Disk for SimDisk {
 
     fn reserve(&mut self, name: FileId, len: u64) -> Result<(), DiskError> {
         self.begin("reserve")?;
-        if self.full && self.file(name).is_none_or(|file| file.len < len) {
-            return Err(DiskError::Full);
-        }
+        self.check_room_for(len.saturating_sub(self.file(name).map_or(0, |file| file.len)))?;
         let file = self.create(name);
         file.len = file.len.max(len);
         file.reserved = file.len;
         Ok(())
+    }
+
+    fn shorten(&mut self, name: FileId, len: u64) -> Result<(), DiskError> {
+        self.begin("shorten")?;
+        if let Some(file) = self.file_mut(name).filter(|file| file.len > len) {
+            file.punch(len..file.len);
+            (file.len, file.reserved) = (len, file.reserved.min(len));
+        }
+        Ok(())
+    }
+
+    fn room(&mut self) -> Result<u64, DiskError> {
+        Ok(self.free_bytes())
     }
 
     fn sync(&mut self, name: FileId) -> Result<(), DiskError> {
@@ -358,9 +391,10 @@ impl File {
         !self.earlier.is_empty() || self.len != self.durable_len
     }
 
-    fn has_room(&self, offset: u64, len: usize) -> bool {
-        offset + len as u64 <= self.reserved
-            || split(offset, len).all(|(number, ..)| self.pages.contains_key(&number))
+    /// The bytes of new space that a write needs.
+    fn lacks(&self, offset: u64, len: usize) -> u64 {
+        let new = split(offset, len).filter(|(number, ..)| !self.pages.contains_key(number));
+        if offset + len as u64 <= self.reserved { 0 } else { (new.count() * PAGE) as u64 }
     }
 
     fn remember(&mut self, number: u64) {
