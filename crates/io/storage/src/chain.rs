@@ -160,6 +160,10 @@ impl Chain {
         Ok(Err(flaw))
     }
 
+    pub(crate) fn lengths(&self) -> [(FileId, u64); 2] {
+        files(self.slot).map(|file| (file, self.len))
+    }
+
     pub(crate) fn is_damaged(&self) -> bool {
         self.is_damaged
     }

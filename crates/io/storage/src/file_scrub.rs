@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use crate::chain::{Chain, ChainPosition};
 use crate::checkpoint;
-use crate::disk::{Disk, DiskError};
+use crate::disk::{Disk, DiskError, FileId};
 use crate::parts::FiledParts;
 use crate::store::Store;
 
@@ -35,6 +35,14 @@ pub struct SavedFiles {
 impl SavedFiles {
     pub fn of(store: &Store) -> SavedFiles {
         SavedFiles { chain: store.chain, parts: store.filed_parts.clone(), is_damaged: false }
+    }
+
+    /// Each file with the least length that it must have, unless the chain is being mended.
+    pub(crate) fn lengths(&self) -> Option<Vec<(FileId, u64)>> {
+        let copies = [0, 1].map(|copy| (FileId::Checkpoint(copy), 1));
+        let maps = self.chain.iter().flat_map(Chain::lengths);
+        let all = copies.into_iter().chain(maps).chain(self.parts.lengths());
+        self.chain.is_none_or(|chain| !chain.is_damaged()).then(|| all.collect())
     }
 
     /// Gives the store the work of mending them, if there is any. No checkpoint may have been saved since

@@ -139,6 +139,12 @@ impl FiledParts {
         FiledParts { used: self.used.clone(), reusable }
     }
 
+    /// The least length of each file, if they hold anything.
+    pub(crate) fn lengths(&self) -> impl Iterator<Item = (FileId, u64)> {
+        let end = self.used.iter().map(|place| place.offset + place.len).max();
+        end.into_iter().flat_map(|end| FILES.map(|file| (file, end)))
+    }
+
     /// Removes the files if they hold nothing. Both copies of the checkpoint must be durable.
     pub(crate) fn remove_unused_files(&self, disk: &mut impl Disk) -> Result<(), DiskError> {
         FILES.into_iter().filter(|_| self.used.is_empty()).try_for_each(|file| disk.remove(file))

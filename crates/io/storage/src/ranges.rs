@@ -48,6 +48,18 @@ impl Ranges {
         self.0.iter().flat_map(|chunk| chunk.iter().cloned())
     }
 
+    pub(crate) fn common_with(&self, other: &Ranges) -> Ranges {
+        let mut common = Ranges::default();
+        for Range { mut start, end } in self.iter() {
+            while let Some(run) = other.run_from(start).filter(|run| run.start < end && start < end)
+            {
+                common.put(run.start.max(start)..run.end.min(end));
+                start = run.end;
+            }
+        }
+        common
+    }
+
     pub(crate) fn insert(&mut self, Range { mut start, mut end }: Range<u64>) {
         while let Some(run) = self.take_first(|run| run.end < start, |run| run.start <= end) {
             (start, end) = (start.min(run.start), end.max(run.end));

@@ -147,6 +147,11 @@ impl Node {
         self.shared.space.staging.reserved(now)
     }
 
+    /// Whether it is the only member of some shard.
+    pub fn has_lone_copy(&self) -> bool {
+        self.durable_state.has_lone_copy()
+    }
+
     /// After [`NodeInput::Shutdown`]: whether every group that can go on without this node does.
     /// The driver waits for that only briefly, since the other nodes may be shutting down too.
     pub fn has_handed_over(&self) -> bool {

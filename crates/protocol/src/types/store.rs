@@ -63,6 +63,9 @@ pub enum Asker {
     /// The same again, but it may be answered with [`Answer::ReadWithSums`], so that a resync can look
     /// for the lost blocks elsewhere.
     Source,
+    /// A step of a scrub. Its answer may be overtaken, because it is given only while a restart would find
+    /// all of the store's files.
+    Scrub,
 }
 
 /// A piece of a durable state that never changes, and may be large. The store recognises it by its
@@ -166,10 +169,14 @@ pub enum Query<Volume = ImageId> {
     /// Lists those blocks as [`Query::Digest`] does, but from the index wherever it can. So the
     /// fingerprints mean nothing, and a block that has rotted may have one too.
     Inventory { volume: Volume, from: u64, limit: u32 },
-    /// Like [`Query::Digest`], but only for the blocks that a repair of an older image would not reach.
+    /// Like [`Query::Digest`], but only for the blocks that a repair of `since` would not reach. After a
+    /// rollback those are all.
     DigestWritten { volume: Volume, since: VolumeId, from: u64, limit: u32 },
     /// Like [`Query::Map`], but also says which blocks have been written. It reads no data.
     Written { volume: Volume, extent: Extent, bitmaps: Bitmaps },
+    /// Finds the blocks of which `extent` covers only a part, and whose data another image shares.
+    /// [`Answer::Map`] has a run for each.
+    SplitsShared { volume: Volume, extent: Extent },
 }
 
 impl Query<VolumeId> {
@@ -197,6 +204,9 @@ impl Query<VolumeId> {
             }
             Query::Written { volume, extent, bitmaps } => {
                 Query::Written { volume: image(volume), extent, bitmaps }
+            }
+            Query::SplitsShared { volume, extent } => {
+                Query::SplitsShared { volume: image(volume), extent }
             }
         }
     }

@@ -113,3 +113,41 @@ fn blocks_that_a_checkpoint_finds_lost_are_repaired_without_being_asked() {
     lab.wait_alone_at("g", "b");
     lab.expect_contents("b", "v", &data);
 }
+
+#[test]
+fn verify_passes_only_on_files_that_a_restart_would_find() {
+    let lab = Lab::with_volume("64MiB");
+    let data = lab.fill("a", "v", 0, MIB);
+    eventually("the data is in the store", || lab.stored_bytes("b-node-0") >= MIB);
+    let delete =
+        |name| lab.files("b-node-0", name).into_iter().for_each(|it| fs::remove_file(it).unwrap());
+    let passes = || lab.admin("group verify g").output().unwrap().status.success();
+    delete("data.0");
+    assert!(!passes());
+    eventually("the node has stopped", || lab.pid("b-node-0").is_none());
+    lab.control("start b-node-0").succeeds();
+    lab.wait_in_sync();
+
+    let copies = ["checkpoint.0", "checkpoint.1"];
+    eventually("the repair is in the store", || lab.stored_bytes("b-node-0") >= MIB);
+    copies.into_iter().for_each(delete);
+    assert!(passes());
+    let data_file = lab.files("b-node-0", "data.0").remove(0);
+    assert!(copies.iter().all(|name| data_file.with_file_name(name).exists()));
+    lab.expect_mirrored("g", "v", &data);
+}
+
+#[test]
+fn a_survivor_whose_data_file_is_deleted_runs_until_another_copy_has_the_data() {
+    let lab = Lab::with_volume("64MiB");
+    lab.split(&[("g", "a")]);
+    let data = lab.fill("a", "v", 0, MIB);
+    eventually("the data is in the store", || lab.stored_bytes("a-node-0") >= MIB);
+    lab.files("a-node-0", "data.0").into_iter().for_each(|it| fs::remove_file(it).unwrap());
+    assert!(!lab.admin("group verify g").output().unwrap().status.success());
+    lab.expect_contents("a", "v", &data);
+    lab.control("heal").succeeds();
+    eventually("the node has stopped", || lab.pid("a-node-0").is_none());
+    lab.wait_alone_at("g", "b");
+    lab.expect_contents("b", "v", &data);
+}

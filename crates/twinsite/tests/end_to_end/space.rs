@@ -5,7 +5,7 @@
 
 use serde_json::json;
 
-use crate::harness::nbd::{ENOSPC, Failure};
+use crate::harness::nbd::{ENOSPC, Failure, TRIM};
 use crate::harness::{Expect, Lab, MIB, eventually, noise};
 
 /// The group `g` has the empty volume `v`, and 80 MiB in the volume `junk`.
@@ -98,4 +98,25 @@ fn used_space_is_shown_and_status_warns_while_writes_still_succeed() {
     lab.expect_status_says(&["Make room on b-node-0 before"]);
     lab.fill("b", "v", 0, MIB);
     assert_eq!(lab.group("g")["state"], "in-sync");
+}
+
+#[test]
+fn a_nearly_full_node_refuses_a_trim_only_for_part_of_a_block_that_a_snapshot_holds() {
+    let lab = Lab::with_volume("64MiB");
+    let held = lab.fill("a", "v", 0, MIB);
+    lab.admin("snapshot create s --group g").succeeds();
+    let mut expected = [held, lab.fill("a", "v", MIB, MIB), vec![0; MIB as usize]].concat();
+    lab.admin("snapshot lock s --group g --until 1y").succeeds();
+    lab.control("disk-fault a-node-0 nearly-full").succeeds();
+    lab.control("disk-fault b-node-0 nearly-full").succeeds();
+    let mut host = lab.connect("a", "v");
+    eventually("writes are refused", || {
+        host.write(3 * MIB, &[1; 4096]) == Err(Failure::Refused(ENOSPC))
+    });
+    assert_eq!(host.call(TRIM, 512, 4096, &[]), Err(Failure::Refused(ENOSPC)));
+    for offset in [8192, MIB + 512, 2 * MIB + 512] {
+        host.call(TRIM, offset, 4096, &[]).unwrap();
+        expected[offset as usize..][..4096].fill(0);
+    }
+    lab.expect_contents("b", "v", &expected);
 }

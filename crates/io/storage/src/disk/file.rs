@@ -5,7 +5,7 @@ use std::fs::File;
 use std::io;
 use std::num::NonZero;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -226,6 +226,24 @@ impl FileDisk {
         self.if_present(id, Access::Sync, write_behind)
             .map(drop)
             .map_err(|error| failed("sync", &self.path(id), error))
+    }
+
+    /// An open file of the journal or the store that its name no longer leads to, if there is one.
+    pub(crate) fn find_displaced(&self) -> Result<Option<FileId>, DiskError> {
+        let mut open = self.open_files().clone();
+        open.retain(|id, _| id.is_heap() || id.kind() == FileKind::Journal);
+        for (id, file) in open {
+            let identity = |it: std::fs::Metadata| (it.dev(), it.ino());
+            let is_in_place = || match std::fs::metadata(self.path(id)) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+                named => Ok(identity(named?) == identity(file.metadata()?)),
+            };
+            let found = self.watch(Access::Other, is_in_place);
+            if !found.map_err(|error| failed("inspect", &self.path(id), error))? {
+                return Ok(Some(id));
+            }
+        }
+        Ok(None)
     }
 
     /// A view of the disk whose reads never block, and so succeed only if the folder is in memory.

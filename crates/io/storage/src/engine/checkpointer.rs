@@ -71,7 +71,10 @@ impl Checkpointer {
                 Err(RecvTimeoutError::Disconnected) => break,
                 Err(RecvTimeoutError::Timeout) => {}
             }
-            if Instant::now() >= scrub_at {
+            if context.files.holds_any() {
+                context.check_files()?;
+            }
+            if Instant::now() >= scrub_at || context.files.holds_any() {
                 let pause = self.scrub(&mut context, &mut lap)?;
                 scrub_at = Instant::now() + pause;
             }
@@ -105,9 +108,11 @@ impl Checkpointer {
 
     /// Takes one step of the scrub, and returns the time until the next.
     fn scrub(&self, context: &mut Context, lap: &mut FileScrub) -> Result<Duration, DiskError> {
+        context.check_files()?;
         let mut files = SavedFiles::of(&lock(&self.store));
         lap.step(&mut context.disk, &mut files, SCRUB_BYTES)?;
         if files.report_to(&mut lock(&self.store)) {
+            context.files.set_saved(None);
             tracing::warn!(
                 "a copy of the checkpoint or of its maps is damaged, and is written anew"
             );
@@ -151,6 +156,8 @@ impl Checkpointer {
         // Update the store first, because the journal may request the next checkpoint at once.
         checkpoint.finish_store(&mut lock(&self.store));
         drop(checkpoint);
+        let files = SavedFiles::of(&lock(&self.store));
+        context.files.set_saved(files.lengths());
         self.punch_for(context, (began.elapsed() / REST_BESIDE_WRITES).min(POLL_INTERVAL))?;
         self.journal.send(JournalJob::FinishCheckpoint).ok();
         Ok(())

@@ -15,6 +15,7 @@
 mod backpressure;
 mod ballast;
 mod checkpointer;
+mod file_guard;
 mod journal_writer;
 mod paced_writer;
 mod performer;
@@ -33,12 +34,14 @@ use twinsite_protocol::types::store::StoreOp;
 
 use self::ballast::Ballast;
 use self::checkpointer::Checkpointer;
+use self::file_guard::FileGuard;
 use self::journal_writer::{JournalHandle, JournalJob};
 use self::performer::Performer;
 use self::readers::Readers;
 use self::threads::Threads;
 use crate::disk::{Disk, DiskError, FileId};
 use crate::error::OpenError;
+use crate::file_scrub::SavedFiles;
 use crate::folder::{ClaimError, Folder};
 use crate::geometry::Geometry;
 use crate::journal::Journal;
@@ -62,6 +65,7 @@ pub struct EngineOptions {
 pub struct Engine {
     journal: JournalHandle,
     performer: Arc<Performer>,
+    files: Arc<FileGuard>,
     /// Declared last, so that the channels are closed before its destructor waits for the threads.
     _threads: Threads,
 }
@@ -122,6 +126,12 @@ impl Engine {
         move |is_short| lock(&store).set_short(is_short)
     }
 
+    /// A file that has been deleted or replaced while it was open. The engine goes on using it, but
+    /// answers no step of a scrub.
+    pub fn lost_file(&self) -> Option<FileId> {
+        self.files.lost()
+    }
+
     fn start(
         options: EngineOptions,
         deliver: threads::Deliver,
@@ -150,6 +160,8 @@ impl Engine {
             );
         }
 
+        let files = threads.context().files;
+        files.set_saved(SavedFiles::of(&store).lengths());
         let (to_points, points) = channel();
         let journal = JournalHandle::start(&mut threads, journal, to_points)?;
         let (store, (to_saver, frozen)) = (Arc::new(Mutex::new(store)), channel());
@@ -167,7 +179,7 @@ impl Engine {
         let readers = Readers::start(&mut threads)?;
         let performer =
             Performer { store, readers, journal: journal.jobs.clone(), checkpointer: to_saver };
-        let engine = Engine { journal, performer: performer.into(), _threads: threads };
+        let engine = Engine { journal, performer: performer.into(), files, _threads: threads };
         Ok((engine, durable_state, last))
     }
 }

@@ -10,6 +10,7 @@ use twinsite_protocol::types::ids::GroupId;
 use twinsite_settings::FaultFile;
 
 use super::backpressure::CheckpointBackpressure;
+use super::file_guard::FileGuard;
 use crate::disk::{DiskError, FileDisk, Health};
 use crate::folder::Folder;
 
@@ -28,6 +29,7 @@ pub(super) struct Context {
     pub(super) disk: FileDisk,
     pub(super) backpressure: Arc<CheckpointBackpressure>,
     pub(super) health: Arc<Health>,
+    pub(super) files: Arc<FileGuard>,
     deliver: Deliver,
     stopped: Arc<AtomicBool>,
 }
@@ -38,8 +40,9 @@ impl Threads {
         let report = move |stalled| report(Ok(NodeInput::DiskStalled(stalled)));
         let health = Arc::new(Health::new(FaultFile::new(faults_file), report));
         let disk = FileDisk::watched(folder.path(), health.clone());
-        let backpressure = Arc::default();
-        let context = Context { disk, backpressure, health, deliver, stopped: Arc::default() };
+        let (backpressure, files) = Default::default();
+        let context =
+            Context { disk, backpressure, health, files, deliver, stopped: Arc::default() };
         Threads { context, handles: Vec::new(), _folder: folder }
     }
 

@@ -122,6 +122,7 @@ impl NewRoot {
                 folded_away.push((volume, *layer));
             }
         }
+        let base_lap = old.base_lap.advance(&mut context, frozen, &stacks, &mut layers)?;
         let due = schedule::after_data(&layers, shape, context.added);
         context.write_out(due, &stacks, &mut layers, &mut losses)?;
         let due = schedule::to_free(&layers, shape, frozen.is_short, buffered_max);
@@ -154,6 +155,7 @@ impl NewRoot {
             layers,
             origins,
             backlog,
+            base_lap,
             to_free,
             data,
             index,
@@ -403,6 +405,6 @@ impl<D: Disk> CheckpointContext<'_, D> {
     }
 }
 
-fn layer_mut(layers: &mut Layers, id: LayerId) -> &mut Layer {
+pub(super) fn layer_mut(layers: &mut Layers, id: LayerId) -> &mut Layer {
     Arc::make_mut(layers.entry(id).or_default())
 }

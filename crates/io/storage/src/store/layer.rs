@@ -114,6 +114,19 @@ impl Layer {
         Ok(())
     }
 
+    /// Frees what the zone at `start` has for these `blocks`, which nothing reads.
+    pub(super) fn forget<D: Disk>(
+        &mut self,
+        context: &mut CheckpointContext<D>,
+        start: u64,
+        blocks: &Ranges,
+    ) -> Result<(), DiskError> {
+        let at = self.zones.partition_point(|zone| zone.start < start);
+        self.zones[at].clear(context, &mut self.marks, blocks, blocks)?;
+        self.zones.retain(|zone| !zone.is_empty());
+        Ok(())
+    }
+
     /// Writes out the zones at these positions, each to its tier.
     pub(super) fn write_out<D: Disk>(
         &mut self,

@@ -47,6 +47,7 @@ mod saved;
 #[cfg(test)]
 mod scale;
 mod schedule;
+mod shared_bases;
 #[cfg(test)]
 mod snapshot_tests;
 #[cfg(test)]

@@ -46,11 +46,24 @@ pub struct PendingRead {
 }
 
 enum QueryKind {
-    Read { budget: u64 },
+    Read {
+        budget: u64,
+    },
     Map,
-    Digest { limit: u32 },
-    Inventory { limit: u32 },
-    Written { extent: Extent, has_all_holes: bool },
+    Digest {
+        limit: u32,
+    },
+    Inventory {
+        limit: u32,
+    },
+    Written {
+        extent: Extent,
+        has_all_holes: bool,
+    },
+    /// Whether any of the extents, which are single blocks, has its data in so many lowest layers.
+    Shared {
+        depth: usize,
+    },
 }
 
 impl PendingRead {
@@ -73,6 +86,13 @@ impl PendingRead {
                 older = since;
                 let kind = QueryKind::Written { extent, has_all_holes };
                 (volume, vec![Extent::of_blocks(extent.blocks())], kind)
+            }
+            Query::SplitsShared { volume, extent } => {
+                let edges = [extent.offset, extent.end()].into_iter();
+                let blocks = edges.filter(|it| !it.is_multiple_of(BLOCK)).map(|it| it / BLOCK);
+                let depth = store.stacks.shared_depth(&store.stacks.image(volume));
+                let extents = blocks.map(|block| Extent::of_blocks(block..block + 1));
+                (volume, extents.collect(), QueryKind::Shared { depth })
             }
             Query::Digest { volume, from, limit } => {
                 (volume, rest(from), QueryKind::Digest { limit })
@@ -100,8 +120,9 @@ impl PendingRead {
         let difference =
             |older| store.stacks.difference(&stack, ImageId { volume: older, ..volume });
         let mut since = Vec::from_iter(older.into_iter().map(difference));
-        if let (QueryKind::Digest { .. }, [it]) = (&kind, &mut since[..]) {
-            (it.shared, it.undone) = (store.stacks.pinned_depth(&stack[..it.shared]), Vec::new());
+        // The snapshot beneath a rollback may be deleted before a scrub has come to it.
+        if matches!(kind, QueryKind::Digest { .. }) {
+            since.retain(|it| it.undone.is_empty());
         }
         let all = stack.iter().chain(since.iter().flat_map(|it| &it.undone));
         let gathered = all.filter_map(|id| patches.get_key_value(id));
@@ -113,6 +134,10 @@ impl PendingRead {
     /// Says whom the answer is for. A host's read gives up sooner on a block that cannot be read.
     pub fn asked_by(self, asker: Asker) -> PendingRead {
         PendingRead { asker, ..self }
+    }
+
+    pub(crate) fn asker(&self) -> Asker {
+        self.asker
     }
 
     fn patience(&self) -> Patience {
@@ -129,7 +154,10 @@ impl PendingRead {
         match self.kind {
             QueryKind::Read { budget } => budget.min(self.reach()),
             QueryKind::Digest { limit } => u64::from(limit) * BLOCK,
-            QueryKind::Map | QueryKind::Inventory { .. } | QueryKind::Written { .. } => 0,
+            QueryKind::Map
+            | QueryKind::Inventory { .. }
+            | QueryKind::Written { .. }
+            | QueryKind::Shared { .. } => 0,
         }
     }
 
@@ -197,6 +225,19 @@ impl PendingRead {
                 })
             }
             QueryKind::Map => holes(disk, lookup, self.extents[0]).map(Answer::Map),
+            QueryKind::Shared { depth } => {
+                let (mut own, mut shared) = (self.lookup(depth), Vec::new());
+                for block in self.extents.iter().map(|it| it.offset..it.end()) {
+                    let mut unwritten = block.clone();
+                    if own.find(disk, &mut unwritten)?.is_none()
+                        && unwritten == block
+                        && !lookup.span(disk, block)?.is_hole()
+                    {
+                        shared.push(Run { len: BLOCK, hole: false, written: 0 });
+                    }
+                }
+                Ok(Answer::Map(shared))
+            }
             QueryKind::Written { extent, has_all_holes } => {
                 let bytes = extent.offset..extent.end().min(self.extents[0].end());
                 let undone = self.since.iter().enumerate().filter(|(_, it)| !it.undone.is_empty());

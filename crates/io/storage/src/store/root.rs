@@ -12,6 +12,7 @@ use super::leaf::Leaf;
 use super::leak_search::Leaks;
 use super::page_cache::PageCache;
 use super::schedule::Backlog;
+use super::shared_bases::BaseLap;
 use super::stacks::{LayerId, Stacks};
 use super::zone::Zone;
 use crate::geometry::Shape;
@@ -31,6 +32,7 @@ pub(crate) struct Root {
     /// previous root has those. That id is the lower of the two, and is no longer in use.
     pub(super) origins: BTreeMap<LayerId, LayerId>,
     pub(super) backlog: Backlog,
+    pub(super) base_lap: BaseLap,
     /// Leaves that have been dropped from their layers. Each page must still be read to free its
     /// data blocks.
     pub(super) to_free: Vec<Leaf>,
@@ -108,11 +110,13 @@ impl Root {
         self.to_free.iter().any(|leaf| !kept.contains(&leaf.page))
             || self.stacks.folding().any(|it| it.layers.len() > 1)
             || self.backlog.hides_dropped
+            || self.base_lap.is_freeing()
     }
 
     pub(super) fn has_cleanup_work(&self) -> bool {
         self.is_freeing()
             || self.backlog.has_ripe_zone
+            || self.base_lap.is_under_way()
             || !self.index.worn.is_empty()
             || self.leaks.is_search_due()
     }

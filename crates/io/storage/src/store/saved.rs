@@ -18,6 +18,7 @@ use super::overlay::Overlays;
 use super::page_cache::PageCache;
 use super::root::Root;
 use super::schedule::Backlog;
+use super::shared_bases::BaseLap;
 use super::stacks::{LayerId, Stacks};
 use super::steps::{Map, Step};
 use super::zone::Zone;
@@ -122,6 +123,7 @@ impl SavedRoot {
         let root = Root {
             stacks,
             backlog: Backlog::of(&layers, shape),
+            base_lap: BaseLap::new(),
             layers,
             origins: BTreeMap::new(),
             to_free,

@@ -198,6 +198,22 @@ fn a_snapshot_takes_space_only_for_what_has_been_replaced_since() {
     }
 }
 
+#[test]
+fn a_scrub_of_a_volume_that_was_rolled_back_leaves_no_block_to_a_snapshot_that_may_go() {
+    let (disk, volume) = (&mut SimDisk::new(), image(0));
+    let mut node = recover(disk, Geometry::TINY, NodeId(0), 0).unwrap();
+    for id in [1, 2] {
+        node.store.apply(Change::Write { volume, piece: piece(0, 2, id).into() });
+        node.store.apply(Change::Pin { volume, snapshot: VolumeId(id.into()) });
+        save(&mut node, disk);
+    }
+    node.store.apply(Change::Restore { volume, snapshot: VolumeId(1) });
+    disk.flip(crate::FileId::Data(0), 0, 0);
+    let step = Query::DigestWritten { volume, since: VolumeId(2), from: 0, limit: 9 };
+    let found = node.store.read(step).answer(disk).unwrap();
+    assert!(matches!(found, Answer::Digest(it) if it.blocks == [(0, None)]));
+}
+
 /// Each image's volume and contents. Ids ascend with time.
 #[derive(Default)]
 struct Forest {

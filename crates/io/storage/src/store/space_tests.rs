@@ -158,3 +158,29 @@ fn a_start_removes_the_unfinished_map_or_journal_that_has_filled_the_disk() {
         assert!(!node.damaged && settle(&mut node, disk) == BLOCKS);
     }
 }
+
+#[test]
+fn what_a_rollback_or_two_clones_hide_of_a_deleted_snapshot_is_freed() {
+    let (volume, good) = (image(0), VolumeId(1));
+    for has_clones in [false, true] {
+        let disk = &mut SimDisk::new();
+        let mut node = filled(disk);
+        node.store.apply(Change::Pin { volume, snapshot: good });
+        let [first, second] = if has_clones { [7, 8] } else { [0, 0] };
+        if has_clones {
+            node.store.apply(Change::Restore { volume: image(first), snapshot: good });
+        }
+        write(&mut node, first, (0..BLOCKS).step_by(2).map(data));
+        node.store.apply(Change::Pin { volume: image(first), snapshot: VolumeId(2) });
+        node.store.apply(Change::Restore { volume: image(second), snapshot: good });
+        write(&mut node, second, (0..BLOCKS).step_by(4).map(data));
+        assert_eq!(settle(&mut node, disk), BLOCKS * 7 / 4);
+        node.store.apply(Change::Unpin { snapshot: image(good.0) });
+        if has_clones {
+            node.store.apply(Change::DropVolume { volume });
+        }
+        assert_eq!(settle(&mut node, disk), BLOCKS * 6 / 4);
+        write(&mut node, second, (2..BLOCKS).step_by(4).map(|block| zeros(block * BLOCK)));
+        assert_eq!(settle(&mut node, disk), BLOCKS * 5 / 4);
+    }
+}

@@ -218,6 +218,8 @@ impl Cx<'_> {
             Purpose::Client(..) => Asker::Host,
             Purpose::DivergedExport(_) | Purpose::BlockSearch(_) => Asker::Export,
             Purpose::Source(..) | Purpose::LayerSearch(_) => Asker::Source,
+            _ if matches!(query, Query::SplitsShared { .. }) => Asker::Host,
+            _ if purpose.is_scrub_step() => Asker::Scrub,
             _ => Asker::Node,
         };
         let id = self.shared.queries.begin(self.group, purpose);

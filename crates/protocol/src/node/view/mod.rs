@@ -68,6 +68,8 @@ pub(super) enum ViewQuery {
     Fetch(NodeId, FetchId, VolumeId),
     /// A step of the scrub, with its first block.
     Compare(Index, VolumeId, u64),
+    /// Whether the trim with this ticket needs room.
+    Trim(u64),
 }
 
 /// The error for a message that is invalid in the view's current state. It ends the view.
@@ -202,6 +204,7 @@ impl OpenView {
 
     /// Appends an entry that this member has not been forwarded, and no gateway has given it.
     fn append(&mut self, cx: &mut Cx, entry: Entry) -> Index {
+        self.rewind_scrub_for(cx, &entry);
         self.append_from(cx, entry, Entered::At(self.upstream), None)
     }
 
@@ -484,6 +487,9 @@ impl OpenView {
                 cx.note_scrubbed(volume, from, &digests);
                 self.repair_blocks(cx, volume, &digests, written);
                 self.unsent_digests = Some((index, digests));
+            }
+            (ViewQuery::Trim(ticket), Answer::Map(shared)) => {
+                self.service.requeue_trim(ticket, !shared.is_empty())
             }
             _ => unreachable!("the answer does not match the query"),
         }

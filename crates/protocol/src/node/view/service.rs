@@ -3,26 +3,29 @@
 //! A write waits until the replica holds its leases and the windows have room. It is then
 //! **admitted**: sent to the log, and answered when it commits.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use super::OpenView;
 use super::checks::Held;
 use super::fair_queue::FairQueue;
 use super::order::{Arrival, Entered, Mark, has_expired};
 use super::reads::Wanted;
 use super::writes::Author;
+use super::{OpenView, ViewQuery};
 use crate::connections::queueing::Queueing;
 use crate::log::Entry;
 use crate::log::history::Verdict;
 use crate::mutants::{self, Mutant};
+use crate::node::replica::Purpose;
 use crate::node::shared::{Caller, Cx, Sender};
 use crate::types::class::{BULK_PART, Class};
 use crate::types::config::LogPoint;
+use crate::types::extent::Extent;
 use crate::types::ids::{NodeId, Peer, VolumeId};
 use crate::types::outcome::{Failure, Outcome};
-use crate::types::position::Index;
+use crate::types::position::{Index, View};
 use crate::types::scrub::Rescrub;
+use crate::types::store::Query;
 use crate::types::time::{Instant, TICK};
 use crate::types::validate::Validate;
 use crate::wire::message::{Reply, Request, Setbacks};
@@ -69,6 +72,22 @@ struct QueuedWrite {
     setbacks: Setbacks,
     /// Whether a lease check has passed since it arrived.
     is_checked: bool,
+    /// For a trim, what the store has said.
+    needs_room: Option<bool>,
+}
+
+impl QueuedWrite {
+    /// Its extent, if it is a trim of which only the store can say whether it needs room. The rest of
+    /// a partly trimmed block is written anew, and the old block is not freed while an image shares it.
+    fn doubtful_trim(&self, cx: &Cx) -> Option<Extent> {
+        let Entry::Write(write) = &self.entry else { return None };
+        let extent = write.piece.extent();
+        let is_doubtful = self.needs_room.is_none()
+            && write.piece.payload() == 0
+            && extent != Extent::of_blocks(extent.blocks())
+            && cx.durable.log.snapshots().version() != Index(0);
+        is_doubtful.then_some(extent)
+    }
 }
 
 impl Admitted {
@@ -90,6 +109,9 @@ impl Admitted {
 #[derive(Default)]
 pub(super) struct Service {
     new_writes: [FairQueue<QueuedWrite>; 2],
+    /// The trims about which the store has been asked, by their tickets.
+    examined: BTreeMap<u64, QueuedWrite>,
+    last_ticket: u64,
     /// When the queues were last searched for requests that have been given up.
     searched_at: Instant,
     /// The bytes of the admitted writes that are not yet answered.
@@ -154,11 +176,27 @@ impl Service {
                 false => admitted.cancel(cx, Reply::Retry),
             }
         }
-        for QueuedWrite { caller, .. } in
-            self.new_writes.into_iter().flat_map(FairQueue::into_items)
+        for QueuedWrite { caller, .. } in self
+            .new_writes
+            .into_iter()
+            .flat_map(FairQueue::into_items)
+            .chain(self.examined.into_values())
         {
             cx.reply(caller, Reply::Retry);
         }
+    }
+
+    fn examine_trim(&mut self, cx: &mut Cx, trim: QueuedWrite, extent: Extent, view: View) {
+        self.last_ticket += 1;
+        let query = Query::SplitsShared { volume: trim.volume, extent };
+        cx.query(query, Purpose::View(view, ViewQuery::Trim(self.last_ticket)));
+        self.examined.insert(self.last_ticket, trim);
+    }
+
+    pub(super) fn requeue_trim(&mut self, ticket: u64, needs_room: bool) {
+        let trim = self.examined.remove(&ticket).expect("the store answers once");
+        self.new_writes[Class::of(0)]
+            .push(trim.volume, QueuedWrite { needs_room: Some(needs_room), ..trim });
     }
 
     /// Pops the next volume's first unexpired write. Expired writes are answered with `Retry`, and
@@ -246,7 +284,8 @@ impl OpenView {
         caller.next_stage(cx.now);
         self.drop_given_up(cx);
         let writes: usize = self.service.new_writes.iter().map(FairQueue::len).sum();
-        if self.checks.len() + writes + self.reads.len() >= QUEUE_MAX {
+        if self.checks.len() + writes + self.service.examined.len() + self.reads.len() >= QUEUE_MAX
+        {
             return cx.reply(caller, Reply::Retry);
         }
         let needs_check = match &request {
@@ -307,7 +346,16 @@ impl OpenView {
             let class = Class::of(entry.payload());
             new_writes[class].push(
                 volume,
-                QueuedWrite { caller, volume, entry, expires, mark, setbacks, is_checked },
+                QueuedWrite {
+                    caller,
+                    volume,
+                    entry,
+                    expires,
+                    mark,
+                    setbacks,
+                    is_checked,
+                    needs_room: None,
+                },
             );
         };
         match request {
@@ -395,7 +443,7 @@ impl OpenView {
     }
 
     /// Admits about [`BULK_PART`] bytes of writes of one class, and then lets other shards have a
-    /// turn. With `refuse_data`, writes that carry data fail for lack of space, after a lease check.
+    /// turn. With `refuse_data`, writes that need room fail for lack of space, after a lease check.
     pub(in crate::node) fn admit_writes(&mut self, cx: &mut Cx, class: Class, refuse_data: bool) {
         // Each view has windows of its own, so they bound the tail only if it starts empty.
         if cx.durable.log.unapplied().next().is_some_and(|(first, _)| first.view < self.id) {
@@ -419,16 +467,18 @@ impl OpenView {
             if admitted_bytes >= BULK_PART || !room {
                 return cx.shared.writes.waiting[class].push(cx.group);
             }
-            let Some(QueuedWrite { caller, volume, entry, expires, mark, setbacks, is_checked }) =
-                self.service.next_unexpired_write(cx, class)
-            else {
+            let Some(next) = self.service.next_unexpired_write(cx, class) else { continue };
+            if refuse_data && let Some(extent) = next.doubtful_trim(cx) {
+                self.service.examine_trim(cx, next, extent, self.id);
                 continue;
-            };
+            }
+            let QueuedWrite { caller, volume, entry, expires, mark, setbacks, is_checked, .. } =
+                next;
             if let Entry::Write(write) = &entry
                 && !cx.durable.log.will_hold(volume, write.piece.extent())
             {
                 cx.reply(caller, Reply::Failed(Failure::OutOfRange));
-            } else if refuse_data && entry.payload() > 0 {
+            } else if refuse_data && next.needs_room.unwrap_or(entry.payload() > 0) {
                 match entry {
                     // This refusal is not logged either, and the others may have gone on with room.
                     Entry::Write(write) if !is_checked => {

@@ -87,15 +87,22 @@ pub(super) struct Verifier {
     /// Whether the members' layers differ at the cursor.
     needs_whole_image: bool,
     schedule: Option<Schedule>,
+    is_in_lap: bool,
+    /// No step is chosen until this entry has committed, since it may add a volume at the cursor.
+    waits_for: Index,
 }
 
 impl Verifier {
-    /// Starts from the committed state. If the log's tail restarts the pass, that is applied too,
-    /// or the next step would overwrite it.
+    /// Starts from the state at the end of the log, whose tail may restart the pass or take it back.
     pub(super) fn resume(log: &Log) -> Verifier {
         let mut verifier = Verifier::new(log.scrub());
-        if log.unapplied().any(|(_, entry)| matches!(entry, Entry::Rescrub(_))) {
-            verifier.state.restart_after_damage();
+        for (position, entry) in log.unapplied() {
+            match entry {
+                Entry::Rescrub(_) => verifier.state.restart_after_damage(),
+                Entry::Scrubbed(state) => verifier.state = state.clone(),
+                Entry::Clone { .. } => verifier.waits_for = position.index,
+                _ => {}
+            }
         }
         verifier
     }
@@ -108,6 +115,8 @@ impl Verifier {
             damaged: BTreeMap::new(),
             needs_whole_image: false,
             schedule: None,
+            is_in_lap: false,
+            waits_for: Index(0),
         }
     }
 
@@ -170,13 +179,18 @@ impl OpenView {
         if self.sequencer != cx.shared.id {
             return;
         }
+        self.verifier.is_in_lap = in_lap;
         let copies = self.others.len() + 1;
         if let Some(step) = self.verifier.comparison.take_if(|it| it.digests.len() == copies) {
             self.finish_step(cx, step);
         }
-        let Verifier { state, comparison: None, damaged, .. } = &mut self.verifier else { return };
+        let Verifier { state, comparison: None, damaged, waits_for, .. } = &mut self.verifier
+        else {
+            return;
+        };
         if state.accept_request(cx.durable.layout.verify) {
             damaged.clear();
+            *waits_for = cx.durable.log.end().index;
         }
         if state.is_urgent() || in_lap || !damaged.is_empty() || self.verifier.needs_whole_image {
             match may_serve {
@@ -193,6 +207,23 @@ impl OpenView {
         *comparison = None;
         damaged.clear();
         self.append(cx, Entry::Rescrub(member));
+    }
+
+    /// As the sequencer, takes a pass on which somebody relies back as far as `entry` requires. That is
+    /// logged first, so that no later view has the entry without it. A background pass goes on, since
+    /// it might otherwise never end.
+    pub(super) fn rewind_scrub_for(&mut self, cx: &mut Cx, entry: &Entry) {
+        let verifier = &mut self.verifier;
+        if self.sequencer == cx.shared.id
+            && (verifier.state.is_urgent() || verifier.is_in_lap)
+            && let Some(volume) = cx.durable.log.scrub_setback(&verifier.state, entry)
+        {
+            (verifier.state.cursor, verifier.state.level) = ((volume, 0), None);
+            verifier.comparison = None;
+            verifier.damaged.clear();
+            let rewound = Entry::Scrubbed(verifier.state.clone());
+            self.verifier.waits_for = self.append(cx, rewound);
+        }
     }
 
     /// As the sequencer, reschedules the background pass if the period or the shard's size has
@@ -237,6 +268,9 @@ impl OpenView {
     }
 
     fn begin_step(&mut self, cx: &mut Cx) {
+        if cx.durable.log.committed().index < self.verifier.waits_for {
+            return cx.shared.scrubs.set(cx.group, cx.now + LEASE);
+        }
         let Verifier { state, damaged, .. } = &mut self.verifier;
         let scrubbed_before = cx.durable.log.scrubbed_bytes(state);
         let copies = self.others.len() as u32 + 1;

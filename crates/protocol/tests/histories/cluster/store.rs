@@ -124,7 +124,7 @@ impl Store {
                 Answer::Digest(self.digests(from, limit as usize))
             }
             Query::Map { .. } => unreachable!("no host asks for a map"),
-            Query::DigestWritten { .. } | Query::Written { .. } => {
+            Query::DigestWritten { .. } | Query::Written { .. } | Query::SplitsShared { .. } => {
                 unreachable!("no history takes a snapshot")
             }
         }

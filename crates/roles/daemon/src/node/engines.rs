@@ -10,7 +10,9 @@ use tokio::sync::mpsc;
 use twinsite_protocol::node::{DurableState, NodeInput};
 use twinsite_protocol::types::ids::{Lane, Lsn};
 use twinsite_settings::{LANES_MAX, NodeEntry, NodeSettings, lanes_for_cores};
-use twinsite_storage::{DiskError, Engine, EngineOptions, Folder, Geometry, Owner, lane_folder};
+use twinsite_storage::{
+    DiskError, Engine, EngineOptions, FileId, Folder, Geometry, Owner, lane_folder,
+};
 
 use crate::process;
 
@@ -62,6 +64,7 @@ impl Engines {
         }
         let default = || by_default(settings, process::cores(), capacity(&settings.dir));
         let count = settings.lanes.unwrap_or_else(default).max(present);
+        check_room_for_journals(settings, present, available(&settings.dir))?;
         let open = |lane| self.open(settings, Lane(lane), count);
         // The first lane shows that the folder is this node's, and frees the space for new journals.
         // If neither is needed, the others do not wait while it loads its map.
@@ -154,10 +157,36 @@ fn by_default(settings: &NodeSettings, cores: usize, capacity: u64) -> u8 {
     limits.into_iter().fold(lanes_for_cores(cores / on_this_host).into(), u64::min).max(1) as u8
 }
 
-/// The size of the file system in which `dir` is, or will be made.
+/// Journals that grow must leave room for a checkpoint, or the node could not even shrink them again.
+fn check_room_for_journals(
+    settings: &NodeSettings,
+    lanes: u8,
+    available: u64,
+) -> anyhow::Result<()> {
+    let journal = |lane| lane_folder(&settings.dir, Lane(lane)).join(FileId::Ring.to_string());
+    let had: u64 = (0..lanes).filter_map(|lane| Some(journal(lane).metadata().ok()?.len())).sum();
+    let wanted = journal_bytes(settings);
+    let growth = wanted.saturating_sub(had);
+    let needed = growth.saturating_add(growth / 8);
+    anyhow::ensure!(
+        needed <= available,
+        "a `journal_bytes` of {wanted} needs {needed} more bytes in {}, which has only {available} free; nothing has been changed",
+        settings.dir.display()
+    );
+    Ok(())
+}
+
+/// The file system in which `dir` is, or will be made.
+fn file_system(dir: &Path) -> Option<rustix::fs::StatVfs> {
+    Path::new(".").join(dir).ancestors().find_map(|it| rustix::fs::statvfs(it).ok())
+}
+
 fn capacity(dir: &Path) -> u64 {
-    let stats = Path::new(".").join(dir).ancestors().find_map(|it| rustix::fs::statvfs(it).ok());
-    stats.map_or(0, |stats| stats.f_blocks * stats.f_frsize)
+    file_system(dir).map_or(0, |stats| stats.f_blocks * stats.f_frsize)
+}
+
+fn available(dir: &Path) -> u64 {
+    file_system(dir).map_or(u64::MAX, |stats| stats.f_bavail * stats.f_frsize)
 }
 
 #[cfg(test)]
@@ -206,6 +235,20 @@ mod tests {
         let files = dir.read_dir().unwrap().map(|it| it.unwrap().path()).filter(|it| it.is_file());
         files.for_each(|file| std::fs::remove_file(file).unwrap());
         assert_eq!(open(1), (4, 18));
+    }
+
+    #[test]
+    fn journals_do_not_grow_beyond_the_free_space_and_need_none_to_stay_or_shrink() {
+        let scratch = tempfile::tempdir().unwrap();
+        let with = |mib: u64| NodeSettings {
+            lanes: Some(2),
+            journal_bytes: Some(mib << 20),
+            ..settings(scratch.path(), &[None])
+        };
+        Engines::default().recover(&with(16)).unwrap();
+        let fits =
+            |(mib, free): (u64, u64)| check_room_for_journals(&with(mib), 2, free << 20).is_ok();
+        assert_eq!([(8, 0), (16, 0), (32, 16), (32, 18)].map(fits), [true, true, false, true]);
     }
 
     #[test]

@@ -18,6 +18,7 @@ use super::assistant::{Assistant, Delegation};
 use super::bids::{Bidder, Bids};
 use super::diverged::DivergedHandle;
 use super::engines::{Engines, Storage};
+use super::lost_file::{LostFile, LostFileWatch};
 use super::orders::LaneHandle;
 use super::shutdown::Handover;
 use super::space::SpaceWatcher;
@@ -42,6 +43,7 @@ pub(super) struct Lanes {
     pub space: SpaceWatcher,
     pub handover: Handover,
     pub bids: Arc<Bids>,
+    pub lost_file: Arc<LostFile>,
     pub assistant: Option<Assistant>,
     pub main_runtime: Handle,
     /// The first failure ends the process.
@@ -77,6 +79,7 @@ impl Lanes {
             diverged_data,
             mailbox,
             shutdown: self.handover.add_lane(),
+            lost_file: LostFileWatch::new(self.lost_file.clone(), lane),
             version: LaneVersion::new(self.manager.in_force.clone()),
             bidder: Bidder::new(self.bids.clone(), lane),
             busy_poll: process::busy_poll(settings.poll),

@@ -19,6 +19,7 @@ mod disk_probe;
 mod diverged;
 mod engines;
 mod lanes;
+mod lost_file;
 mod orders;
 mod shutdown;
 mod space;
@@ -113,6 +114,7 @@ async fn serve(
         main_runtime: tokio::runtime::Handle::current(),
         running: Vec::new(),
         bids: Default::default(),
+        lost_file: Default::default(),
         assistant: process::polls(settings.poll).then(Assistant::start).transpose()?,
         settings,
         settings_file,
@@ -177,6 +179,7 @@ struct NodeEnvironment {
     written: SpaceUse,
     diverged_data: DivergedHandle,
     shutdown: Shutdown,
+    lost_file: lost_file::LostFileWatch,
     version: version::LaneVersion,
     bidder: bids::Bidder,
     busy_poll: BusyPoll,
@@ -207,6 +210,7 @@ impl Environment<Node> for NodeEnvironment {
             let Poll::Ready(Some(completion)) = self.completions.poll_recv(cx) else { break };
             self.complete(completion?, inputs);
         }
+        self.lost_file.poll(&self.engine, node)?;
         self.shutdown.poll(node, inputs);
         inputs.extend(self.bidder.poll(cx, node.resync_bid()));
         self.mailbox.poll(cx, inputs, || {

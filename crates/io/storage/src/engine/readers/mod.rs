@@ -114,7 +114,15 @@ impl Pool {
                 depth()
             };
             let Pool { context, jobs, habits, .. } = self;
-            let deliver = |id, answer| context.deliver(NodeInput::Answer(id, answer));
+            let mut checker = context.clone();
+            let deliver = |id, answer, asker| {
+                let answer = NodeInput::Answer(id, answer);
+                if asker != Asker::Scrub {
+                    return context.deliver(answer);
+                }
+                context.files.hold(answer);
+                context.end(checker.check_files());
+            };
             context.end(run(&mut context.disk.clone(), jobs, *habits, begin_batch, deliver));
         });
     }
@@ -172,7 +180,7 @@ fn run(
     jobs: &Mutex<Receiver<Job>>,
     habits: Habits,
     mut depth: impl FnMut() -> usize,
-    mut deliver: impl FnMut(QueryId, Answer),
+    mut deliver: impl FnMut(QueryId, Answer, Asker),
 ) -> Result<(), DiskError> {
     while let Some((mut batch, cost)) = next_batch(jobs, habits.batch_bytes) {
         let depth = depth();
@@ -181,7 +189,7 @@ fn run(
         while let Some((id, pending)) = batch.front()
             && let Some(answer) = pending.try_answer(fetched)?
         {
-            deliver(*id, answer);
+            deliver(*id, answer, pending.asker());
             batch.pop_front();
         }
         if batch.is_empty() {
@@ -198,7 +206,9 @@ fn run(
         if answers.iter().any(|answer| matches!(answer, Answer::ReadInPart(_))) {
             tracing::warn!("cannot read some data that should be saved as diverged data");
         }
-        ids.into_iter().zip(answers).for_each(|(id, answer)| deliver(id, answer));
+        for ((id, answer), pending) in ids.into_iter().zip(answers).zip(&all) {
+            deliver(id, answer, pending.asker());
+        }
     }
     Ok(())
 }

@@ -43,7 +43,7 @@ fn answer_queued(
     let ((sender, jobs), mut answers) = (channel(), Vec::new());
     (0..).map(QueryId).zip(all).for_each(|job| sender.send(job).unwrap());
     drop(sender);
-    let deliver = |id, answer| {
+    let deliver = |id, answer, _| {
         assert_eq!(id, QueryId(answers.len() as u64));
         answers.push(answer);
     };

@@ -92,9 +92,36 @@ impl Stacks {
         self.stack(snapshot).last().is_some_and(|layer| self.pins.branches.is_base(*layer))
     }
 
-    /// How many of these layers a snapshot has, through which they can be repaired for all images.
-    pub(in crate::store) fn pinned_depth(&self, layers: &[LayerId]) -> usize {
-        layers.iter().rposition(|it| self.pins.layers.contains(it)).map_or(0, |at| at + 1)
+    pub(in crate::store) fn is_base(&self, layer: LayerId) -> bool {
+        self.pins.branches.is_base(layer)
+    }
+
+    /// Each base that no snapshot pins, with the layers that lie on it. The same for each of those,
+    /// unless an image ends there.
+    pub(in crate::store) fn lying_on_unpinned(&self) -> BTreeMap<LayerId, Vec<LayerId>> {
+        let (branches, mut lying_on) = (&self.pins.branches, BTreeMap::new());
+        let bases = branches.users.iter().map(|(base, _)| *base);
+        let mut due = Vec::from_iter(bases.filter(|base| !self.pins.layers.contains(base)));
+        if due.is_empty() {
+            return lying_on;
+        }
+        let pairs = self.images.values().flat_map(|stack| stack.windows(2));
+        let unpinned = pairs.filter(|pair| !self.pins.layers.contains(&pair[0]));
+        let mut successors = BTreeMap::from_iter(unpinned.map(|pair| (pair[0], pair[1])));
+        while let Some(layer) = due.pop() {
+            let Some(next) = successors.remove(&layer) else { continue };
+            let next = Some(next).filter(|next| !branches.begins_at(*next));
+            let uppers = Vec::from_iter(next.into_iter().chain(branches.lying_on(layer)));
+            due.extend(&uppers);
+            lying_on.insert(layer, uppers);
+        }
+        lying_on
+    }
+
+    /// How many of a volume's layers another image reads too.
+    pub(in crate::store) fn shared_depth(&self, layers: &[LayerId]) -> usize {
+        let is_shared = |it| self.pins.layers.contains(it) || self.pins.branches.is_base(*it);
+        layers.iter().rposition(is_shared).map_or(0, |at| at + 1)
     }
 
     pub(in crate::store) fn restore(&mut self, volume: ImageId, snapshot: VolumeId) {
