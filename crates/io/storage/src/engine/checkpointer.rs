@@ -88,7 +88,8 @@ impl Checkpointer {
             let overdue = unsaved > 0 && (quiet || now - saved_at >= UNSAVED_AGE_MAX);
             let cleanup = (store.has_cleanup_work() || store.has_unsaved_drop())
                 && (quiet || now - saved_at >= QUIET);
-            if (overdue || cleanup) && now - saved_at >= took * REST_BETWEEN_SAVES {
+            let has_rested = now - saved_at >= took * REST_BETWEEN_SAVES;
+            if (overdue || cleanup) && has_rested || store.is_freeing_urgently() {
                 self.journal.send(JournalJob::WantCheckpoint).ok();
             }
             let hole = store.take_hole();

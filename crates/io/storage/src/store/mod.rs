@@ -241,6 +241,11 @@ impl Store {
             || self.chain.is_some_and(|chain| chain.is_damaged())
     }
 
+    /// Whether hosts may be waiting for the space that the next checkpoint frees.
+    pub(crate) fn is_freeing_urgently(&self) -> bool {
+        self.is_short && (self.unsaved_drop || self.root.is_freeing())
+    }
+
     /// Whether a checkpoint on a short disk may free blocks, even with nothing unsaved.
     pub(crate) fn can_free_blocks(&self) -> bool {
         self.root.is_freeing() || self.root.backlog.hides_blocks

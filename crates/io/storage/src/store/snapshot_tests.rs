@@ -188,8 +188,8 @@ fn a_snapshot_takes_space_only_for_what_has_been_replaced_since() {
         (Change::Restore { volume, snapshot: VolumeId(3) }, 70),
         (write(5), 75),
         (Change::Restore { volume: image(9), snapshot: VolumeId(4) }, 75),
-        (unpin(3), 75),
-        (unpin(4), 75),
+        (unpin(3), 70),
+        (unpin(4), 70),
         (Change::DropVolume { volume }, 50),
         (Change::DropVolume { volume: image(9) }, 0),
     ] {
