@@ -136,6 +136,11 @@ impl Authority {
         Ok((self.sign_key(&key, &holder, &terms)? + &self.trusted, holder))
     }
 
+    /// Whether the authority that signs now has issued the certificate, and not one that is only trusted.
+    pub fn has_signed(&self, certificate: &[u8]) -> bool {
+        self.has_issued(&certificate.into(), Issuers::Signing, SystemTime::now()).is_some()
+    }
+
     fn has_issued(
         &self,
         certificate: &CertificateDer,

@@ -218,6 +218,12 @@ fn certificates_renew_themselves_but_only_a_token_takes_them_to_a_new_authority(
     let node = Client::new(&all.manager(), Access::Credential(credentials().next().unwrap()));
     let own = Parts::split(&fs::read_to_string(&files[0]).unwrap()).unwrap().certificates;
     assert!(node.renew(own).unwrap_err().to_string().contains("present authority"));
+    // `begin` has told every machine of the new authority, so it can add that to its old token.
+    let file = fs::read_to_string(&files[0]).unwrap();
+    let authorities = file.split("-----BEGIN CERTIFICATE-----").skip(2);
+    let authorities = authorities.map(|it| it.split('-').next().unwrap().replace('\n', ""));
+    let old = Vec::from_iter(all.token.split(',').take(4).map(String::from).chain(authorities));
+    all.twinsite(&format!("join --root a1 {}", old.join(","))).fails_saying("former authority");
     all.token = all.twinsite("token --root w").succeeds();
     for machine in ["w", "a1", "b1"] {
         all.twinsite(&format!("join --root {machine} {}", all.token)).succeeds();
@@ -241,6 +247,8 @@ fn a_mistake_in_joining_is_named_and_a_token_can_do_nothing_else() {
     all.joining("a1", 2, "--site b --nodes 2").fails_saying("in the other site");
     all.twinsite(&format!("join --root x --name a1 {gateway} {}", all.token))
         .fails_saying("has been used");
+    all.twinsite(&format!("certificates --dir {PKI} database=host")).succeeds();
+    all.joining("database", 5, gateway).fails_saying("has been used");
 
     let client = |credential| Client::new(&all.manager(), Access::Credential(credential));
     let certificates = |file: &str| Parts::split(&all.read(file)).unwrap().certificates;
@@ -300,4 +308,15 @@ fn a_machine_that_joins_again_keeps_its_place_and_leaves_out_its_removed_nodes()
     all.await_status("gateways a 3/3");
     let doctor = all.admin("doctor").output().unwrap();
     assert!(String::from_utf8_lossy(&doctor.stdout).contains("Several gateways are called twin"));
+}
+
+#[test]
+#[should_panic(expected = "both have joined")]
+fn known_issue_two_machines_join_under_one_name_before_either_has_started() {
+    let all = Machines::with_volume();
+    let joins = |root| {
+        let command = format!("join --root {root} --name twin --site a --gateway {}", all.token);
+        all.twinsite(&command).output().unwrap().status.success()
+    };
+    assert_eq!(["x", "y"].map(joins), [true, false], "both have joined");
 }

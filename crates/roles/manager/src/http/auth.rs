@@ -28,6 +28,8 @@ const TOKEN_HOLDER: &str = "(token)";
 #[derive(Clone, Debug)]
 pub(crate) struct Caller {
     pub(super) identity: Identity,
+    /// In DER.
+    pub(super) certificate: Arc<[u8]>,
     /// The turns at reading a body, which all connections with this identity share.
     pub(super) bodies: Arc<Semaphore>,
 }

@@ -24,7 +24,9 @@ pub(crate) fn routes(manager: &Manager, settings: Option<Joining>) -> Router {
                        ConnectInfo(caller): ConnectInfo<Caller>,
                        body: Result<Json<_>, JsonRejection>| {
                     let off = || Error::Joining("this manager's settings have no `joining`".into());
-                    registrar.ok_or_else(off)?.$method(&caller.identity, body?.0).await.map(Json)
+                    let registrar = registrar.ok_or_else(off)?;
+                    registrar.check_token(&caller.identity, &caller.certificate).await?;
+                    registrar.$method(&caller.identity, body?.0).await.map(Json)
                 },
             )
         };

@@ -86,7 +86,8 @@ impl Server {
         let closes_at = (identity.role() == Role::Joiner).then(|| Instant::now() + JOINER_TIME_MAX);
         let socket = (identity.role() == Role::Admin).then(|| Socket::of(stream.get_ref().0));
         let socket = socket.transpose()?;
-        let (caller, slot) = self.admit(identity);
+        let shown = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+        let (caller, slot) = self.admit(identity, shown.expect("it has an identity"));
         let service = service_fn(|mut request: Request<_>| {
             request.extensions_mut().insert(ConnectInfo(caller.clone()));
             if let Some(socket) = &socket {
@@ -114,7 +115,7 @@ impl Server {
         }
     }
 
-    fn admit(&self, identity: Identity) -> (Caller, Slot) {
+    fn admit(&self, identity: Identity, certificate: &[u8]) -> (Caller, Slot) {
         let mut allowances = self.allowances.lock().expect("nothing panics while it holds them");
         let allowance = allowances.entry(identity.to_string()).or_insert_with(|| Allowance {
             connections: Handshakes::with_capacity(CONNECTIONS_MAX),
@@ -124,6 +125,9 @@ impl Server {
         if identity.role() == Role::Admin {
             slot.release();
         }
-        (Caller { identity, bodies: allowance.bodies.clone() }, slot)
+        (
+            Caller { identity, certificate: certificate.into(), bodies: allowance.bodies.clone() },
+            slot,
+        )
     }
 }

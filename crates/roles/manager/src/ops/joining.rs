@@ -48,9 +48,12 @@ impl Registrar {
 
     pub(crate) async fn enrol(&self, caller: &Identity, request: Enrol) -> Result<Enrolled, Error> {
         require(caller, caller.role() == Role::Joiner, "add a machine")?;
-        self.require_current(caller).await?;
         let Enrol { name, site, is_node, public_key, address } = request;
-        let id = free_id(&self.manager.state(), &name)?;
+        // `twinsite certificates` leaves a file or a folder for each holder beside the authority.
+        let files = [name.to_string(), format!("{name}.pem")];
+        let is_certified =
+            files.iter().any(|it| self.settings.authority.with_file_name(it).exists());
+        let id = free_id(&self.manager.state(), &name, is_certified)?;
         let role =
             if is_node { Role::Node(site, NodeId(id)) } else { Role::Gateway(site, GatewayId(id)) };
         let holder = Identity::new(name.as_str(), role).map_err(malformed)?;
@@ -67,9 +70,6 @@ impl Registrar {
     pub(crate) async fn renew(&self, caller: &Identity, old: Renewal) -> Result<Renewal, Error> {
         let has_token = caller.role() == Role::Joiner;
         require(caller, has_token || caller.role().peer().is_some(), "renew a certificate")?;
-        if has_token {
-            self.require_current(caller).await?;
-        }
         let issuers = if has_token { Issuers::Trusted } else { Issuers::Signing };
         let renewed = self.authority().await?.renew(&old.certificates, issuers, self.expiry());
         let (certificates, holder) = renewed.map_err(malformed)?;
@@ -123,7 +123,18 @@ impl Registrar {
         Ok(())
     }
 
-    async fn require_current(&self, token: &Identity) -> Result<(), Error> {
+    /// Fails if the caller shows a token that has been withdrawn, or whose authority no longer signs.
+    pub(crate) async fn check_token(
+        &self,
+        token: &Identity,
+        certificate: &[u8],
+    ) -> Result<(), Error> {
+        if token.role() != Role::Joiner {
+            return Ok(());
+        } else if !self.authority().await?.has_signed(certificate) {
+            let why = "the token is from a former authority; `twinsite token` prints another";
+            return Err(Error::Joining(why.into()));
+        }
         let file = self.settings.authority.clone();
         match joined(tokio::task::spawn_blocking(move || Token::current_name(&file))).await {
             Ok(name) if name == token.name() => Ok(()),
@@ -158,8 +169,9 @@ impl Registrar {
 }
 
 /// It is random, because a catalog that is old or lost does not know which ids have been given out.
-fn free_id(state: &State, name: &Name) -> Result<u64, Error> {
-    if state.fleet.nodes().iter().any(|it| it.name == name.as_str())
+fn free_id(state: &State, name: &Name, is_certified: bool) -> Result<u64, Error> {
+    if is_certified
+        || state.fleet.nodes().iter().any(|it| it.name == name.as_str())
         || gateways::sites(state).contains_key(name.as_str())
     {
         return Err(Error::Joining(format!(
