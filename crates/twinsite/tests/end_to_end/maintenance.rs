@@ -88,3 +88,50 @@ fn dropping_a_copy_of_every_group_leaves_the_nodes_even() {
     let nodes = lab.report("node list")["nodes"].as_array().unwrap().clone();
     assert!(nodes.iter().all(|node| node["copies"] == 4), "{nodes:?}");
 }
+
+#[test]
+fn a_copy_that_is_being_moved_away_is_not_counted_on() {
+    let lab = Lab::up("--nodes-per-site 2");
+    lab.add_volume("v", "g", "a", "64MiB");
+    lab.fill("a", "v", 0, 8 * MIB);
+    lab.admin("wait witness").succeeds();
+    let (old, far) = (nodes_at(&lab, "a").remove(0), nodes_at(&lab, "b").remove(0));
+    let new = if old == "a-node-0" { "a-node-1" } else { "a-node-0" };
+    lab.admin("resync pause").succeeds();
+    lab.admin(&format!("node drain {old}")).succeeds();
+    eventually("the move has begun", || nodes_at(&lab, "a").len() == 2);
+    let begin = |targets: &str| lab.admin(&format!("maintenance begin {targets} --dry-run"));
+    eventually("the far node may stop", || begin(&far).output().unwrap().status.success());
+    begin(&format!("{far} {new}")).fails_saying("would be refused");
+}
+
+#[test]
+fn the_hosts_that_a_stale_site_would_refuse_are_named() {
+    let lab = Lab::with_volume("1MiB");
+    lab.admin("group create strict --when-stale refuse").succeeds();
+    lab.admin("volume create ledger --group strict --size 1MiB").succeeds();
+    let _open = ["v", "ledger"].map(|volume| lab.connect("a", volume));
+    let named =
+        |node| lab.report(&format!("maintenance begin {node} --dry-run"))["open_volumes"].take();
+    lab.admin("wait witness").succeeds();
+    eventually("only that site's are", || {
+        [named("a-node-0"), named("b-node-0")] == [json!(["ledger"]), json!([])]
+    });
+}
+
+#[test]
+fn a_held_site_is_not_left_to_serve_alone() {
+    let lab = Lab::up("");
+    lab.admin("group create g --prefer b --resume manual").succeeds();
+    lab.admin("volume create v --group g --size 1MiB").succeeds();
+    lab.split(&[("g", "b")]);
+    lab.control("heal").succeeds();
+    lab.wait_in_sync();
+    lab.admin("wait witness").succeeds();
+    lab.admin("group switchover g --site a").fails_saying("group resume");
+    lab.admin("maintenance begin b --dry-run").fails_saying("would be refused");
+    lab.admin("group resume g --site a").succeeds();
+    eventually("it may now", || {
+        lab.admin("group switchover g --site a").output().unwrap().status.success()
+    });
+}

@@ -50,6 +50,10 @@ pub(super) async fn switch_over(manager: &Manager, name: Name, site: Site) -> Re
         if health.state() > GroupState::Degraded || !health.witness_is_ready() {
             return Err(Error::Unsettled { group: planned, reason: health.reason() });
         }
+        if health.held_sites().contains(&site) {
+            let reason = format!("the hosts of site {site} wait for `twinsite group resume`");
+            return Err(Error::Unsettled { group: planned, reason });
+        }
         let next = Group { prefer: site, ..revisions::next(state, group)? };
         let moves = group.prefer != site;
         Ok((Vec::from_iter(moves.then(|| next.into())), (group.id, moves)))

@@ -48,7 +48,8 @@ fn add_copies(state: &State, group: &mut Group) -> Result<(), Error> {
     Ok(())
 }
 
-/// `None` unless each site can keep a copy of every shard that is in sync and has lost nothing.
+/// `None` unless each site can keep a copy of every shard that is in sync, has lost nothing,
+/// and is not about to be stopped.
 fn drop_copies(state: &State, group: &mut Group, health: &GroupHealth) -> Option<()> {
     let (config, mut firsts) = (state.config(group.id)?, Vec::from_iter(group.first_placements()));
     firsts.sort();
@@ -57,7 +58,8 @@ fn drop_copies(state: &State, group: &mut Group, health: &GroupHealth) -> Option
     {
         let is_sound = |first: &&Placement| {
             let mut lanes = group.placements_on(first.node);
-            lanes.all(|it| health.is_in_sync(it) && !health.has_lost_blocks(it.shard))
+            !state.is_under_maintenance(first.node)
+                && lanes.all(|it| health.is_in_sync(it) && !health.has_lost_blocks(it.shard))
         };
         let kept = placer.least_burdened(siblings.iter().filter(is_sound))?;
         for other in siblings.iter().filter(|it| *it != kept) {

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 
 use twinsite_api::admin::{MaintenanceRisk, RoleKind, RoleView, Roles};
 use twinsite_protocol::types::ids::{NodeId, Peer, Site};
+use twinsite_protocol::types::layout::{Placement, WhenStale};
 
-use super::guests;
 use super::health::GroupHealth;
+use super::{gateways, guests};
 use crate::catalog::Group;
 use crate::error::Error;
 use crate::state::State;
@@ -70,9 +71,25 @@ pub(crate) fn risk(state: &State, processes: &Processes) -> MaintenanceRisk {
         leaves_no_witness: !witnesses.any(|(id, is_heard)| is_heard && witness_stays(id)),
         ..MaintenanceRisk::default()
     };
+    let sites = gateways::sites(state);
     for group in state.wanted.groups().filter(|group| group.founded) {
+        let health = GroupHealth::of(state, group);
+        let left = Vec::from_iter(
+            group.holders().filter(|it| health.is_in_sync(**it) && !is_out(it.node)),
+        );
+        // A move may end at any time, and then only the wanted placements are left.
+        let keeps = |shard, site| {
+            let is_there =
+                |it: &Placement| (it.shard, it.site) == (shard, site) && !is_out(it.node);
+            left.iter().copied().any(is_there) && group.placements.iter().any(is_there)
+        };
         let open = group.volumes.iter().filter(|volume| {
-            guests::open_at(state, volume).iter().any(|gateway| processes.contains_key(gateway))
+            let is_refused_at = |site: &Site| {
+                group.options.when_stale == WhenStale::Refuse && !keeps(volume.spec.shard, *site)
+            };
+            guests::open_at(state, volume).iter().any(|gateway| {
+                processes.contains_key(gateway) || sites.get(gateway).is_some_and(is_refused_at)
+            })
         });
         risk.open_volumes.extend(open.map(|volume| volume.name.clone()));
 
@@ -80,13 +97,9 @@ pub(crate) fn risk(state: &State, processes: &Processes) -> MaintenanceRisk {
         if !loses_a_copy && !has_witness(processes) {
             continue;
         }
-        let health = GroupHealth::of(state, group);
-        let left = Vec::from_iter(
-            group.holders().filter(|it| health.is_in_sync(**it) && !is_out(it.node)),
-        );
-        let is_whole = |site: &Site| {
-            group.shards().all(|shard| left.iter().any(|it| (it.shard, it.site) == (shard, *site)))
-        };
+        let is_whole = |site: &Site| group.shards().all(|shard| keeps(shard, *site));
+        let whole = Vec::from_iter(Site::BOTH.into_iter().filter(is_whole));
+        let has_hosts = whole.iter().any(|site| !health.held_sites().contains(site));
         let can_arbitrate =
             state.reports.witnesses_by_rank(group.id, state.now).into_iter().any(|(id, status)| {
                 witness_stays(id)
@@ -94,9 +107,9 @@ pub(crate) fn risk(state: &State, processes: &Processes) -> MaintenanceRisk {
                         it.is_ready() && left.iter().all(|copy| it.heard.contains(&copy.node))
                     })
             });
-        let list = match (Site::BOTH.into_iter().filter(is_whole).count(), can_arbitrate) {
+        let list = match (whole.len(), can_arbitrate && has_hosts) {
             (2, _) if !group.holders().any(|it| is_out(it.node)) => continue,
-            (0, _) | (_, false) => &mut risk.stopped_groups,
+            (_, false) => &mut risk.stopped_groups,
             _ if !loses_a_copy => continue,
             (1, true) => &mut risk.single_site_groups,
             _ => &mut risk.degraded_groups,

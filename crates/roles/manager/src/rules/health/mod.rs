@@ -479,7 +479,7 @@ impl<'a> GroupHealth<'a> {
         findings.into_iter().map(describe).chain(BTreeSet::from_iter(problems)).collect()
     }
 
-    pub(super) fn held_sites(&self) -> Vec<Site> {
+    pub(crate) fn held_sites(&self) -> Vec<Site> {
         let is_held =
             |site: &Site| self.config().is_some_and(|it| it.holds(*site, self.group.resume()));
         Site::BOTH.into_iter().filter(is_held).collect()
