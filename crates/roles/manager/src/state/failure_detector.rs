@@ -22,8 +22,8 @@ impl FailureDetector {
 
     /// Updates the timers, and returns the nodes that have just come to count as lost.
     ///
-    /// While most of a site is silent, no node there counts as lost. When the site returns, each of
-    /// its nodes again has the whole of `repair_after` to report.
+    /// While most of a site's nodes and machines are silent, no node there counts as lost. When the site
+    /// returns, each of its nodes again has the whole of `repair_after` to report.
     pub(super) fn detect_lost_nodes(
         &mut self,
         fleet: &Fleet,
@@ -36,8 +36,10 @@ impl FailureDetector {
             let nodes = fleet.present().filter(|node| node.site == site).map(|node| node.id);
             let (heard, silent): (Vec<_>, Vec<_>) = nodes.partition(|node| hears(*node));
             // Nodes that were lost one by one do not add up to a lost site.
-            let unexplained = silent.iter().filter(|node| !self.is_lost(**node)).count();
-            if !heard.is_empty() && heard.len() >= unexplained {
+            let unexplained = silent.iter().filter(|node| !self.is_lost(**node));
+            let is_mostly_heard = heard.len() >= unexplained.clone().count()
+                || machines(fleet, &heard) >= machines(fleet, unexplained);
+            if !heard.is_empty() && is_mostly_heard {
                 since.extend(
                     silent.iter().map(|node| (*node, *self.since.get(node).unwrap_or(&now))),
                 );
@@ -51,6 +53,12 @@ impl FailureDetector {
     }
 }
 
+/// A node that names no host counts as a machine of its own.
+fn machines<'a>(fleet: &Fleet, nodes: impl IntoIterator<Item = &'a NodeId>) -> usize {
+    let machine = |id: &NodeId| fleet.get(*id).and_then(|it| it.host.as_ref()).ok_or(*id);
+    HashSet::<_>::from_iter(nodes.into_iter().map(machine)).len()
+}
+
 #[cfg(test)]
 mod tests {
     use twinsite_settings::NodeEntry;
@@ -59,13 +67,17 @@ mod tests {
 
     /// Five nodes in site a. Each step is a second and the nodes heard then; `repair_after` is 10 s.
     fn lost_after(steps: &[(u64, &[u64])]) -> Vec<u64> {
+        lost_among(&[], steps)
+    }
+
+    fn lost_among(on_one_machine: &[u64], steps: &[(u64, &[u64])]) -> Vec<u64> {
         let node = |id| NodeEntry {
             id: NodeId(id),
             name: String::new(),
             site: Site::A,
             address: String::new(),
             rack: None,
-            host: None,
+            host: on_one_machine.contains(&id).then(|| "large".into()),
         };
         let (fleet, mut failure_detector) =
             (Fleet::new((0..5).map(node).collect()), FailureDetector::default());
@@ -79,6 +91,18 @@ mod tests {
             );
         }
         (0..5).filter(|id| failure_detector.is_lost(NodeId(*id))).collect()
+    }
+
+    #[test]
+    fn a_machine_with_most_of_the_nodes_is_not_most_of_the_site() {
+        assert_eq!(lost_among(&[1, 2, 3, 4], &[(0, &[0]), (10, &[0])]), [1, 2, 3, 4]);
+    }
+
+    #[test]
+    #[should_panic(expected = "they are no longer lost")]
+    fn known_issue_a_new_manager_takes_nodes_that_were_lost_one_by_one_for_a_lost_site() {
+        let lost = lost_after(&[(0, &[0, 1]), (3600, &[0, 1])]);
+        assert_eq!(lost, [2, 3, 4], "they are no longer lost");
     }
 
     #[test]
