@@ -39,6 +39,8 @@ pub(crate) fn run_with_handover(
     let outcome = runtime.block_on(async {
         let mut terminate = signal(SignalKind::terminate())?;
         let mut interrupt = signal(SignalKind::interrupt())?;
+        // systemd takes a death by SIGHUP for a clean stop, so the signal is ignored.
+        let _hangup = signal(SignalKind::hangup())?;
         // The role runs as a task, because waking the `block_on` future would cost a system call.
         let role = tokio::task::spawn_local(role);
         tokio::select! {

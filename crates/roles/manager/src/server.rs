@@ -96,6 +96,8 @@ impl Server {
         self.runtime.block_on(async {
             let mut terminate = signal(SignalKind::terminate())?;
             let mut interrupt = signal(SignalKind::interrupt())?;
+            // systemd takes a death by SIGHUP for a clean stop, so the signal is ignored.
+            let _hangup = signal(SignalKind::hangup())?;
             tokio::select! {
                 _ = terminate.recv() => Ok(()),
                 _ = interrupt.recv() => Ok(()),

@@ -207,3 +207,14 @@ fn gateways_listen_on_sockets_however_deep_the_folder_is() {
     lab.wait_in_sync();
     qemu_io(&b, "read -P 7 0 4k");
 }
+
+#[test]
+fn no_role_stops_at_a_hangup() {
+    let lab = Lab::with_volume("1MiB");
+    lab.admin("wait witness").succeeds();
+    for role in ["manager-0", "witness-0", "a-node-0", "a-gateway-0"] {
+        lab.run("sh", "-c").arg(format!("kill -HUP {}", lab.pid(role).unwrap())).succeeds();
+    }
+    lab.split(&[("g", "a")]);
+    lab.fill("a", "v", 0, 4096);
+}
