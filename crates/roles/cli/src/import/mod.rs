@@ -11,7 +11,9 @@ use std::collections::HashMap;
 use anyhow::{Context, bail, ensure};
 use clap::ValueEnum;
 use csv::StringRecord;
+use twinsite_api::Name;
 use twinsite_api::admin::ImportRow;
+use twinsite_protocol::types::ids::Site;
 
 use crate::volume::AccessArg;
 
@@ -61,11 +63,11 @@ impl Sheet<'_> {
             bail!("there is no column {column}; begin with the line {}", COLUMNS.join(","));
         }
         let (titles, header) = (&self.records[..self.header], &self.records[self.header]);
-        if let Some(row) = titles.iter().find(|title| filled_cells(title) >= COLUMNS.len()) {
+        let columns = Columns::of(header).with_context(|| self.line_of(header))?;
+        if let Some(row) = titles.iter().find(|title| columns.may_be_a_row(title)) {
             let (row, header) = (self.line_of(row), self.line_of(header));
             bail!("{row} is above the header, which is in {header}; move it below, or delete it");
         }
-        let columns = Columns::of(header).with_context(|| self.line_of(header))?;
         let records = &self.records[self.header + 1..];
         ensure!(!records.is_empty(), "it lists no volumes");
         let mut spellings = HashMap::new();
@@ -126,6 +128,19 @@ impl Columns {
             *index = find(column)?.expect("a header has every required column");
         }
         Ok(Columns { required, access: find("access")?, count: header.len() })
+    }
+
+    /// A title has few cells, and at most one that would do for its column.
+    fn may_be_a_row(&self, record: &StringRecord) -> bool {
+        let [group, volume, size, site] =
+            self.required.map(|at| record.get(at).unwrap_or("").trim());
+        let fits = [
+            group.parse::<Name>().is_ok(),
+            volume.parse::<Name>().is_ok(),
+            size.parse::<u64>().is_ok(),
+            site.to_lowercase().parse::<Site>().is_ok(),
+        ];
+        filled_cells(record) >= COLUMNS.len() || fits.into_iter().filter(|it| *it).count() > 1
     }
 
     fn parse(&self, record: &StringRecord, access: AccessArg) -> anyhow::Result<ImportRow> {

@@ -53,7 +53,9 @@ fn errors_say_where() {
     assert_refused("", "no column group");
     assert_refused("db,v1,512,a\n", "no column group");
     assert_refused("group;volume;size;prefer_site\n", "no column size_bytes");
-    assert_refused(&format!("db,v0,512,b\n{CLEAN}"), "line 1 is above the header");
+    for row in ["db,v0,512,b", "db,v0,512,", ",v0,512,b", "db,v0", "db,,512,"] {
+        assert_refused(&format!("{row}\n{CLEAN}"), "line 1 is above the header");
+    }
     for (rest, expected) in [
         ("\n", "no volumes"),
         ("\ndb,v1,512,a\nDB,v2,512,a\n", "line 3: DB and db would be two groups"),
