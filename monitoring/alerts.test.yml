@@ -139,7 +139,7 @@ tests:
           - exp_labels: { severity: warning }
             exp_annotations:
               summary: "No manager reaches the catalog"
-              description: "I/O and failover go on, but nothing can be changed. Start a majority of etcd's members."
+              description: "I/O and failover go on, but nothing can be changed. Start a majority of etcd's members, or make room in it."
   - interval: 1m
     input_series:
       - series: twinsite_request_errors_total{site="b",op="write"}
@@ -152,7 +152,7 @@ tests:
           - exp_labels: { severity: warning, site: b }
             exp_annotations:
               summary: "Hosts at site b get I/O errors"
-              description: "Their groups do not serve there. See `twinsite status`."
+              description: "See `twinsite status`, and then resume the guests that have paused."
   - interval: 1m
     input_series:
       - series: twinsite_groups{state="degraded"}
@@ -265,3 +265,50 @@ tests:
             exp_annotations:
               summary: "`twinsite status` is not OK"
               description: "It says what to do. Until then the loss of a site may stop something."
+  - interval: 1m
+    input_series:
+      - series: twinsite_catalog_up{instance="active"}
+        values: 1x10 0x60
+      - series: twinsite_manager_active{instance="active"}
+        values: 1x71
+      - series: twinsite_catalog_up{instance="standby"}
+        values: 1x71
+      - series: twinsite_request_errors_total{site="b",op="write"}
+        values: 0x10 20x60
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: TwinsiteCatalogDown
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "No manager reaches the catalog"
+              description: "I/O and failover go on, but nothing can be changed. Start a majority of etcd's members, or make room in it."
+      - eval_time: 15m
+        alertname: TwinsiteRequestsFail
+        exp_alerts:
+          - exp_labels: { severity: warning, site: b }
+            exp_annotations:
+              summary: "Hosts at site b get I/O errors"
+              description: "See `twinsite status`, and then resume the guests that have paused."
+      - { eval_time: 30m, alertname: TwinsiteRequestsFail }
+  - interval: 3m
+    input_series:
+      - series: twinsite_resync_remaining_bytes
+        values: 0x2 50 52 49 51 48 51 50 52 49 50 48 52 49 51 50 49-1x20
+    alert_rule_test:
+      - eval_time: 51m
+        alertname: TwinsiteResyncNotGaining
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "Resync is not gaining on new writes"
+              description: "Raise the cap, or have hosts write less."
+      - { eval_time: 90m, alertname: TwinsiteResyncNotGaining }
+  - interval: 1m
+    input_series:
+      - series: twinsite_resync_remaining_bytes
+        values: 0x30 1000-1x90
+    alert_rule_test:
+      - { eval_time: 58m, alertname: TwinsiteResyncNotGaining }
+      - { eval_time: 61m, alertname: TwinsiteResyncNotGaining }
+      - { eval_time: 62m, alertname: TwinsiteResyncNotGaining }

@@ -62,19 +62,20 @@ groups:
           summary: "No manager is reporting"
           description: "I/O and failover go on, but the alerts about groups are blind."
       - alert: TwinsiteCatalogDown
-        expr: max(twinsite_catalog_up) == 0
+        # A standby only reads, which a full etcd allows.
+        expr: max(twinsite_catalog_up) == 0 or min(twinsite_catalog_up and twinsite_manager_active == 1) == 0
         for: 2m
         labels: { severity: warning }
         annotations:
           summary: "No manager reaches the catalog"
-          description: "I/O and failover go on, but nothing can be changed. Start a majority of etcd's members."
+          description: "I/O and failover go on, but nothing can be changed. Start a majority of etcd's members, or make room in it."
       - alert: TwinsiteRequestsFail
-        expr: sum by (site) (rate(twinsite_request_errors_total[2m])) > 0
-        for: 3m
+        # A guest that pauses at its first error causes no second one.
+        expr: sum by (site) (increase(twinsite_request_errors_total[15m])) > 0
         labels: { severity: warning }
         annotations:
           summary: "Hosts at site {{ $labels.site }} get I/O errors"
-          description: "Their groups do not serve there. See `twinsite status`."
+          description: "See `twinsite status`, and then resume the guests that have paused."
       - alert: TwinsiteGroupsLackCopies
         expr: twinsite_groups{state=~"degraded|single-site"} > 0
         for: 15m
@@ -90,7 +91,10 @@ groups:
           summary: "{{ $value }} resync(s) wait for you: {{ $labels.phase }}"
           description: "Resume them, or free some space at the site that is behind."
       - alert: TwinsiteResyncNotGaining
-        expr: twinsite_resync_remaining_bytes >= (twinsite_resync_remaining_bytes offset 15m > 0)
+        # What is left wavers, so it counts as falling only if it stays below its former mean.
+        expr: >-
+          max_over_time(twinsite_resync_remaining_bytes[15m]) >= avg_over_time(twinsite_resync_remaining_bytes[15m] offset 15m)
+          and min_over_time(twinsite_resync_remaining_bytes[17m]) > 0
         for: 15m
         labels: { severity: warning }
         annotations:

@@ -70,7 +70,7 @@ impl Histogram {
     /// Each bucket's end in seconds, and its count.
     pub(crate) fn buckets(&self) -> Vec<(f64, u64)> {
         let ends = (0..BUCKETS - 1).map(|bucket| end_of(bucket) as f64 / 1e6);
-        ends.chain([f64::MAX]).zip(self.counts()).collect()
+        ends.chain([f64::INFINITY]).zip(self.counts()).collect()
     }
 
     /// Each bucket's end in seconds, and its count. Pairs are joined, since each is a series.
@@ -80,7 +80,7 @@ impl Histogram {
         let pair =
             |bucket: usize| (seconds(bucket), counts[bucket - 1].saturating_add(counts[bucket]));
         let pairs = (2..BUCKETS).step_by(2).map(pair);
-        let (first, last) = ((seconds(0), counts[0]), (f64::MAX, counts[BUCKETS - 1]));
+        let (first, last) = ((seconds(0), counts[0]), (f64::INFINITY, counts[BUCKETS - 1]));
         [first].into_iter().chain(pairs).chain([last]).collect()
     }
 

@@ -69,7 +69,10 @@ impl Prometheus {
 
     #[track_caller]
     fn wait_for(&self, expression: &str) {
-        eventually(&format!("{expression} has a result"), || !self.query(expression).is_empty());
+        let is_a_number = |result: &Value| result["value"][1] != "NaN";
+        eventually(&format!("{expression} gives a number"), || {
+            self.query(expression).iter().any(is_a_number)
+        });
     }
 }
 

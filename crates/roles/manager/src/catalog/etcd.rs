@@ -40,7 +40,7 @@ enum Failure {
     #[error("{0}; a change that was under way may or may not have been made")]
     Etcd(#[from] twinsite_etcd::Error),
     #[error(
-        "etcd has reached its quota; make room with `etcdctl compact`, `etcdctl defrag` and \
+        "etcd has reached its quota; make room with `etcdctl compact`, `etcdctl defrag --cluster` and \
          `etcdctl alarm disarm`"
     )]
     Full,

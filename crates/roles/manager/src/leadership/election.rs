@@ -293,8 +293,9 @@ impl Candidate {
         }
         self.is_unelected = true;
         self.leadership.set_catalog(CatalogState::Down);
-        Err(full
-            .context("etcd is full; make room with `etcdctl compact`, `defrag` and `alarm disarm`"))
+        Err(full.context(
+            "etcd is full; make room with `etcdctl compact`, `defrag --cluster` and `alarm disarm`",
+        ))
     }
 
     fn has_current_catalog(&self) -> Result<bool, twinsite_etcd::Error> {
