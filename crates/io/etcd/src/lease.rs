@@ -31,6 +31,14 @@ struct Remaining {
 }
 
 impl Client {
+    /// Ends the lease and deletes its keys, unless it has ended already.
+    pub fn revoke(&self, lease: LeaseId) -> Result<(), Error> {
+        match self.call::<IgnoredAny>("lease/revoke", &json!({"ID": lease.0.to_string()})) {
+            Err(error) if !error.is_revoked_already() => Err(error),
+            _ => Ok(()),
+        }
+    }
+
     /// Renews the lease. If it has expired or never existed, it is granted anew for `life`, with no
     /// keys.
     pub fn hold(&self, lease: LeaseId, life: Duration) -> Result<(), Error> {

@@ -40,6 +40,10 @@ impl Error {
     fn is_granted_already(&self) -> bool {
         matches!(self, Error::Refused { message, .. } if message.contains("lease already exists"))
     }
+
+    fn is_revoked_already(&self) -> bool {
+        matches!(self, Error::Refused { message, .. } if message.contains("lease not found"))
+    }
 }
 
 /// A blocking client of an etcd cluster. Its clones share the choice of which member to call.
@@ -87,7 +91,7 @@ impl Client {
         let mut choice = self.choice();
         match (&reply, member == choice.member) {
             (Ok(_), false) => choice.spare = Some(member),
-            (Err(error), true) if !error.is_granted_already() => {
+            (Err(error), true) if !error.is_granted_already() && !error.is_revoked_already() => {
                 choice.member = choice.spare.take().unwrap_or((member + 1) % self.urls.len());
             }
             _ => {}

@@ -61,6 +61,7 @@ impl Server {
                 Some((
                     election::start(
                         etcd,
+                        folder.path(),
                         credential.clone(),
                         in_force.clone(),
                         leadership.clone(),

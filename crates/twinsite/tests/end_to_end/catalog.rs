@@ -360,16 +360,40 @@ fn etcd_port(lab: &Lab) -> String {
 
 /// Raises or clears the alarm by which etcd refuses writes once it has reached its quota.
 fn set_etcd_full(lab: &Lab, is_full: bool) {
-    let port = etcd_port(lab);
     let action = if is_full { "ACTIVATE" } else { "DEACTIVATE" };
     let alarm = json!({"action": action, "memberID": "1", "alarm": "NOSPACE"});
+    call_etcd(lab, "maintenance/alarm", &alarm);
+}
+
+fn call_etcd(lab: &Lab, path: &str, body: &Value) -> Value {
+    let port = etcd_port(lab);
     let request = format!(
         "--noproxy * --fail --cacert lab/credentials/etcd/catalog-0/ca-cert.pem \
-         --cert lab/credentials/etcd/manager-0.pem https://127.0.0.1:{port}/v3/maintenance/alarm"
+         --cert lab/credentials/etcd/manager-0.pem https://127.0.0.1:{port}/v3/{path}"
     );
-    eventually("etcd takes the alarm", || {
-        let mut curl = lab.run("curl", &request);
-        curl.args(["--data", &alarm.to_string()]).output().unwrap().status.success()
+    let mut answer = Vec::new();
+    eventually("etcd answers", || {
+        let curl = lab.run("curl", &request).args(["--data", &body.to_string()]).output().unwrap();
+        answer = curl.stdout;
+        curl.status.success()
+    });
+    serde_json::from_slice(&answer).unwrap()
+}
+
+/// The test keeps renewing the old leases, as an etcd that restarts does once.
+#[test]
+fn a_restarted_manager_does_not_wait_for_its_former_lease() {
+    let lab = Lab::up(ETCD);
+    let is_in_office = || ask_the_preferred_manager(&lab, "volume list").contains("volumes");
+    eventually("the preferred manager is in office", is_in_office);
+    let former = call_etcd(&lab, "lease/leases", &json!({}));
+    lab.control("power-loss manager-0").succeeds();
+    lab.control("start manager-0").succeeds();
+    eventually("it is back in office", || {
+        for lease in former["leases"].as_array().unwrap() {
+            call_etcd(&lab, "lease/keepalive", lease);
+        }
+        is_in_office()
     });
 }
 

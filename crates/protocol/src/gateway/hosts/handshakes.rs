@@ -215,7 +215,8 @@ impl Hosts {
     ) {
         let Some(greeting) = self.greetings.get_mut(&id).filter(|it| !it.has_gone) else { return };
         let Some(voucher) = voucher else {
-            greeting.fallback = Fallback::Denied;
+            // A manager may have started by the time that the shard fails the handshake.
+            greeting.fallback = Fallback::Unasked;
             if matches!(greeting.attempt, Attempt::Idle) {
                 self.refuse(now, id, Failure::Unavailable);
             }

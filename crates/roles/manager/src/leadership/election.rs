@@ -13,6 +13,7 @@
 //! keep calling a standby only if they cannot reach the leader. So a leader that no node calls
 //! meanwhile withdraws, until one does.
 
+use std::path::Path;
 use std::sync::mpsc::{self, RecvTimeoutError, SyncSender};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -25,6 +26,7 @@ use twinsite_settings::EtcdSettings;
 
 use super::builds::Builds;
 use super::members::Member;
+use super::succession::Succession;
 use super::{Leader, Leadership};
 use crate::catalog::{Catalog, CatalogError, Etcd, HeadTracker, LEADER_KEY};
 
@@ -61,6 +63,7 @@ struct Candidate {
     leadership: Leadership,
     start_leader: StartLeader,
     lease: LeaseId,
+    succession: Succession,
     builds: Builds,
     /// The value that this process writes to the keys that it holds. It differs after each restart.
     name: Vec<u8>,
@@ -88,19 +91,22 @@ struct Candidate {
 
 pub(crate) fn start(
     settings: &EtcdSettings,
+    dir: &Path,
     credential: Credential,
     in_force: InForce,
     leadership: Leadership,
     start_leader: StartLeader,
 ) -> anyhow::Result<ElectionHandle> {
     let for_etcd = Credential::load_as(&settings.credential, Role::Manager)?;
-    let (etcd, lease) = (connect(settings, &for_etcd), LeaseId::from_random(rand::random()));
+    let succession = Succession::new(dir);
+    let (etcd, lease) = (connect(settings, &for_etcd), succession.lease());
     let members = settings.members.iter().map(|address| Member::watch(address, &for_etcd));
     let mut candidate = Candidate {
         etcd: etcd.clone(),
         leadership,
         start_leader,
         lease,
+        succession,
         builds: Builds { in_force, lease, name: credential.identity().name().to_owned() },
         name: format!("{lease:?}").into_bytes(),
         preferred: settings.preferred,
@@ -229,6 +235,7 @@ impl Candidate {
 
     fn run_election_step(&mut self) -> anyhow::Result<()> {
         self.builds.follow_catalog(&self.etcd)?;
+        self.succession.complete(&self.etcd)?;
         if self.credential.expires() <= SystemTime::now() {
             self.withdraw()?;
             anyhow::bail!(

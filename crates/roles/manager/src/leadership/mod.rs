@@ -8,6 +8,7 @@ mod builds;
 pub(crate) mod election;
 mod members;
 mod metrics;
+mod succession;
 
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};

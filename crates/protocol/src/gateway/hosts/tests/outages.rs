@@ -69,6 +69,20 @@ fn an_anonymous_host_waits_only_briefly_and_is_checked_before_its_first_write() 
 }
 
 #[test]
+fn a_manager_that_was_away_at_first_is_asked_again_before_a_handshake_is_refused() {
+    for has_returned in [true, false] {
+        let mut fixture = Fixture::new(Access::Auto);
+        fixture.begin_outage();
+        let voucher = fixture.voucher.take();
+        let id = fixture.connect(Identity::Anonymous);
+        fixture.wait(ANONYMOUS_WAIT);
+        fixture.voucher = voucher.filter(|_| has_returned);
+        fixture.fail_questions();
+        assert_eq!(fixture.socket(id).greeting.unwrap().is_ok(), has_returned);
+    }
+}
+
+#[test]
 fn a_claim_needs_the_shard() {
     let mut fixture = Fixture::new(Access::Auto);
     fixture.begin_outage();
