@@ -69,6 +69,7 @@ impl Backend for Strict {
 
     fn submit(&self, volume: &Volume, command: Command, reply: Reply, (): ()) {
         let (offset, len, len_max) = match &command {
+            Command::Flush => return self.0.submit(volume, command, reply, ()),
             Command::Read { offset, len } => (*offset, *len, PAYLOAD_MAX),
             Command::Write { offset, data } => (*offset, data.len() as u64, PAYLOAD_MAX),
             Command::Zero { offset, len } | Command::Map { offset, len } => {

@@ -31,6 +31,8 @@ pub enum Mutant {
     LogBeforeTheAnswer,
     /// A gateway says yes to every question about a write, which shows only that it is alive.
     EchoIsYes,
+    /// A gateway confirms a cover whose host it has only seen lately, and which may have left since.
+    CoverUnchecked,
     /// A write leaves out the sectors of one that was refused, or was a repeat.
     IgnoreVoidCover,
     /// A member remembers a write only once it is logged, and not while it waits or is forwarded.

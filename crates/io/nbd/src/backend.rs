@@ -119,6 +119,8 @@ pub enum Proof {
     /// That its socket has been open within the last moments. If its machine is silent this waits,
     /// unless a newer connection to the export may be waiting for this one.
     Recent,
+    /// The same as `Fresh`, if the kernel knows that without sending anything. So over TCP it fails.
+    Immediate,
 }
 
 /// What is known of a client in its handshake.
@@ -218,8 +220,9 @@ pub struct RequestInfo {
     /// The number of data bytes that the request reads or writes, or that its block status may take.
     pub bytes: u64,
     pub writes: bool,
-    /// Whether it only looks at the first sector.
+    /// Whether it only looks at the first sector, if at any.
     pub is_glance: bool,
+    pub is_flush: bool,
     /// Whether it is a first write whose client has not just been seen. The backend must then make a
     /// [`Proof::Fresh`] check before it admits it.
     pub is_unseen: bool,
@@ -238,6 +241,9 @@ pub enum Command {
     Zero { offset: u64, len: u64 },
     /// Block status, of up to 4 GiB. Answered by [`Answer::Map`].
     Map { offset: u64, len: u64 },
+    /// Answered by [`Answer::Written`], unless the client may have been fenced. Acknowledged writes are
+    /// durable already, but QEMU flushes before it migrates or saves a guest.
+    Flush,
 }
 
 /// The successful result of a [`Command`].
@@ -283,7 +289,7 @@ pub struct Run {
 pub enum Failure {
     /// `EIO`
     Io(&'static str),
-    /// `EIO`, also for every flush until a write succeeds.
+    /// `EIO`. After a write's, every flush gets it too, until a write succeeds.
     Fenced(&'static str),
     /// `EINVAL`
     Invalid(&'static str),

@@ -67,6 +67,7 @@ impl Volume {
                 held.iter().for_each(|at| drop(sectors.remove(at)));
                 Answer::Written
             }
+            Command::Flush => Answer::Written,
             Command::Map { offset, len } => {
                 let run =
                     |c: &Chunk| Run { len: c.len(), hole: matches!(c, Chunk::Zero(_)), written: 0 };

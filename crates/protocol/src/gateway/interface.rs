@@ -95,8 +95,10 @@ pub struct Demand {
     /// The number of data bytes that it reads or writes.
     pub bytes: u64,
     pub writes: bool,
-    /// Whether it reads sector 0 and no more, as a migration's destination does when it starts.
+    /// Whether it reads no more than sector 0, as a migration's destination does when it starts.
     pub is_glance: bool,
+    /// Whether it passes the operator's limits and the other connections' requests, as a flush does.
+    pub is_exempt: bool,
     /// Whether it is a connection's first write, and the driver has left the check of its host to the gateway.
     pub is_unseen: bool,
     /// When it began to wait for the gateway.
@@ -113,6 +115,8 @@ pub enum HostRequest {
     Map(Extent),
     /// The same for a snapshot's image, with the blocks that have been written since older ones.
     MapWritten(Extent, Box<Bitmaps>),
+    /// Fails if the host has been fenced, or if no copy can say.
+    Flush,
 }
 
 impl HostRequest {
@@ -124,8 +128,10 @@ impl HostRequest {
             HostRequest::Map(extent) | HostRequest::MapWritten(extent, _) => {
                 (0, false, extent.end() <= SECTOR)
             }
+            HostRequest::Flush => (0, false, true),
         };
-        Demand { bytes, writes, is_glance, is_unseen: false, since }
+        let is_exempt = matches!(self, HostRequest::Flush);
+        Demand { bytes, writes, is_glance, is_exempt, is_unseen: false, since }
     }
 }
 
@@ -185,4 +191,6 @@ pub enum Proof {
     Fresh,
     /// That the host was there a moment before the answer. It may wait for as long as the host is silent.
     Recent,
+    /// The same as `Fresh`, but it fails at once if the host would have to be asked.
+    Immediate,
 }

@@ -25,7 +25,8 @@ pub use self::interface::{
 };
 pub use self::lanes::{Commons, Owners};
 pub use self::router::{
-    Acknowledged, Command, Cuts, PointChanges, Router, RouterInput, RouterOutput, SEND_DEADLINE,
+    Acknowledged, Command, Cover, Cuts, PointChanges, Router, RouterInput, RouterOutput,
+    SEND_DEADLINE,
 };
 use crate::machine::Rejection;
 use crate::types::ids::{GatewayId, GroupId, NodeId, Peer, ShardIndex, Site, VolumeId, newtype};
@@ -34,6 +35,7 @@ use crate::types::limit::VolumeLimits;
 use crate::types::stages::WriteTimes;
 use crate::types::store::ImageId;
 use crate::types::time::Instant;
+use crate::types::version::Version;
 use crate::util::rng::Rng;
 use crate::{Effect, Event, Machine};
 
@@ -146,6 +148,11 @@ impl Gateway {
         self.router.set_local_reads(is_on);
     }
 
+    /// Tells it the version that is in force. It sends nothing of a later one.
+    pub fn set_version(&mut self, in_force: Version) {
+        self.hosts.set_version(in_force);
+    }
+
     /// Whether the connection's announced request may be sent.
     pub fn is_admitted(&self, connection: ConnectionId) -> bool {
         self.hosts.is_admitted(connection)
@@ -203,6 +210,9 @@ impl Gateway {
                 }
                 Effect::Local(RouterOutput::CheckHost(tag)) => {
                     self.hosts.hold(now, tag, Need::Check)
+                }
+                Effect::Local(RouterOutput::CheckCover(tag, cover)) => {
+                    self.hosts.check_cover(tag, cover)
                 }
                 Effect::Local(RouterOutput::TakeSeat(tag)) => self.hosts.hold(now, tag, Need::Seat),
             }

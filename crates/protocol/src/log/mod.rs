@@ -423,6 +423,13 @@ impl Log {
         }
     }
 
+    /// The verdict on a flush, once the changes of fences before it have committed.
+    pub(crate) fn check_flush(&self, volume: VolumeId, token: FencingToken) -> Result<(), Failure> {
+        self.check_read(volume, token)?;
+        self.size_of(volume).ok_or(Failure::OutOfRange)?;
+        Ok(self.fences.get(&volume).map_or(Ok(()), |it| it.check_unfenced(token.authority))?)
+    }
+
     /// The sum of the committed volumes' sizes.
     pub(crate) fn size(&self) -> u64 {
         self.volumes.values().fold(0, |sum, size| size.saturating_add(sum))

@@ -236,11 +236,14 @@ pub enum Request {
         expires: Instant,
     },
     /// Asks for a description whose index also follows every write that may have been acknowledged.
+    /// It is answered `Held` while a gateway has reported a backlog for the volume.
     Date(VolumeId),
     /// A read that may do without a lease check of its own, with the gateway's clock as it is sent.
     LocalRead(VolumeId, Extent, FencingToken, Instant),
     /// A map of a snapshot's image.
     MapWritten(VolumeId, Extent, FencingToken, Box<Bitmaps>),
+    /// Asks whether a host has been fenced. It is answered as written if not.
+    Flush(VolumeId, FencingToken),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -66,6 +66,7 @@ impl GroupMessage {
                 | Request::Map(..)
                 | Request::MapWritten(..)
                 | Request::Describe(_)
+                | Request::Flush(..)
                 | Request::Date(_) => {
                     matches!(sender, Peer::Gateway(_))
                 }
@@ -126,6 +127,7 @@ impl Validate for GroupMessage {
                 | Request::Map(_, _, _)
                 | Request::Describe(_)
                 | Request::Date(_)
+                | Request::Flush(_, _)
                 | Request::Write { write: _, expires: _, mark: _, setbacks: _ }
                 | Request::Change { update: _, expires: _ } => Ok(()),
             },

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use socket2::{SockFilter, SockRef};
 
-use crate::harness::nbd::{Connection, DISCONNECT, WRITE};
+use crate::harness::nbd::{Connection, DISCONNECT, FLUSH, WRITE};
 use crate::harness::{Expect, KIB, Lab, MIB, eventually, noise};
 
 const PART: u64 = 64 * KIB;
@@ -124,6 +124,26 @@ fn nor_does_one_that_a_cut_has_held_up_at_its_gateway() {
         deafen(old);
     };
     beside_a_running_connection(hold_up, |lab, _| _ = lab.control("heal").succeeds());
+}
+
+/// The two writes cross on the link. The old one is logged first, and its close arrives only afterwards.
+#[test]
+fn a_rewrite_does_not_go_beneath_a_write_whose_close_is_on_its_way() {
+    let lab = Lab::up("--rtt 80ms");
+    lab.add_volume("v", "g", "a", "8MiB");
+    lab.wait_in_sync();
+    let (mut old, mut new) = (lab.connect("a", "v"), lab.connect("b", "v"));
+    new.write(SPAN, &noise(0, 4 * KIB)).unwrap();
+    old.write(SPAN, &noise(0, 4 * KIB)).unwrap();
+    for at in (0..5).map(|it| it * PART) {
+        old.send(WRITE, at, 4 * KIB, &noise(1, 4 * KIB)).unwrap();
+        // The sequencer answers a flush by itself, and has the write by then.
+        old.send(FLUSH, 0, 0, &[]).unwrap();
+        old.reply().unwrap();
+        new.write(at, &noise(2, 4 * KIB)).unwrap();
+        old.reply().unwrap();
+        assert!(new.read(at, 4 * KIB).unwrap() == noise(2, 4 * KIB), "the old write is on top");
+    }
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! The first phase: the client learns about the exports, and picks one.
 
+mod lookout;
 mod negotiation;
 mod options;
 mod pace;
@@ -9,6 +10,7 @@ use std::time::Duration;
 use bytes::BufMut;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
+use self::lookout::Lookout;
 use self::negotiation::Negotiation;
 pub(crate) use self::pace::Pace;
 use crate::wire::{handshake_flag, magic, option};
@@ -104,9 +106,18 @@ impl Handshake {
         security: Security<'_>,
     ) -> Result<Ending<B::Volume>, ConnectionError> {
         let mut negotiation = Negotiation::new(backend, self.padded, self.origin, security);
+        let reader = &mut Lookout::new(reader);
         loop {
             let (code, data) = within(self.timeout, read_option(reader, self.origin)).await?;
-            let (replies, ending) = negotiation.handle(code, &data).await?;
+            let (replies, ending) = tokio::select! {
+                biased;
+                error = reader.hang_up(), if lookout::is_needed_for(code) => return Err(error),
+                handled = negotiation.handle(code, &data) => handled?,
+            };
+            if reader.is_ahead() && matches!(ending, Some(Ending::StartTls | Ending::Transmit(..)))
+            {
+                return Err(ConnectionError::Refused("it did not wait for its claim".into()));
+            }
             within(self.timeout, async { Ok(send(writer, &replies).await?) }).await?;
             if let Some(ending) = ending {
                 return Ok(ending);

@@ -38,7 +38,7 @@ pub(super) struct Outbox {
     blocked: Option<Box<(Batch, Transfer)>>,
     posted: Batch,
     has_last_write_failed: bool,
-    /// The last [`Failure::Fenced`], unless a write has succeeded since.
+    /// The last [`Failure::Fenced`] of a write, unless one has succeeded since.
     fence: Option<Failure>,
     /// How many bytes of the next reply have been queued ahead of it.
     sent_ahead: usize,
@@ -160,10 +160,11 @@ impl Outbox {
         if [command::WRITE, command::WRITE_ZEROES, command::TRIM].contains(&context.header.command)
         {
             self.has_last_write_failed = result.is_err();
-            self.fence = self.fence.filter(|_| result.is_err());
-        }
-        if let Err(failure @ Failure::Fenced(_)) = result {
-            self.fence = Some(failure);
+            self.fence = match result {
+                Ok(_) => None,
+                Err(failure @ Failure::Fenced(_)) => Some(failure),
+                Err(_) => self.fence,
+            };
         }
         let Batch { frames, load, buffered } = &mut self.posted;
         *buffered += result.as_ref().map_or(0, |answer| encode::data_len(context, answer));

@@ -140,6 +140,7 @@ enum Question {
     Fresh(Option<Check>),
     /// With the number of failures before it was asked.
     Recent(u64),
+    Immediate,
 }
 
 /// A row of checks, which ends with one that is answered promptly.
@@ -154,6 +155,7 @@ impl Probe {
     pub(super) fn ask(&mut self, number: u64, proof: Proof) {
         let question = match proof {
             Proof::Fresh => Question::Fresh(None),
+            Proof::Immediate => Question::Immediate,
             Proof::Recent => Question::Recent(self.failures),
         };
         self.questions.push((number, question));
@@ -179,6 +181,7 @@ impl Probe {
                     let check = check.get_or_insert_with(|| Check::begin(turn, stream));
                     check.poll(turn, stream, outbox, true)?.map(|silence| silence.is_some())
                 }
+                Question::Immediate => Poll::Ready(stream.is_known_to_be_open()),
                 // A newer connection would otherwise wait for each write's check to fail in turn.
                 Question::Recent(failures) if *failures < self.failures => Poll::Ready(false),
                 Question::Recent(_) => self.see(turn, stream, outbox)?,

@@ -19,7 +19,7 @@ use super::probe::was_seen_lately;
 use super::request::{Action, Request};
 use super::turn::Turn;
 use crate::wire::command;
-use crate::{Answer, Backend, Command, ConnectionError, OVERDUE_MIN, RequestInfo};
+use crate::{Backend, Command, ConnectionError, OVERDUE_MIN, RequestInfo};
 
 /// How often the backend is asked whether a request is overdue, once it may be.
 const DEADLINE_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -128,7 +128,11 @@ impl<V> Connection<V> {
             self.stop_shedding(backend);
             return Poll::Ready(Ok(Step::Finish));
         }
-        let request = Request::check(&header, arrived, self.session.negotiated);
+        let mut request = Request::check(&header, arrived, self.session.negotiated);
+        // The backend may have forgotten a refusal that this connection has had.
+        if let (Ok(Action::Flush), Some(fence)) = (request.action, self.outbox.fence()) {
+            request.action = Err(fence);
+        }
         let (payload, is_announced, is_unseen, full_since) = Default::default();
         Poll::Ready(Ok(match self.shedding {
             Some(_) => Step::Skip(request, header.payload()),
@@ -184,7 +188,7 @@ impl<V> Connection<V> {
         Poll::Ready(Ok(match &mut pending.gate {
             Gate::Room if !self.outbox.has_room_for(bytes) => return Poll::Pending,
             Gate::Room if writes => Gate::PriorConnections,
-            Gate::Room if matches!(action, Ok(Action::Flush) | Err(_)) => Gate::Open,
+            Gate::Room if action.is_err() => Gate::Open,
             Gate::Room => Gate::Admission,
             Gate::PriorConnections => {
                 let has_waited = !self.prior_connections.is_empty();
@@ -303,27 +307,18 @@ impl<V> Connection<V> {
         let (offset, len) = (context.header.offset, u64::from(context.header.len));
         let command = match action {
             Err(_) => return Step::Skip(pending.request, pending.unread()),
-            Ok(Action::Read) => Some(Command::Read { offset, len }),
+            Ok(Action::Read) => Command::Read { offset, len },
             Ok(Action::Write) => {
-                Some(Command::Write { offset, data: std::mem::take(&mut pending.payload).into() })
+                Command::Write { offset, data: std::mem::take(&mut pending.payload).into() }
             }
-            Ok(Action::Zero) => Some(Command::Zero { offset, len }),
-            Ok(Action::Map) => Some(Command::Map { offset, len }),
-            Ok(Action::Flush) => None,
+            Ok(Action::Zero) => Command::Zero { offset, len },
+            Ok(Action::Map) => Command::Map { offset, len },
+            Ok(Action::Flush) => Command::Flush,
         };
         context.since = self.outbox.waiting_since(context.since);
         self.outbox.share.set_payload(0);
         self.outbox.admit(&context);
-        match command {
-            Some(command) => {
-                backend.submit(&self.volume, command, Ticket { key: self.key, context })
-            }
-            // A flush covers only acknowledged writes, and those are durable already.
-            // QEMU flushes before it migrates or saves a guest, which a fenced one must not survive.
-            None => {
-                self.outbox.post(&context, self.outbox.fence().map_or(Ok(Answer::Written), Err))
-            }
-        }
+        backend.submit(&self.volume, command, Ticket { key: self.key, context });
         self.next_request()
     }
 }

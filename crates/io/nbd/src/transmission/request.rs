@@ -76,11 +76,13 @@ impl Request {
     pub(super) fn info(self) -> RequestInfo {
         let writes = self.action.is_ok_and(Action::writes);
         let RequestHeader { offset, len, .. } = self.context.header;
-        let is_glance = !writes && offset == 0 && len <= BLOCK_MIN;
+        let is_flush = self.action == Ok(Action::Flush);
+        let is_glance = is_flush || !writes && offset == 0 && len <= BLOCK_MIN;
         RequestInfo {
             bytes: self.context.data_bytes,
             writes,
             is_glance,
+            is_flush,
             is_unseen: false,
             since: self.context.since,
         }

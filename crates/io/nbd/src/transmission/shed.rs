@@ -11,9 +11,9 @@ use tokio::time::Instant;
 
 use super::connection::Connection;
 use super::receiver::{Pending, Step};
-use super::request::{Action, ReplyContext, Request};
+use super::request::{ReplyContext, Request};
 use super::turn::Turn;
-use crate::{Answer, Backend, Failure};
+use crate::{Backend, Failure};
 
 /// A client that sends no request for this long has no queue left. A shorter pause may only mean
 /// that it is copying its next payload, or waiting for a CPU.
@@ -74,12 +74,10 @@ impl<V> Connection<V> {
         }
     }
 
-    /// Answers with `EIO`. A flush still succeeds, because it needs no work, and an invalid request
-    /// gets its own error.
+    /// Answers with `EIO`. An invalid request gets its own error.
     fn fail(&mut self, backend: &mut impl Backend<Volume = V>, request: Request) {
         let context = ReplyContext { data_bytes: 0, ..request.context };
         let result = match request.action {
-            Ok(Action::Flush) => Ok(Answer::Written),
             Ok(_) => {
                 backend.refused(request.info());
                 Err(Failure::Io("the request waited too long for admission"))

@@ -5,6 +5,7 @@ use std::os::fd::OwnedFd;
 use std::rc::Rc;
 
 use rustix::event::epoll::EventFlags;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::ioctl_fionread;
 use rustix::net::{RecvFlags, SendFlags, Shutdown, recv, send, sendmsg, shutdown};
 use tokio_rustls::rustls::ServerConnection;
@@ -71,6 +72,13 @@ impl Stream {
     /// Whether the client is known to take no more replies.
     pub(super) fn is_closed(&self) -> bool {
         self.ready.intersects(CLOSED) || self.socket.has_failed()
+    }
+
+    /// Whether this is a Unix socket that is open now. The table's events may be a turn old.
+    pub(super) fn is_known_to_be_open(&self) -> bool {
+        self.socket.fd().filter(|_| !self.socket.is_tcp()).is_some_and(|fd| {
+            poll(&mut [PollFd::new(&fd, PollFlags::RDHUP)], Some(&Timespec::default())) == Ok(0)
+        })
     }
 
     /// How many bytes of requests are known to have reached this machine.

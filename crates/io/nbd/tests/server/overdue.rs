@@ -158,13 +158,13 @@ fn a_request_that_follows_an_error_has_its_own_time() {
 }
 
 #[test]
-fn a_flush_and_a_disconnect_are_not_shed() {
+fn a_flush_that_the_backend_has_not_seen_fails_and_a_disconnect_is_not_shed() {
     run(async {
         let (_, mut client) = connect(3600 * SECOND, EXHAUSTED).await;
         for (command, len) in [(WRITE, 512), (WRITE, 512), (FLUSH, 0), (DISCONNECT, 0)] {
             client.send(header(command, 0, len), 0).await;
         }
-        for error in [0, errno::EIO, 0] {
+        for error in [0, errno::EIO, errno::EIO] {
             assert_eq!(client.receive(header(WRITE, 0, 0)).await.error, error);
         }
         client.ending().await.unwrap();

@@ -231,8 +231,8 @@ impl Admission {
         entry.or_insert_with_key(FlowState::new);
         let since = self.rate_limits.excuse(now, address.volume, since);
         let request = Request { address, bytes: charge(demand), writes, since, flow };
-        let at_head = last_admitted.max(request.since);
-        if !self.resuming
+        let at_head = if demand.is_exempt { Instant(0) } else { last_admitted.max(request.since) };
+        if !(self.resuming || demand.is_exempt)
             && let Some(start) = self.rate_limits.charge(now, address.volume, demand.bytes)
         {
             let waiter = Waiter { connection, request, at_head };
@@ -261,7 +261,13 @@ impl Admission {
 
     /// Gives back what a request that will not be sent has used of the operator's limits.
     pub(super) fn refund(&mut self, address: VolumeAddress, demand: Demand) {
-        self.rate_limits.refund(address.volume, demand.bytes);
+        if !demand.is_exempt {
+            self.rate_limits.refund(address.volume, demand.bytes);
+        }
+    }
+
+    pub(super) fn is_limited(&self, volume: VolumeId) -> bool {
+        self.rate_limits.has(volume)
     }
 
     pub(super) fn leave(

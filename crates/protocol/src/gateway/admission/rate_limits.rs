@@ -123,6 +123,10 @@ impl<T> RateLimits<T> {
         groups.retain(|_, bucket| Arc::strong_count(bucket) > 1);
     }
 
+    pub(super) fn has(&self, volume: VolumeId) -> bool {
+        self.volumes.contains_key(&volume)
+    }
+
     /// Charges for a request, and returns until when it must wait, if it must.
     pub(super) fn charge(&mut self, now: Instant, volume: VolumeId, bytes: u64) -> Option<Instant> {
         let Limited { own, group, .. } = self.volumes.get_mut(&volume)?;

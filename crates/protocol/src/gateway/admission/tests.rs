@@ -18,6 +18,7 @@ fn request(volume: u64, (bytes, writes): Kind, seconds: u64) -> (VolumeAddress, 
         bytes,
         writes,
         is_glance: false,
+        is_exempt: false,
         is_unseen: false,
         since: NOW.before(Duration::from_secs(seconds)),
     };

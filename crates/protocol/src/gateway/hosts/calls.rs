@@ -15,6 +15,7 @@ pub(super) enum Question {
     FirstUse,
     Seat,
     Stamp,
+    Backlog,
 }
 
 /// Who waits for an answer.

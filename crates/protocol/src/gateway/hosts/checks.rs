@@ -5,6 +5,7 @@ use std::time::Duration;
 use super::shared::{Link, Shared};
 use crate::gateway::Tag;
 use crate::gateway::interface::{CheckId, HostEffect, Proof};
+use crate::gateway::router::{Cover, RouterInput};
 use crate::types::time::Instant;
 
 /// A host can answer only six checks before its next reply. After this many, the connection's writes
@@ -13,6 +14,9 @@ pub(super) const SEPARATE_CHECKS_MAX: usize = 2;
 
 /// For this long after the host has answered one check, another costs it none.
 const FREE_FOR: Duration = Duration::from_millis(50);
+
+/// The driver answers a check for a cover in its next turn. No node waits for one that is left out.
+const COVERS_MAX: usize = 1024;
 
 /// Whether the host may have left this connection for a newer one with the same grant.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -29,6 +33,8 @@ enum Doubt {
 pub(super) struct Checks {
     unchecked: Vec<Tag>,
     under_way: Option<CheckId>,
+    /// These go on beside it, since they cost the host nothing.
+    covers: Vec<(CheckId, Box<Cover>)>,
     doubt: Doubt,
     /// How many checks of any kind the host has had since its last reply, and when it had the last.
     used: usize,
@@ -56,6 +62,12 @@ impl Checks {
 
     pub(super) fn add(&mut self, write: Tag) {
         self.unchecked.push(write);
+    }
+
+    pub(super) fn check_cover(&mut self, shared: &mut Shared, link: Link, cover: Box<Cover>) {
+        if self.covers.len() < COVERS_MAX {
+            self.covers.push((shared.ask_for_check(link, Proof::Immediate), cover));
+        }
     }
 
     pub(super) fn note_reply(&mut self, tag: Tag) {
@@ -90,6 +102,8 @@ impl Checks {
         check: CheckId,
         is_there: bool,
     ) {
+        let covers = self.covers.extract_if(.., |it| it.0 == check).take(1);
+        shared.to_router.extend(covers.map(|(_, it)| RouterInput::CoverChecked(it, is_there)));
         if self.under_way.take_if(|it| *it == check).is_some() {
             if is_there && self.doubt == Doubt::Checking {
                 self.doubt = Doubt::None;

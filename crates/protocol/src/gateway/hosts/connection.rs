@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::Need;
+use super::backlog::{Backlog, Work};
 use super::calls::Question;
 use super::checks::Checks;
 use super::grantee::{Grantee, Seat};
@@ -11,10 +12,11 @@ use super::stamps::Stamps;
 use crate::gateway::Tag;
 use crate::gateway::admission::Permit;
 use crate::gateway::interface::{Accepted, CheckId, Demand, HostEffect, HostRequest};
-use crate::gateway::router::{Command, RouterInput};
+use crate::gateway::router::{Command, Cover, RouterInput};
 use crate::types::fence::{FencingToken, Grant};
 use crate::types::outcome::{Failure, Outcome};
 use crate::types::time::Instant;
+use crate::types::version::Version;
 
 /// How far an announced request has got.
 enum Stage {
@@ -63,6 +65,7 @@ pub(super) struct Connection {
     /// How many of its writes the router has.
     writes: usize,
     checks: Checks,
+    backlog: Backlog,
 }
 
 impl Connection {
@@ -82,6 +85,7 @@ impl Connection {
             has_written: false,
             writes: 0,
             checks: Checks::default(),
+            backlog: Backlog::default(),
         }
     }
 
@@ -110,6 +114,7 @@ impl Connection {
     /// Returns its token, and whether the log may have made a note of its path.
     pub(super) fn close(mut self, now: Instant, shared: &mut Shared) -> (FencingToken, bool) {
         self.withdraw(now, shared);
+        self.backlog.clear(shared, self.link, self.stamps.token());
         for tag in shared.running.orphan(&mut shared.admission, self.link.id) {
             shared.abandon(now, tag);
         }
@@ -139,9 +144,10 @@ impl Connection {
     ) {
         let link = self.link;
         let result = match (question, &mut self.grantee) {
-            (Question::FirstUse, Some(it)) => it.take_date(shared, link, answer),
+            (Question::FirstUse, Some(it)) => it.take_date(now, shared, link, answer),
             (Question::Seat, Some(it)) => it.take_verdict(now, shared, link, answer),
             (Question::Stamp, _) => self.stamps.take_answer(now, shared, link, answer),
+            (Question::Backlog, _) => return self.backlog.take_answer(now, answer.err()),
             _ => unreachable!("the connection has not asked that"),
         };
         let Err(failure) = result else { return };
@@ -195,6 +201,7 @@ impl Connection {
         }
         self.checks.note_used(now, checks);
         self.advance_next(now, shared);
+        self.advance_backlog(now, shared);
     }
 
     pub(super) fn withdraw(&mut self, now: Instant, shared: &mut Shared) {
@@ -232,10 +239,14 @@ impl Connection {
             // Its permit is never released, which bounds the number of such requests.
             return;
         }
-        if let Some(failure) = self.barred.or(failure) {
+        let failure = self.barred.or(failure);
+        if failure.is_some()
+            || matches!(request, HostRequest::Flush) && shared.in_force < Version::SAFEGUARDS
+        {
             shared.admission.release(now, permit, None);
             self.checks.note_reply(tag);
-            let (result, is_unserved) = (Err(failure), failure == Failure::Unavailable);
+            let result = failure.map_or(Ok(Outcome::Written), Err);
+            let is_unserved = failure == Some(Failure::Unavailable);
             let done = HostEffect::Done { tag, result, is_unserved };
             return shared.effects.push((self.link.id, done));
         }
@@ -243,6 +254,7 @@ impl Connection {
         let command = match request {
             HostRequest::Read(extent) => Command::Read(extent, token),
             HostRequest::Write(piece) => Command::Write(piece, token),
+            HostRequest::Flush => Command::Flush(token),
             HostRequest::Map(extent) => Command::Map(extent, token),
             HostRequest::MapWritten(extent, bitmaps) => Command::MapWritten(extent, token, bitmaps),
         };
@@ -261,6 +273,7 @@ impl Connection {
         self.writes -= usize::from(writes);
         if writes {
             self.unseated.retain(|it| *it != tag);
+            self.backlog.note_write_done();
             self.stamps.note_done(shared, self.link, tag, self.writes == 0);
         }
     }
@@ -283,6 +296,10 @@ impl Connection {
             }
             (Need::Check, _) => self.checks.add(tag),
         }
+    }
+
+    pub(super) fn check_cover(&mut self, shared: &mut Shared, cover: Box<Cover>) {
+        self.checks.check_cover(shared, self.link, cover);
     }
 
     pub(super) fn see(
@@ -317,6 +334,18 @@ impl Connection {
         self.stamps.advance(shared, self.link, self.checks.used(), is_being_prepared);
         let writes = self.writes - self.stamps.refused_writes() - self.unseated.len();
         self.checks.advance(now, shared, self.link, writes);
+        self.advance_backlog(now, shared);
+    }
+
+    fn advance_backlog(&mut self, now: Instant, shared: &mut Shared) {
+        // An anonymous writer seldom meets a newcomer, and its reports would only add to an overload.
+        let is_held_back = self.has_written
+            && matches!(self.next, Some(Next { stage: Stage::Queued, .. }))
+            && self.standing == Ok(true)
+            && (self.grantee.is_some() || shared.admission.is_limited(self.link.address.volume));
+        let next_since = self.next.as_ref().map(|it| it.demand.since);
+        let work = Work { next_since, is_held_back, has_writes: self.writes > 0 };
+        self.backlog.advance(now, shared, (self.link, self.stamps.token()), work);
     }
 
     /// Asks for the seat, if that is due.
@@ -328,6 +357,16 @@ impl Connection {
 
     /// Returns whether this has admitted the announced request.
     fn advance_next(&mut self, now: Instant, shared: &mut Shared) -> bool {
+        if let Some(next) = self.next.as_mut().filter(|it| !it.demand.is_exempt)
+            && self.backlog.hurries(next.demand.since)
+        {
+            if let Stage::Queued = next.stage {
+                shared.admission.leave(self.link.id, self.link.address, next.demand);
+                shared.admission.refund(self.link.address, next.demand);
+                next.stage = Stage::Preparing;
+            }
+            next.demand.is_exempt = true;
+        }
         while self.prepare_next(now, shared) {
             let next = self.next.as_mut().expect("it has been prepared");
             if let Stage::Renewing(permit) = std::mem::replace(&mut next.stage, Stage::Queued) {
@@ -355,7 +394,11 @@ impl Connection {
         if is_glance || next.failure.is_some() || std::mem::take(&mut next.was_probed) {
             return true;
         }
-        if self.grantee.as_mut().is_some_and(|it| !it.prepare_use(shared, self.link)) {
+        if self
+            .grantee
+            .as_mut()
+            .is_some_and(|it| !it.prepare_use(now, shared, self.link, self.stamps.token()))
+        {
             return false;
         }
         if !writes {

@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use super::backlog::Wait;
 use super::calls::Question;
 use super::shared::{Link, Shared};
 use crate::gateway::interface::{Accepted, HostEffect};
@@ -40,6 +41,8 @@ enum Recording {
     Grant(Accepted),
     /// The shard is being asked what time it is.
     Dating,
+    /// It is asked again at this time, because the holder has a backlog.
+    Delayed(Instant),
     FirstUse(Index),
 }
 
@@ -51,6 +54,9 @@ pub(super) struct Grantee {
     pub(super) seat: Seat,
     /// When the seat was first found to be held.
     held_since: Option<Instant>,
+    /// The wait for the holder's backlog, and whether one has ended since [`QUIET`] did.
+    wait: Wait,
+    has_waited: bool,
     /// Whether the log may have made a note of its path.
     pub(super) is_noted: bool,
 }
@@ -71,7 +77,8 @@ impl Grantee {
         is_noted: bool,
     ) -> Grantee {
         let (recording, seat) = (Recording::Done, Seat::Unasked);
-        Grantee { applicant, record, recording, seat, held_since: None, is_noted }
+        let (held_since, wait, has_waited) = Default::default();
+        Grantee { applicant, record, recording, seat, held_since, wait, has_waited, is_noted }
     }
 
     /// The record that the end of the handshake waits for.
@@ -86,22 +93,39 @@ impl Grantee {
     }
 
     /// Whether the volume may be used. If not, this sees to it that the first use is recorded.
-    pub(super) fn prepare_use(&mut self, shared: &mut Shared, link: Link) -> bool {
+    pub(super) fn prepare_use(
+        &mut self,
+        now: Instant,
+        shared: &mut Shared,
+        link: Link,
+        token: FencingToken,
+    ) -> bool {
         let is_ready = self.record.is_none_or(|it| it.first_use.is_some());
-        if !is_ready && self.recording == Recording::Done {
-            self.recording = Recording::Dating;
-            shared.ask(link, Question::FirstUse, Command::Date);
+        let is_due = self.recording == Recording::Done
+            || matches!(self.recording, Recording::Delayed(at) if now >= at);
+        if !is_ready && is_due {
+            let question = match std::mem::replace(&mut self.recording, Recording::Dating) {
+                Recording::Done => None,
+                _ => self.wait.question(now, shared, token),
+            };
+            shared.ask(link, Question::FirstUse, question.unwrap_or(Command::Date));
         }
         is_ready
     }
 
     pub(super) fn take_date(
         &mut self,
+        now: Instant,
         shared: &mut Shared,
         link: Link,
         answer: Result<Outcome, Failure>,
     ) -> Result<(), Failure> {
-        self.recording = Recording::Done;
+        if let Err(Failure::Held) = answer {
+            self.recording = Recording::Delayed(now + ASK_AGAIN_AFTER);
+            shared.wake_at(now + ASK_AGAIN_AFTER, link);
+            return Ok(());
+        }
+        (self.recording, self.wait) = (Recording::Done, Wait::default());
         let record = self.record.expect("only a process's first use counts");
         let first_use = shared.paths.first_use(record.grant, super::description(answer?).now);
         self.recording = Recording::FirstUse(first_use);
@@ -137,6 +161,13 @@ impl Grantee {
             return;
         }
         let has_waited = self.held_since.is_some_and(|since| now.since(since) >= QUIET);
+        if has_waited
+            && !self.has_waited
+            && let Some(question) = self.wait.question(now, shared, token)
+        {
+            self.seat = Seat::Asking;
+            return shared.ask(link, Question::Seat, question);
+        }
         let taker = self.taker(has_waited);
         (self.seat, self.is_noted) = (Seat::Asking, true);
         shared.ask(link, Question::Seat, FenceChange::Take { token, taker }.into());
@@ -164,7 +195,12 @@ impl Grantee {
     ) -> Result<(), Failure> {
         let held_since = self.held_since.take();
         self.seat = Seat::Unasked;
+        self.has_waited = matches!(answer, Ok(Outcome::Described(_)));
+        if !matches!(answer, Err(Failure::Held)) {
+            self.wait = Wait::default();
+        }
         match answer {
+            Ok(_) if self.has_waited => self.held_since = held_since,
             Ok(_) => self.seat = Seat::Taken,
             Err(Failure::Shared) => self.seat = Seat::Shared,
             Err(Failure::Held) => {

@@ -11,9 +11,10 @@ use crate::gateway::router::Command;
 use crate::types::fence::{
     Applicant, Authority, FenceChange, FencingToken, Grant, GrantId, NameHash, ProcessRecord,
 };
-use crate::types::outcome::{Description, Failure};
+use crate::types::outcome::{Description, Failure, Outcome};
 use crate::types::position::Index;
 use crate::types::time::Instant;
+use crate::types::version::Version;
 
 /// How far the question to the shard has got.
 pub(super) enum Attempt {
@@ -22,6 +23,8 @@ pub(super) enum Attempt {
     /// Its turn began at this time, and it waits for these writes.
     Draining(Instant, Vec<Tag>),
     Asking,
+    /// A claim asks for its date.
+    Dating,
     /// The driver is saving its process's record.
     Recording,
 }
@@ -41,10 +44,13 @@ pub(super) enum Fallback {
 /// A connection that has no token yet.
 pub(super) struct Greeting {
     pub(super) link: Link,
+    pub(super) began: Instant,
     applicant: Applicant,
     pub(super) identity: Identity,
     /// The path that its process had open already.
     joined: Option<Index>,
+    /// For a claim, an entry after which its caller was still there.
+    date: Option<GrantId>,
     pub(super) attempt: Attempt,
     pub(super) fallback: Fallback,
     /// Whether the host has gone while the shard was being asked.
@@ -52,15 +58,17 @@ pub(super) struct Greeting {
 }
 
 impl Greeting {
-    pub(super) fn new(id: ConnectionId, handshake: Handshake) -> Greeting {
+    pub(super) fn new(began: Instant, id: ConnectionId, handshake: Handshake) -> Greeting {
         let Handshake { address, host, is_certified, attachment, identity } = handshake;
         let certified_host = host.as_deref().filter(|_| is_certified).map(NameHash::of);
         let needs_log = matches!(identity, Identity::Claim { .. } | Identity::Ended { .. });
         Greeting {
             link: Link { id, address, certified_host },
+            began,
             applicant: Applicant { attachment, host, seat: identity.seat().cloned() },
             identity,
             joined: None,
+            date: None,
             attempt: Attempt::Idle,
             fallback: if needs_log { Fallback::Denied } else { Fallback::Unasked },
             has_gone: false,
@@ -96,9 +104,18 @@ impl Greeting {
         let command = match self.identity {
             Identity::Anonymous | Identity::Ended { .. } => Command::Describe,
             Identity::NewProcess { .. } => FenceChange::Issue { applicant, born: None }.into(),
-            Identity::Claim { is_handover, locks, .. } => {
+            Identity::Claim { is_handover, locks, .. } if shared.in_force < Version::SAFEGUARDS => {
                 FenceChange::Claim { applicant, is_handover, locks }.into()
             }
+            Identity::Claim { is_handover, locks, .. } => match self.date.take() {
+                Some(since) => {
+                    FenceChange::DatedClaim { applicant, is_handover, locks, since }.into()
+                }
+                None => {
+                    self.attempt = Attempt::Dating;
+                    Command::Describe
+                }
+            },
             Identity::Token { grant, .. } => {
                 FenceChange::Show { applicant, grant: grant.id }.into()
             }
@@ -114,6 +131,19 @@ impl Greeting {
             }
         };
         (Call { asker: Some((self.link.id, Question::Handshake)), turn_of: self.grant() }, command)
+    }
+
+    /// Whether this is a claim that has a further question after that answer: it has got its date, or
+    /// has been overtaken by another.
+    pub(super) fn goes_on_claiming(&mut self, answer: &Result<Outcome, Failure>) -> bool {
+        match (&self.attempt, answer) {
+            (Attempt::Dating, &Ok(Outcome::Described(it))) => {
+                self.date = Some(self.grant_after(it).id)
+            }
+            (_, Err(Failure::Held)) if matches!(self.identity, Identity::Claim { .. }) => {}
+            _ => return false,
+        }
+        true
     }
 
     /// The token of the path that an attempt which has failed must leave again.

@@ -22,7 +22,7 @@ pub(super) const ANONYMOUS_WAIT: Duration = Duration::from_millis(500);
 
 impl Hosts {
     pub(super) fn connect(&mut self, now: Instant, id: ConnectionId, handshake: Handshake) {
-        let greeting = Greeting::new(id, handshake);
+        let greeting = Greeting::new(now, id, handshake);
         let link = greeting.link;
         let grant = greeting.grant().or(greeting.arrival().map(|it| it.grant));
         // Its volume has been deleted, and the name has passed to another.
@@ -121,6 +121,12 @@ impl Hosts {
         answer: Result<Outcome, Failure>,
     ) {
         let greeting = &mut self.greetings[&id];
+        if greeting.goes_on_claiming(&answer) {
+            return match *greeting {
+                Greeting { has_gone: true, .. } => self.refuse(now, id, Failure::Unavailable),
+                Greeting { began, .. } => self.ask_shard(now, id, began),
+            };
+        }
         greeting.attempt = Attempt::Idle;
         let failure = match answer {
             Ok(outcome) => return self.take_description(now, id, description(outcome)),

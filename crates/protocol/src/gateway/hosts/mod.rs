@@ -3,10 +3,12 @@
 //! - `handshakes` gets each connection its token by a `greeting`, and `paths` orders those of one grant.
 //! - `connection` takes its requests through admission.
 //! - `grantee` records a process's grant, and takes the seat before the first write.
+//! - `backlog` sees to it that a write which waits here does not change who wins a seat.
 //! - `stamps` keeps out the late writes of hosts that have no seat.
 //! - `checks` finds out whether the host of a write that was held up still waits.
 //! - `calls` has the gateway's own requests, and `running` those of the hosts.
 
+mod backlog;
 mod calls;
 mod checks;
 mod connection;
@@ -29,11 +31,12 @@ use self::paths::Turn;
 use self::shared::Shared;
 use super::admission::{Admission, Permit};
 use super::interface::{ConnectionId, Demand, HostEffect, HostEvent};
-use super::router::RouterInput;
+use super::router::{Cover, RouterInput};
 use super::{Tag, VolumeAddress};
 use crate::types::fence::{Authority, FenceChange, FencingToken, Grant, GrantId, WriterStamp};
 use crate::types::outcome::{Description, Failure, Outcome};
 use crate::types::time::Instant;
+use crate::types::version::Version;
 use crate::util::tables::Map;
 
 /// What the router holds a write for.
@@ -123,7 +126,10 @@ impl Hosts {
         self.shared.cancel_questions(id);
         match self.greetings.get_mut(&id) {
             Some(greeting)
-                if matches!(greeting.attempt, Attempt::Draining(..) | Attempt::Asking) =>
+                if matches!(
+                    greeting.attempt,
+                    Attempt::Draining(..) | Attempt::Asking | Attempt::Dating
+                ) =>
             {
                 greeting.has_gone = true;
             }
@@ -232,6 +238,13 @@ impl Hosts {
         }
     }
 
+    pub(super) fn check_cover(&mut self, tag: Tag, cover: Box<Cover>) {
+        match self.shared.running.connection_of(tag).and_then(|id| self.connections.get_mut(&id)) {
+            Some(connection) => connection.check_cover(&mut self.shared, cover),
+            None => self.shared.to_router.push(RouterInput::CoverChecked(cover, false)),
+        }
+    }
+
     pub(super) fn tick(&mut self, now: Instant) {
         self.shared.running.set_aside_writes_of_silent_hosts(now, &mut self.shared.admission);
         self.shared.admission.tick(now);
@@ -249,6 +262,10 @@ impl Hosts {
             self.update(now, id, |it, _| it.take_permit(now, permit));
         }
         self.permits = permits;
+    }
+
+    pub(super) fn set_version(&mut self, in_force: Version) {
+        self.shared.in_force = in_force;
     }
 
     pub(super) fn set_resuming(&mut self, is_resuming: bool) {

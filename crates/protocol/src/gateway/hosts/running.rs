@@ -88,6 +88,10 @@ impl Running {
         self.requests.get(&tag).is_some()
     }
 
+    pub(super) fn connection_of(&self, tag: Tag) -> Option<ConnectionId> {
+        self.requests.get(&tag).map(|it| it.connection)
+    }
+
     pub(super) fn writes_to(&self, volume: VolumeId) -> Vec<Tag> {
         let is_meant = |it: &Request| it.permit.writes() && it.permit.volume() == volume;
         Vec::from_iter(self.requests.iter().filter(|(_, it)| is_meant(it)).map(|(tag, _)| *tag))

@@ -14,6 +14,7 @@ use crate::types::fence::{NameHash, WriterStamp};
 use crate::types::ids::VolumeId;
 use crate::types::outcome::Failure;
 use crate::types::time::Instant;
+use crate::types::version::Version;
 use crate::util::rng::Rng;
 use crate::util::tables::Map;
 
@@ -41,6 +42,7 @@ pub(super) struct Shared {
     pub(super) running: Running,
     pub(super) calls: Calls,
     pub(super) paths: Paths,
+    pub(super) in_force: Version,
     /// Whether requests are now neither begun nor answered. Their hosts will send them again.
     pub(super) is_stopping: bool,
     /// When each connection that sits out a wait is to be looked at again.
@@ -59,6 +61,7 @@ impl Shared {
             running: Running::default(),
             calls: Calls::default(),
             paths: Paths::default(),
+            in_force: Version::FIRST,
             is_stopping: false,
             alarms: BTreeSet::new(),
             last_check: CheckId(0),

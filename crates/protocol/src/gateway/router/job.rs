@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use smallvec::{SmallVec, smallvec};
 
-use super::{Command, RouterOutput, ShardId, Tag};
+use super::{Command, Cover, RouterOutput, ShardId, Tag};
 use crate::types::class::BULK_PART;
 use crate::types::config::Timeline;
 use crate::types::extent::{Content, Extent, Piece};
@@ -127,6 +127,10 @@ impl Jobs {
 
     pub(super) fn await_seat(&mut self, tag: Tag, part: RequestId) {
         self.hold(tag, part, RouterOutput::TakeSeat(tag));
+    }
+
+    pub(super) fn check_cover(&mut self, tag: Tag, cover: Cover) {
+        self.answers.push(RouterOutput::CheckCover(tag, Box::new(cover)));
     }
 
     /// A write has one question open at a time. A part that needed another comes back here.

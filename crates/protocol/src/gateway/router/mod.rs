@@ -33,14 +33,15 @@ use self::acknowledged::{Commit, SavedPoints};
 pub use self::cuts::Cuts;
 use self::cuts::UnreportedCuts;
 use self::job::Jobs;
-pub use self::shard::SEND_DEADLINE;
 use self::shard::{Context, SendOutcome, Shard, WindowWait};
+pub use self::shard::{Cover, SEND_DEADLINE};
 use self::shards::Shards;
 pub(super) use self::timelines::Timelines;
 use self::timeout_scan::TimeoutScan;
 use super::{Saved, Tag, VolumeAddress};
 use crate::connections::{Change, Connections, Heard};
 use crate::machine::Rejection;
+use crate::mutants::{self, Mutant};
 use crate::types::class::Class;
 use crate::types::config::Timeline;
 use crate::types::extent::{Extent, Piece};
@@ -54,7 +55,7 @@ use crate::types::time::{Instant, LEASE, REQUEST_LIFE, with_drift};
 use crate::types::validate::{Validity, require};
 use crate::util::ready_queue::ReadyQueue;
 use crate::util::rng::Rng;
-use crate::wire::message::{GroupMessage, Reply, Route};
+use crate::wire::message::{Concern, GroupMessage, Reply, Route};
 use crate::{Effect, Event, Machine};
 
 /// How long writes are held after a pause. It is long enough for the driver to read what the kernel
@@ -74,6 +75,8 @@ pub enum Command {
     Describe,
     /// The same, once every write that may have been acknowledged is committed where it is answered.
     Date,
+    /// Fails if the host has been fenced.
+    Flush(FencingToken),
     /// Changes who may write, or the volume's stamp.
     Change(Box<FenceChange>),
 }
@@ -92,7 +95,7 @@ impl Command {
             Command::Map(extent, _) | Command::MapWritten(extent, ..) => {
                 outcome.validate_map(*extent)
             }
-            Command::Write(..) => outcome.validate_written(),
+            Command::Write(..) | Command::Flush(_) => outcome.validate_written(),
             Command::Change(change) if !change.is_described() => outcome.validate_written(),
             Command::Describe | Command::Date | Command::Change(_) => {
                 require(matches!(outcome, Outcome::Described(_)), "it is not a description")
@@ -131,6 +134,8 @@ pub enum RouterInput {
     Doubt(Tag),
     /// The host still waits for this write.
     HostChecked(Tag),
+    /// Answers [`RouterOutput::CheckCover`], with whether the host has been seen.
+    CoverChecked(Box<Cover>, bool),
     /// The driver has carried out the oldest unanswered [`RouterOutput::SavePoints`], or waits no longer for its disk.
     PointsSaved,
 }
@@ -150,6 +155,8 @@ pub enum RouterOutput {
     CheckHost(Tag),
     /// The log has refused a part of this write because its grant lacks the seat. It waits as for a check.
     TakeSeat(Tag),
+    /// Find out whether this write's host is there, if that can be done at once. The write goes on meanwhile.
+    CheckCover(Tag, Box<Cover>),
     /// The stages of one of a sample of the writes.
     Timed(Box<WriteTimes>),
     /// Save these in place of the last, for [`Saved::cuts`]. Nothing waits for that.
@@ -295,8 +302,12 @@ impl Router {
             GroupMessage::Ask(question, mark) => {
                 shard.set_mark(node, mark);
                 let is_yes = shard.vouches(now, &self.context, &self.jobs, question);
-                let answer = GroupMessage::Answer(question, is_yes);
-                return self.context.connections.send(Peer::Node(node), group, answer);
+                let needs_check = matches!(question.concern, Concern::Cover(_))
+                    && !mutants::active(Mutant::EchoIsYes);
+                return match shard.tag_of(question.write).filter(|_| is_yes && needs_check) {
+                    Some(tag) => self.jobs.check_cover(tag, Cover { node, group, question }),
+                    None => self.context.answer(node, group, question, is_yes),
+                };
             }
             GroupMessage::Reply(request, reply, times) => {
                 let is_leased = self.context.connections.holds_lease(now, Peer::Node(node));
@@ -394,6 +405,9 @@ impl Router {
             RouterInput::HostChecked(tag) => {
                 self.jobs.note_host_seen(tag, now);
                 self.release(tag);
+            }
+            RouterInput::CoverChecked(it, is_there) => {
+                self.context.answer(it.node, it.group, it.question, is_there)
             }
             RouterInput::PointsSaved => {
                 self.points.finish_save().into_iter().for_each(|it| self.release_commit(now, it));

@@ -10,6 +10,7 @@ use std::time::Duration;
 use twox_hash::XxHash3_64;
 
 use self::unsent::Unsent;
+pub use self::vouch::Cover;
 use super::acknowledged::Commit;
 use super::job::{Jobs, Part};
 use super::timelines::Timelines;
@@ -157,6 +158,7 @@ impl Pending {
             | Command::MapWritten(..)
             | Command::Describe
             | Command::Date
+            | Command::Flush(_)
             | Command::Change(_) => 0,
         }
     }
@@ -656,6 +658,7 @@ impl Shard {
             Command::Read(extent, token) => Request::Read(volume, extent, token),
             Command::Describe => Request::Describe(volume),
             Command::Date => Request::Date(volume),
+            Command::Flush(token) => Request::Flush(volume, token),
             Command::Map(extent, token) => Request::Map(volume, extent, token),
             Command::MapWritten(extent, token, bitmaps) => {
                 Request::MapWritten(volume, extent, token, bitmaps)

@@ -203,8 +203,12 @@ impl Fixture {
             self.gateway.handle(self.now, Event::Message(Peer::Node(NodeId(0)), ask));
             let mut effects = Vec::new();
             self.gateway.poll(self.now, &mut effects);
-            effects.iter().any(|it| {
-                matches!(it, Effect::Send(_, Message::Group(_, GroupMessage::Answer(_, true))))
+            effects.iter().any(|it| match it {
+                Effect::Send(_, Message::Group(_, GroupMessage::Answer(asked, true))) => {
+                    assert!(matches!(asked.concern, Concern::Own(_)), "no host was checked");
+                    true
+                }
+                _ => matches!(it, Effect::Local(RouterOutput::CheckCover(..))),
             })
         })
     }
@@ -662,7 +666,7 @@ fn a_gateway_vouches_for_a_write_that_has_ended_only_if_it_committed_while_its_h
         let reply = GroupMessage::Reply(write.origin.id, reply.clone(), Default::default());
         fixture.nodes[0].send(GATEWAY, GROUP, reply);
         fixture.run(IN_SYNC, 500);
-        assert_eq!(fixture.ask(write.origin.id), [is_yes; 2]);
+        assert_eq!(fixture.ask(write.origin.id), [is_yes, false]);
     }
 }
 

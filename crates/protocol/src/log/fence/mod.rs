@@ -7,8 +7,10 @@
 //! - A detachment, a rollback and a new era end a token altogether.
 //! - `seats` says which grant may write.
 //! - `stamp` and `resends` guard the writers that no seat keeps apart.
+//! - `backlogs` lets a newcomer wait for the writes that gateways hold back.
 //! - `wanted` is what a copy has been told to put into its log.
 
+mod backlogs;
 #[cfg(test)]
 mod lives;
 #[cfg(test)]
@@ -25,6 +27,7 @@ use std::net::IpAddr;
 
 use serde::{Deserialize, Serialize};
 
+use self::backlogs::Backlogs;
 use self::resends::LastWrites;
 use self::seats::{Occupant, Seats};
 use self::stamp::Stamp;
@@ -61,6 +64,8 @@ pub struct Fences {
     anonymous_floor: Index,
     stamp: Stamp,
     last_writes: LastWrites,
+    #[serde(skip)]
+    backlogs: Backlogs,
     /// The writer that was last refused, with its [`Authority::since`].
     refused: Option<(Index, Refusal)>,
     /// The exclusive writer under release 0.3, until a release or a sharing. It had replaced all
@@ -107,7 +112,7 @@ impl Fences {
     pub(crate) fn note_new_era(&mut self) {
         self.format_12.iter_mut().for_each(|old| old.note_promotion());
         self.seats.note_new_era();
-        (self.last_writes, self.refused) = Default::default();
+        (self.last_writes, self.backlogs, self.refused) = Default::default();
     }
 
     /// Ends every token, as a new era does.
@@ -203,6 +208,23 @@ impl Fences {
             }
         });
         verdict.inspect_err(|failure| self.note_refusal(gateway, token, *failure))
+    }
+
+    /// Fails if a host has been replaced, or has been refused as a writer. One that only reads beside
+    /// the holder is not fenced.
+    pub(crate) fn check_unfenced(&self, authority: Authority) -> Result<(), Fenced> {
+        let Authority::Granted { seat, grant, path } = authority else {
+            return (authority.since() >= self.anonymous_floor)
+                .then_some(())
+                .ok_or(Fenced::Replaced);
+        };
+        let is_seated = self.seats.get(seat).is_held_by(grant, path)?;
+        match self.refused.filter(|(since, _)| *since == grant && !is_seated).map(|it| it.1.reason)
+        {
+            // Those were an anonymous client's, which had connected just after the grant was issued.
+            None | Some(Fenced::NeedsGrant | Fenced::NeedsCertificate | Fenced::Detached) => Ok(()),
+            Some(reason) => Err(reason),
+        }
     }
 
     fn check_anonymous(
@@ -350,6 +372,15 @@ impl Fences {
                 self.stamp.release(connection);
                 Ok(())
             }
+            FenceChange::Backlog { token, step } => self.step_backlog(now, gateway, token, step),
+            FenceChange::DatedClaim { ref applicant, is_handover, locks, since } => {
+                let seat = self.seats.get(SeatId::of(applicant.seat.as_deref()));
+                if since.era != now.era || seat.newest_grant() > since.number {
+                    return Err(Failure::Held);
+                }
+                let claim = FenceChange::Claim { applicant: applicant.clone(), is_handover, locks };
+                self.change(now, version, gateway, &claim)
+            }
         }
     }
 
@@ -430,6 +461,7 @@ impl Fences {
             self.seats.fence_older_than(holder.number());
         }
         self.seats.list(id, name)?.give_to(holder);
+        self.backlogs.forget(id);
         self.refused = None;
         if id == SeatId::NONE {
             self.anonymous_floor = now;
@@ -474,6 +506,7 @@ impl Validate for Fences {
             anonymous_floor: _,
             stamp,
             last_writes,
+            backlogs: _,
             refused: _,
             inherited_writer: _,
             format_12,

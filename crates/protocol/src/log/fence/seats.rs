@@ -114,6 +114,11 @@ impl Seat {
         self.holder.as_ref().is_some_and(|it| it.locks && it.tenant.client.is_none())
     }
 
+    /// The newest that has had the seat, or is to have it.
+    pub(super) fn newest_grant(&self) -> Index {
+        self.occupants().map(Occupant::number).fold(self.floor, Ord::max)
+    }
+
     pub(super) fn has_changed_hands_since(&self, entry: Index) -> bool {
         self.floor > entry && !mutants::active(Mutant::ForgetArrival)
     }

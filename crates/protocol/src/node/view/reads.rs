@@ -29,6 +29,7 @@ pub(super) enum Wanted {
     Data(Extent, FencingToken),
     Map(Extent, FencingToken, Option<Box<Bitmaps>>),
     Description { follows_writes: bool },
+    Flush(FencingToken),
 }
 
 /// A gateway's request that changes nothing.
@@ -113,6 +114,7 @@ impl Reads {
                 Wanted::Data(extent, _) | Wanted::Map(extent, ..) => {
                     cx.durable.log.barrier(read.volume, &[extent])
                 }
+                Wanted::Flush(_) => cx.durable.log.barrier_of_description(read.volume, false),
                 Wanted::Description { follows_writes } => {
                     cx.durable.log.barrier_of_description(read.volume, follows_writes)
                 }
@@ -137,7 +139,7 @@ impl OpenView {
             }
             Wanted::Data(extent, _) => extent.len,
             Wanted::Map(..) => PART_MAX,
-            Wanted::Description { .. } => 0,
+            Wanted::Description { .. } | Wanted::Flush(_) => 0,
         };
         let read = ClientQuery { caller, volume, wanted, check: None };
         if is_checked || mutants::active(Mutant::ReadOnLease) {
@@ -187,6 +189,15 @@ impl ClientQuery {
                     bitmaps.since.iter().all(|it| log.snapshots().precedes(*it, volume));
                 let bitmaps = Bitmaps::clone(bitmaps);
                 are_older.then_some(Query::Written { volume, extent, bitmaps }).ok_or(out_of_range)
+            }
+            Wanted::Description { follows_writes: true }
+                if log.fences().get(&volume).is_some_and(|it| it.has_backlogs()) =>
+            {
+                Err(Reply::Failed(Failure::Held))
+            }
+            Wanted::Flush(token) => {
+                log.check_flush(volume, token).map_err(Reply::Failed)?;
+                Err(Reply::Done(Outcome::Written))
             }
             Wanted::Description { .. } => {
                 Err(log.describe(volume).map(Outcome::Described).map_or(out_of_range, Reply::Done))

@@ -307,6 +307,7 @@ impl OpenView {
             | Request::Map(..)
             | Request::MapWritten(..)
             | Request::Describe(_)
+            | Request::Flush(..)
             | Request::Date(_) => false,
         };
         match needs_check {
@@ -380,6 +381,10 @@ impl OpenView {
             Request::MapWritten(volume, extent, token, bitmaps) => {
                 let wanted = Wanted::Map(extent, token, Some(bitmaps));
                 self.accept_read(cx, caller, volume, wanted, is_checked)
+            }
+            // It returns no data and lets no write land, so the leases do without a check.
+            Request::Flush(volume, token) => {
+                self.accept_read(cx, caller, volume, Wanted::Flush(token), true)
             }
             Request::Describe(volume) | Request::Date(volume) => {
                 let follows_writes = matches!(request, Request::Date(_));

@@ -77,6 +77,25 @@ pub enum FenceChange {
     HoldStamp { token: FencingToken, connection: ConnectionNonce, hold: StampHold },
     /// Ends the hold on the stamp, once every connection that has asked for it has released it.
     ReleaseStamp { connection: ConnectionNonce },
+    /// Carries word between a writer whose requests wait in its gateway, and a newcomer to its seat.
+    Backlog { token: FencingToken, step: BacklogStep },
+    /// A claim whose caller was still there after the entry `since`. It is answered `Held`, and does
+    /// nothing, if a later grant has the seat or is to have it.
+    DatedClaim { applicant: Applicant, is_handover: bool, locks: bool, since: GrantId },
+}
+
+/// The first two are a writer's. The others are a newcomer's, and are answered with a description.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BacklogStep {
+    /// The connection has a backlog. The answer `Held` says that a newcomer waits for it.
+    Report(ConnectionNonce),
+    Clear(ConnectionNonce),
+    /// It is answered `Held` until the backlogs that the first such step found have been cleared.
+    Await {
+        is_first: bool,
+    },
+    /// Forgets those backlogs, since their gateways may have died.
+    GiveUp,
 }
 
 /// Who asks for a seat.
@@ -109,20 +128,27 @@ pub enum Taker {
 impl FenceChange {
     /// Whether it is answered with a description.
     pub fn is_described(&self) -> bool {
-        self.applicant().is_some()
+        match self {
+            FenceChange::Backlog { step, .. } => {
+                matches!(step, BacklogStep::Await { .. } | BacklogStep::GiveUp)
+            }
+            _ => self.applicant().is_some(),
+        }
     }
 
     fn applicant(&self) -> Option<&Applicant> {
         match self {
             FenceChange::Issue { applicant, .. }
             | FenceChange::Claim { applicant, .. }
+            | FenceChange::DatedClaim { applicant, .. }
             | FenceChange::Reopen { applicant, .. }
             | FenceChange::Show { applicant, .. } => Some(applicant),
             FenceChange::Take { .. }
             | FenceChange::Leave { .. }
             | FenceChange::StartWriting { .. }
             | FenceChange::HoldStamp { .. }
-            | FenceChange::ReleaseStamp { .. } => None,
+            | FenceChange::ReleaseStamp { .. }
+            | FenceChange::Backlog { .. } => None,
         }
     }
 }

@@ -31,6 +31,9 @@ pub const ADDITIONS: &[Addition] = &[
     (Version::SNAPSHOTS, "GatewayOrder", "Revive"),
     (Version::SNAPSHOTS, "Attachment", "Renamed"),
     (Version::SAFEGUARDS, "Taker", "Guest"),
+    (Version::SAFEGUARDS, "Request", "Flush"),
+    (Version::SAFEGUARDS, "FenceChange", "Backlog"),
+    (Version::SAFEGUARDS, "FenceChange", "DatedClaim"),
 ];
 
 pub type Addition = (Version, &'static str, &'static str);

@@ -213,13 +213,22 @@ impl Cluster {
     }
 }
 
-/// Polls a gateway whose saves of its points take no time.
+/// Polls a gateway whose saves of its points and checks of covers take no time.
 pub(crate) fn poll_and_save(
     gateway: &mut Router,
     now: Instant,
     disk: &mut Acknowledged,
 ) -> Vec<Effect<RouterOutput>> {
-    let mut effects = poll(gateway, now);
+    let mut effects = Vec::new();
+    for effect in poll(gateway, now) {
+        match effect {
+            Effect::Local(RouterOutput::CheckCover(_, it)) => {
+                gateway.handle(now, Event::Local(RouterInput::CoverChecked(it, true)));
+            }
+            other => effects.push(other),
+        }
+    }
+    effects.extend(poll(gateway, now));
     let is_save = |it: &Effect<_>| matches!(it, Effect::Local(RouterOutput::SavePoints(_)));
     if let Some(Effect::Local(RouterOutput::SavePoints(changes))) =
         effects.iter().position(is_save).map(|at| effects.remove(at))

@@ -119,6 +119,7 @@ async fn serve(
     let services = Services {
         volumes: volumes.clone(),
         acl: acl.clone(),
+        in_force: manager.in_force.clone(),
         budgets: Limits::default().into(),
         points: Appender::new(points_file.clone()),
         saves_in_background: settings.save_in_background == Some(true),

@@ -13,6 +13,7 @@ pub(super) fn request(command: nbd::Command, bitmaps: Option<&Bitmaps>) -> HostR
         nbd::Command::Read { offset, len } => HostRequest::Read(Extent { offset, len }),
         nbd::Command::Write { offset, data } => write(offset, Content::Data(data)),
         nbd::Command::Zero { offset, len } => write(offset, Content::Zero(len)),
+        nbd::Command::Flush => HostRequest::Flush,
         nbd::Command::Map { offset, len } => match bitmaps {
             None => HostRequest::Map(Extent { offset, len }),
             Some(it) => HostRequest::MapWritten(Extent { offset, len }, Box::new(it.clone())),
@@ -26,14 +27,15 @@ pub(super) fn bitmaps(client: &nbd::Client) -> Option<Box<Bitmaps>> {
     (!ids.is_empty()).then(|| Box::new(Bitmaps { since, has_all_holes }))
 }
 
-/// Returns whether the command writes, and how many data bytes it transfers.
-pub(super) fn work(command: &nbd::Command) -> (bool, u64) {
-    match command {
+/// Returns whether the command writes, and how many data bytes it transfers. A flush counts as no work.
+pub(super) fn work(command: &nbd::Command) -> Option<(bool, u64)> {
+    Some(match command {
         nbd::Command::Read { len, .. } => (false, *len),
         nbd::Command::Write { data, .. } => (true, data.len() as u64),
         nbd::Command::Zero { .. } => (true, 0),
         nbd::Command::Map { .. } => (false, 0),
-    }
+        nbd::Command::Flush => return None,
+    })
 }
 
 pub(super) fn answer(result: Result<Outcome, Failure>) -> Result<nbd::Answer, nbd::Failure> {

@@ -64,6 +64,7 @@ impl World {
         let mut gateway =
             Gateway::new(id, site_of_gateway(id), seed, now, saved, run.commons.clone());
         gateway.set_local_reads(self.has_local_reads);
+        gateway.set_version(self.in_force());
         gateway
     }
 

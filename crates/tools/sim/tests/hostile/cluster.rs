@@ -339,6 +339,9 @@ impl Cluster {
                     let mut tell = |it| self.gateways[index(peer)].handle(now, Event::Local(it));
                     match output {
                         RouterOutput::CheckHost(tag) => tell(RouterInput::HostChecked(tag)),
+                        RouterOutput::CheckCover(_, ref it) => {
+                            tell(RouterInput::CoverChecked(it.clone(), true))
+                        }
                         RouterOutput::SavePoints(_) => tell(RouterInput::PointsSaved),
                         _ => {}
                     }

@@ -97,7 +97,7 @@ fn any_fence_change(rng: &mut StdRng) -> FenceChange {
     let stamp = WriterStamp(*[0, 0, u32::MAX].choose(rng).unwrap());
     let token = *[<_>::default(), applicant.token(grant, path, stamp)].choose(rng).unwrap();
     let (connection, flag) = (ConnectionNonce(rng.random_range(0..3)), rng.random::<bool>());
-    match rng.random_range(0..10) {
+    match rng.random_range(0..11) {
         0 => FenceChange::Issue { applicant, born: flag.then_some(grant) },
         1 => {
             let waited = rng.random_bool(0.5).then_some((stamp, flag.then_some(StampHold::Short)));
@@ -105,6 +105,9 @@ fn any_fence_change(rng: &mut StdRng) -> FenceChange {
         }
         2 => FenceChange::HoldStamp { token, connection, hold: StampHold::Short },
         3 => FenceChange::ReleaseStamp { connection },
+        4 if rng.random() => {
+            FenceChange::DatedClaim { applicant, is_handover: flag, locks: true, since: grant }
+        }
         4 => FenceChange::Claim { applicant, is_handover: flag, locks: rng.random_bool(0.5) },
         5 => FenceChange::Reopen { applicant, grant },
         6 => FenceChange::Show { applicant, grant },
@@ -114,6 +117,11 @@ fn any_fence_change(rng: &mut StdRng) -> FenceChange {
             oldest: if flag { path } else { <_>::default() },
         },
         8 => FenceChange::Take { token, taker: Taker::Claimed { has_waited: flag } },
+        9 => {
+            use twinsite_protocol::types::fence::BacklogStep::*;
+            let steps = [Report(connection), Clear(connection), Await { is_first: flag }, GiveUp];
+            FenceChange::Backlog { token, step: *steps.choose(rng).unwrap() }
+        }
         _ => {
             let (Applicant { host, seat, .. }, is_inherited) = (applicant, rng.random_bool(0.2));
             let born = flag.then_some(grant.number);

@@ -35,6 +35,23 @@ fn a_claim_fences_at_once_and_needs_no_manager() {
 }
 
 #[test]
+fn a_claim_whose_caller_has_gone_does_not_fence_the_next_guest() {
+    use std::io::{Read, Write};
+    let lab = Lab::with_volume("8MiB");
+    let (_tool, mut tool) = reader(&lab, Way::Process, "b");
+    let mut caller = nbd::Connection::greeted(&lab.gateway("b")).unwrap().socket;
+    control(&lab, &["cut b-gateway-0 a-node-0", "cut b-gateway-0 b-node-0"]);
+    caller.write_all(b"\0\0\0\x03IHAVEOPTTWLC\0\0\0\x01v").unwrap();
+    caller.shutdown(std::net::Shutdown::Write).unwrap();
+    assert_eq!(caller.read(&mut [0]).unwrap(), 0, "the gateway went on with the claim");
+
+    let (_guest, mut guest) = writer(&lab, Way::Process, "a", 1);
+    control(&lab, &["heal"]);
+    eventually("the gateway is served again", || tool.read(0, BLOCK).is_ok());
+    write(&mut guest, 2).unwrap();
+}
+
+#[test]
 fn a_grant_has_one_path_and_stays_with_the_first_host_and_gateway_that_show_it() {
     let lab = Lab::with_volume("8MiB");
     let (host, mut first) = writer(&lab, Way::Grant, "a", 0);

@@ -15,8 +15,10 @@ macro_rules! for_each_way {
     (@anonymous) => { crate::harness::Way::Anonymous };
 }
 
+mod backlogs;
 mod claiming;
 mod detaching;
+mod flushes;
 mod libvirt;
 mod outages;
 mod processes;

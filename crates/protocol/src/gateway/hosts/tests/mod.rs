@@ -1,6 +1,9 @@
 //! Scripted hosts, whose requests a real log judges in place of the router and the nodes.
 
 mod anonymous;
+mod backlogs;
+mod claims;
+mod flushes;
 mod grants;
 mod outages;
 
@@ -79,6 +82,7 @@ impl Fixture {
             answers: BTreeMap::new(),
             unserved: 0,
         };
+        fixture.hosts.set_version(Version::NEWEST);
         fixture.set_access(access);
         fixture.apply(Entry::Resize { volume: VOLUME, size: 64 << 20 }).unwrap();
         fixture
@@ -103,12 +107,14 @@ impl Fixture {
         let (gateway, incarnation, fingerprint) = Default::default();
         let origin = Origin { gateway, incarnation, id, low_water: id, fingerprint };
         match command {
+            Command::Date if self.log.fences()[&volume].has_backlogs() => Err(Failure::Held),
             Command::Describe | Command::Date => {
                 Ok(Outcome::Described(self.log.describe(volume).unwrap()))
             }
             Command::Read(_, token) | Command::Map(_, token) | Command::MapWritten(_, token, _) => {
                 self.log.check_read(volume, token).map(|()| Outcome::Read(Vec::new()))
             }
+            Command::Flush(token) => self.log.check_flush(volume, token).map(|()| Outcome::Written),
             Command::Write(piece, token) => {
                 let (piece, first, place) = (piece.into(), true, None);
                 self.apply(Entry::Write(
@@ -214,8 +220,12 @@ impl Fixture {
     }
 
     fn start(&mut self, id: ConnectionId, request: HostRequest) -> Tag {
+        self.start_since(id, request, self.now)
+    }
+
+    fn start_since(&mut self, id: ConnectionId, request: HostRequest, since: Instant) -> Tag {
         self.tags += 1;
-        let (tag, demand) = (Tag(self.tags), request.demand(self.now));
+        let (tag, demand) = (Tag(self.tags), request.demand(since));
         self.socket(id).announced = Some((tag, request));
         self.hosts.handle(self.now, id, HostEvent::Announced { demand, checks: 0 });
         if self.hosts.is_admitted(id) {

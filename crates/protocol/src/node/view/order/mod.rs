@@ -11,6 +11,7 @@
 //!   about the newest rival of each sector that has entered at the sequencer, which takes no such trip.
 //! - The first answers that suffice decide. A yes for the write puts it on top. A yes for each of its
 //!   [covers](crate::log::Place::Beneath) puts it beneath those (`numbered`).
+//!   That reverses the log's order, so a cover gets a yes only if its host is seen after the question.
 //! - A write is refused if its gateway says no, or holds another write up for too long.
 //!
 //! No clock decides anything but when to give up. See `journal/contended-writes.md`.

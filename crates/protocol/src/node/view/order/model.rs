@@ -1,8 +1,8 @@
 //! A model of one shard around the real [`Order`] and the real log, with its grants and stamps.
 //!
 //! A message may take any time, and a clock may stand still. At any moment a gateway may fail a write,
-//! send it again to any member, or restart. A host may take the volume over or change its stamp, and
-//! the view may change, which loses what only the leavers had and what was not durable.
+//! send it again to any member, or restart. A host may leave a write before its gateway knows, take the
+//! volume over or change its stamp. And the view may change, which loses what only the leavers had and what was not durable.
 //!
 //! The histories are random. Membership itself, promotions and the checks of hosts are left to the simulator.
 
@@ -216,10 +216,16 @@ impl World {
         let gateway = self.gateway(me);
         match message {
             Message::Ask(question @ Question { about, .. }, _) => {
-                let is_yes = gateway.pending.contains_key(&about.id.0)
-                    || about.id.0 > gateway.last_failed
-                    || mutants::active(Mutant::EchoIsYes);
-                if about.connection == gateway.run {
+                let is_pending = gateway.pending.contains_key(&about.id.0);
+                let (has_succeeded, run) = (about.id.0 > gateway.last_failed, gateway.run);
+                let is_there =
+                    self.judge.is_awaited(about.id.0) || mutants::active(Mutant::CoverUnchecked);
+                let is_yes = mutants::active(Mutant::EchoIsYes)
+                    || match question.is_cover {
+                        true => is_pending && is_there,
+                        false => is_pending || has_succeeded,
+                    };
+                if about.connection == run {
                     self.send(me, from, Message::Answer(question, is_yes));
                 }
             }
@@ -430,6 +436,7 @@ impl World {
                 self.append(self.sequencer(), entry, None);
             }
             (9, _) => self.change_view(),
+            (10, Some(op)) => self.judge.leave(op),
             _ => {}
         }
     }
@@ -437,7 +444,7 @@ impl World {
     /// Each history has its own mix of steps, and its paths change their speeds now and then.
     fn storm(&mut self) {
         let (sectors, strays) = (1 + self.below(SECTORS), self.below(5) < self.view.len() - 1);
-        let mut weights = [60, 100, 40, 40, 30, 10, 6, 2, 8, 3];
+        let mut weights = [60, 100, 40, 40, 30, 10, 6, 2, 8, 3, 8];
         weights[4..].iter_mut().for_each(|it| *it *= [0, 1, 1, 3][self.below(4)]);
         let mut speeds = [0; 64];
         for step in 0..30 + self.below(200) {
@@ -525,6 +532,7 @@ fn every_shortcut_is_caught() {
         (Mutant::LogBeforeTheAnswer, BENEATH_AN_EARLIER),
         (Mutant::EchoIsYes, BENEATH_AN_EARLIER),
         (Mutant::EchoIsYes, ON_A_LATER),
+        (Mutant::CoverUnchecked, BENEATH_AN_EARLIER),
         (Mutant::IgnoreVoidCover, BENEATH_AN_EARLIER),
         (Mutant::NoteOnlyLoggedWrites, ON_A_LATER),
         (Mutant::AnyRivalIsACover, BENEATH_AN_EARLIER),

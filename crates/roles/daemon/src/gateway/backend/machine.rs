@@ -15,6 +15,7 @@ use twinsite_protocol::gateway::{
 use twinsite_protocol::machine::Rejection;
 use twinsite_protocol::types::ids::Peer;
 use twinsite_protocol::types::time::Instant;
+use twinsite_protocol::types::version::Version;
 use twinsite_protocol::{Effect, Event, Machine};
 
 use crate::gateway::points::Saves;
@@ -35,6 +36,10 @@ impl SharedMachine {
 
     pub(super) fn get(&self) -> Ref<'_, Gateway> {
         self.gateway.borrow()
+    }
+
+    pub(super) fn set_version(&self, in_force: Version) {
+        self.gateway.borrow_mut().set_version(in_force);
     }
 
     pub(super) fn tell(&self, input: GatewayInput) {

@@ -23,6 +23,7 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::sleep;
 use twinsite_busy_poll::{BusyPoll, Relayed};
+use twinsite_formats::InForce;
 use twinsite_nbd::Budgets;
 use twinsite_net::{Environment, Network, clock};
 use twinsite_protocol::gateway::{
@@ -66,6 +67,7 @@ pub(super) struct NbdBackend {
     machine: Rc<SharedMachine>,
     volumes: Volumes,
     acl: ExportAcl,
+    in_force: InForce,
     connections: Connections,
     /// The placements that the state machine has been given. They cover only groups that hosts have
     /// used.
@@ -89,6 +91,7 @@ pub(super) struct NbdBackend {
 pub(super) struct Services {
     pub(super) volumes: Volumes,
     pub(super) acl: ExportAcl,
+    pub(super) in_force: InForce,
     pub(super) budgets: Budgets,
     pub(super) points: Arc<Appender>,
     pub(super) saves_in_background: bool,
@@ -100,7 +103,7 @@ impl NbdBackend {
     pub(super) fn new(
         lane: Lane,
         gateway: Gateway,
-        Services { volumes, acl, budgets, points, saves_in_background, cuts }: Services,
+        Services { volumes, acl, in_force, budgets, points, saves_in_background, cuts }: Services,
         monitor: Monitor,
         busy_poll: BusyPoll,
     ) -> NbdBackend {
@@ -110,6 +113,7 @@ impl NbdBackend {
             answers,
             volumes,
             acl,
+            in_force,
             connections: Connections::default(),
             placements: RefCell::default(),
             inherited_groups: RefCell::default(),

@@ -32,8 +32,8 @@ pub(super) struct Running {
     ticket: Ticket,
     image: VolumeId,
     arrived: Instant,
-    writes: bool,
-    data_bytes: u64,
+    /// See [`translate::work`].
+    work: Option<(bool, u64)>,
 }
 
 impl Hosts {
@@ -58,6 +58,7 @@ impl NbdBackend {
         if !rounds.begin(now) {
             return;
         }
+        self.machine.set_version(self.in_force.get());
         table.poll(cx, &mut Events { backend: self, running, began: (now, time::Instant::now()) });
         if running.len() > before {
             self.busy_poll.borrow_mut().worked();
@@ -86,6 +87,7 @@ impl NbdBackend {
             HostEffect::Check(CheckId(check), proof) => {
                 let proof = match proof {
                     Proof::Fresh => nbd::Proof::Fresh,
+                    Proof::Immediate => nbd::Proof::Immediate,
                     Proof::Recent => nbd::Proof::Recent,
                 };
                 open().for_each(|it| table.check(key(it), check, proof));
@@ -100,10 +102,12 @@ impl NbdBackend {
                 let running = running.remove(&tag).expect("a request is answered once");
                 let (answer, mut monitor) = (translate::answer(result), self.monitor.borrow_mut());
                 monitor.vitals.unserved += u64::from(is_unserved);
-                let bytes = answer.is_ok().then_some(running.data_bytes);
-                let took = monitor.answered(running.writes, running.arrived, bytes);
-                if answer.is_ok() {
-                    self.answers.add(running.image, running.writes, took);
+                if let Some((writes, bytes)) = running.work {
+                    let took =
+                        monitor.answered(writes, running.arrived, answer.is_ok().then_some(bytes));
+                    if answer.is_ok() {
+                        self.answers.add(running.image, writes, took);
+                    }
                 }
                 table.reply(running.ticket, answer);
                 self.busy_poll.borrow_mut().worked();
@@ -131,8 +135,15 @@ impl Events<'_> {
     }
 
     fn demand(&self, info: RequestInfo) -> Demand {
-        let RequestInfo { bytes, writes, is_glance, is_unseen, since } = info;
-        Demand { bytes, writes, is_glance, is_unseen, since: self.time_of(since) }
+        let RequestInfo { bytes, writes, is_glance, is_flush, is_unseen, since } = info;
+        Demand {
+            bytes,
+            writes,
+            is_glance,
+            is_exempt: is_flush,
+            is_unseen,
+            since: self.time_of(since),
+        }
     }
 
     fn tell(&self, now: Instant, handle: &ExportHandle, event: HostEvent) {
@@ -169,9 +180,8 @@ impl nbd::Backend for Events<'_> {
     fn submit(&mut self, handle: &ExportHandle, command: nbd::Command, ticket: Ticket) {
         let (tag, now) = (Tag(self.backend.new_number()), clock::now());
         let arrived = self.time_of(ticket.waiting_since());
-        let (writes, data_bytes) = translate::work(&command);
-        self.running
-            .insert(tag, Running { ticket, image: handle.image, arrived, writes, data_bytes });
+        let work = translate::work(&command);
+        self.running.insert(tag, Running { ticket, image: handle.image, arrived, work });
         self.tell(
             now,
             handle,

@@ -125,6 +125,7 @@ async fn with_scene(test: impl AsyncFnOnce(Scene)) {
         let services = Services {
             volumes: volumes.clone(),
             acl: acl.clone(),
+            in_force: Default::default(),
             budgets: Limits::default().into(),
             saves_in_background: false,
             points: Appender::new(PointsFile::open(dir.path()).unwrap().0),

@@ -19,6 +19,9 @@ pub(super) const BENEATH_THE_FENCED: &str = "a holder's write has given way to a
 #[derive(Clone, Copy, Default)]
 struct Life {
     ended: Option<Op>,
+    /// When its host left it, unknown to its gateway. It may then still land on a later write, but only by
+    /// being logged after it.
+    left: Option<Op>,
     applied: Option<Op>,
     gateway: GatewayId,
 }
@@ -63,6 +66,16 @@ impl Judge {
         self.writes[op as usize].ended = Some(self.now());
     }
 
+    pub(super) fn leave(&mut self, op: Op) {
+        let now = self.now();
+        self.writes[op as usize].left.get_or_insert(now);
+    }
+
+    /// What a check of its host finds.
+    pub(super) fn is_awaited(&self, op: Op) -> bool {
+        self.writes[op as usize].left.is_none()
+    }
+
     pub(super) fn acknowledge(&mut self, op: Op) {
         self.require(
             self.writes[op as usize].applied.is_some(),
@@ -83,9 +96,9 @@ impl Judge {
             if is_written {
                 self.require(life.ended.is_none_or(|it| it >= newest), ON_A_LATER);
             } else {
-                let Life { ended, applied, gateway: other } = self.writes[holds as usize];
+                let Life { ended, left, applied, gateway: other } = self.writes[holds as usize];
                 self.require(
-                    ended.into_iter().chain(applied).all(|it| it >= op),
+                    ended.into_iter().chain(left).chain(applied).all(|it| it >= op),
                     BENEATH_AN_EARLIER,
                 );
                 self.require(!self.is_exclusive || other == gateway, BENEATH_THE_FENCED);

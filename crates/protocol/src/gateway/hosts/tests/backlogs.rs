@@ -1,0 +1,102 @@
+//! A write that a limit holds back does not change who wins a seat.
+
+use super::super::backlog::WAIT_MAX;
+use super::grants::{DONE, NEW_PROCESS, refused};
+use super::*;
+use crate::types::fence::{Fenced, QUIET};
+use crate::types::limit::{IoLimit, VolumeLimits};
+
+const MIB: u64 = 1 << 20;
+
+/// A writer whose next request has to wait for 30 s.
+fn with_limited(identity: Identity) -> (Fixture, ConnectionId) {
+    let mut fixture = Fixture::new(Access::Auto);
+    let own = IoLimit { bytes_per_second: MIB.try_into().ok(), requests_per_second: None };
+    let limits = VolumeLimits { own, ..Default::default() };
+    fixture.hosts.admission().set_limits(fixture.now, vec![(ADDRESS, limits)]);
+    let holder = fixture.connect(identity);
+    assert_eq!(fixture.request(holder, write_of(30 * MIB)), DONE);
+    (fixture, holder)
+}
+
+impl Fixture {
+    /// The log takes every address for its one volume, so this stands for another gateway.
+    fn connect_elsewhere(&mut self) -> ConnectionId {
+        self.connect_to(VolumeAddress { volume: VolumeId(2), ..ADDRESS }, NEW_PROCESS)
+    }
+
+    /// Runs a newcomer's request beside a holder that has `queued` writes from that time, or else
+    /// always one new write. Returns the answer, and how many of the holder's writes landed.
+    fn race(
+        &mut self,
+        (id, request): (ConnectionId, HostRequest),
+        holder: ConnectionId,
+        queued: &mut Option<(usize, Instant)>,
+    ) -> (Option<Result<(), Failure>>, usize) {
+        let (tag, end, mut landed) = (self.start(id, request), self.now + WAIT_MAX, 0);
+        while !self.answers.contains_key(&tag) && self.now < end {
+            for sent in Vec::from_iter(self.sent.keys().copied()) {
+                landed += usize::from(self.deliver(sent) == DONE && sent != tag);
+            }
+            if self.socket(holder).announced.is_none() {
+                match queued {
+                    Some((0, _)) => {}
+                    Some((left, since)) => {
+                        *left -= 1;
+                        self.start_since(holder, write_of(SECTOR), *since);
+                    }
+                    None => _ = self.start_since(holder, write_of(SECTOR), self.now + TICK),
+                }
+            }
+            self.wait(TICK);
+        }
+        (self.answers.get(&tag).copied(), landed)
+    }
+}
+
+#[test]
+fn a_writer_that_waits_for_a_limit_keeps_its_disk_and_its_limit() {
+    for identity in [NEW_PROCESS, Identity::Anonymous] {
+        for head_start in [Duration::ZERO, 2 * QUIET] {
+            let (mut fixture, holder) = with_limited(identity.clone());
+            fixture.start_write(holder);
+            fixture.wait(head_start);
+            let second = fixture.connect_elsewhere();
+            let (answer, landed) = fixture.race((second, write_of(SECTOR)), holder, &mut None);
+            assert_eq!(answer, refused(Fenced::Outrun));
+            assert!((1..=2).contains(&landed), "{landed} writes have passed the limit");
+        }
+    }
+}
+
+#[test]
+fn a_frozen_writers_backlog_lands_before_its_successor_reads() {
+    for identity in [NEW_PROCESS, Identity::Anonymous] {
+        let (mut fixture, holder) = with_limited(identity);
+        fixture.start_write(holder);
+        let queued = &mut Some((19, fixture.now));
+        fixture.wait(2 * QUIET);
+        let successor = fixture.connect_elsewhere();
+        assert_eq!(fixture.race((successor, read_of(1)), holder, queued), (DONE, 20));
+        assert_eq!(fixture.race((successor, write_of(SECTOR)), holder, queued), (DONE, 0));
+    }
+}
+
+#[test]
+fn the_backlog_of_a_dead_gateway_is_waited_for_once() {
+    let (mut fixture, holder) = with_limited(NEW_PROCESS);
+    fixture.start_write(holder);
+    fixture.wait(QUIET);
+    fixture.hosts = Hosts::new(1, Default::default());
+    fixture.hosts.set_version(Version::NEWEST);
+    let successor = fixture.connect(NEW_PROCESS);
+    let write = fixture.start_write(successor);
+    fixture.wait(WAIT_MAX + QUIET + 8 * TICK);
+    assert_eq!(fixture.deliver(write), DONE);
+}
+
+#[test]
+fn a_flush_passes_a_limit() {
+    let (mut fixture, holder) = with_limited(NEW_PROCESS);
+    assert_eq!(fixture.request(holder, HostRequest::Flush), DONE);
+}
