@@ -1,0 +1,61 @@
+#!/usr/bin/env python3
+"""The syncs of one disk of four begin to take 0.3 s, at the site that is not preferred. Hosts' requests still fail
+15 s later, if that node's folder is in memory. CONTROL=1 puts it under /var/tmp, and slows it as much."""
+
+import json
+import shutil
+import tempfile
+from pathlib import Path
+
+from harness import G, main
+from labs import SmallLab, names
+from staging import CONTROL, start_with_shim
+
+NODE = "b-node-0"
+SLOW_SYNCS = """
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+static void delay(void) {
+    if (access(FLAG, F_OK) == 0) usleep(300000);
+}
+
+int fdatasync(int file) {
+    delay();
+    return syscall(SYS_fdatasync, file);
+}
+
+ssize_t pwrite64(int file, const void *data, size_t size, long at) {
+    if (fcntl(file, F_GETFL) & O_DSYNC) delay();
+    return syscall(SYS_pwrite64, file, data, size, at);
+}
+"""
+
+
+def errors_beside_a_slow_disk(lab, folder):
+    flag = Path(lab.top, "slow")
+    lab.reconfigure(NODE, f'dir = "{lab.proc(NODE)["dir"]}"', f'dir = "{folder}"')
+    start_with_shim(lab, NODE, f'#define FLAG "{flag}"{SLOW_SYNCS}')
+    volumes = names("v", 16)
+    lab.create({volume: [volume] for volume in volumes}, "--copies-per-site", 2)
+    flag.touch()
+    targets = "--nbd", f"a={lab.proc('a-gateway-0')['nbd']}", "--volume", ",".join(volumes), "--volume-size", "2MiB"
+    load = "--rate", 2000, "--volume-skew", 0, "--warmup", "15s", "--duration", "10s"
+    report = json.loads(lab.run("bench", "--no-floor", "--allow-errors", "--json", *targets, *load).stdout)
+    return sum(row["errors"] for row in report["mirror"])
+
+
+def stage():
+    root = "/var/tmp" if CONTROL else "/dev/shm"
+    assert shutil.disk_usage(root).free > G, f"{root} has too little room"
+    lab = SmallLab("--nodes-per-site", 2, lanes=4, journal="32MiB")
+    with tempfile.TemporaryDirectory(dir=root) as folder:
+        try:
+            errors = errors_beside_a_slow_disk(lab, folder)
+        finally:
+            lab.down()
+    return errors, f"{errors} requests failed from second 15 to second 25"
+
+
+main(stage)

@@ -1,0 +1,11 @@
+# F16: Tombstones grow for ever
+
+**Found by.** An independent review of the project's records, and two independent soaks.
+
+**How it showed.** The catalog still names every purged volume after its group has been deleted. In a soak that made and deleted 4,860 volumes and snapshots, the manager grew from 46 to 117 MiB. In another, a gateway grew from 43 to 177 MiB.
+
+**Cause, as read.** A node or a backup of any age may turn up, so no tombstone is ever dropped. The growth in the soaks was not traced, and may have another cause.
+
+**Open.** No fix has been tried.
+
+**Test.** `tombstones_are_never_dropped` in `checks/known-issues`, expected to fail. It shows that they are kept, and measures no memory.
