@@ -8,4 +8,4 @@
 
 **Open.** No fix has been tried.
 
-**Test.** `small_writes_on_a_full_link_fail_large_ones` in `checks/known-issues`, expected to fail. It stages the full link.
+**Test.** `small_writes_on_a_full_link_fail_large_ones` in `checks/known-issues`, expected to fail. It stages the full link, which needs a machine that can fill it: the bug showed with the lab in memory, and not in one run on a busy disk.
