@@ -91,10 +91,12 @@ groups:
           summary: "{{ $value }} resync(s) wait for you: {{ $labels.phase }}"
           description: "Resume them, or free some space at the site that is behind."
       - alert: TwinsiteResyncNotGaining
-        # What is left wavers, so it counts as falling only if it stays below its former mean.
+        # What is left has not fallen at all, or it has fallen little and rises now and then.
         expr: >-
-          max_over_time(twinsite_resync_remaining_bytes[15m]) >= avg_over_time(twinsite_resync_remaining_bytes[15m] offset 15m)
-          and min_over_time(twinsite_resync_remaining_bytes[17m]) > 0
+          min_over_time(twinsite_resync_remaining_bytes[17m]) > 0 and (
+            twinsite_resync_remaining_bytes >= avg_over_time(twinsite_resync_remaining_bytes[15m] offset 15m)
+            or max_over_time(twinsite_resync_remaining_bytes[15m]) >= 0.95 * avg_over_time(twinsite_resync_remaining_bytes[15m] offset 15m)
+            and resets(twinsite_resync_remaining_bytes[15m]) < changes(twinsite_resync_remaining_bytes[15m]))
         for: 15m
         labels: { severity: warning }
         annotations:
