@@ -336,7 +336,11 @@ impl Fences {
                 let client = Client { gateway, host: applicant.host.clone() };
                 let id = SeatId::of(applicant.seat.as_deref());
                 self.seats.listed(id).into_iter().for_each(|seat| seat.note_return(grant));
+                let may_bind = !has_safeguards || !self.needs_certificate(applicant);
                 match self.occupant(id, grant.number) {
+                    Some(occupant) if !may_bind && !occupant.is_bound() => {
+                        Err(Fenced::NeedsCertificate.into())
+                    }
                     Some(occupant) => Ok(occupant.open(client, now.index, is_shown)?),
                     None if !is_shown => Ok(()),
                     None => Err(Fenced::Replaced.into()),
@@ -397,10 +401,12 @@ impl Fences {
         if who.seat.is_none() && self.is_shared() {
             return Err(Failure::Shared);
         }
-        if self.policy.has_detached_host && who.host.as_deref().is_some_and(is_address) {
-            return Err(Fenced::NeedsCertificate.into());
-        }
-        Ok(())
+        if self.needs_certificate(who) { Err(Fenced::NeedsCertificate.into()) } else { Ok(()) }
+    }
+
+    /// Whether it may be a detached host that leaves its certificate out.
+    fn needs_certificate(&self, who: &Applicant) -> bool {
+        self.policy.has_detached_host && who.host.as_deref().is_some_and(is_address)
     }
 
     /// Gives its seat to a grant that is newer than the holder, or to a newer path of the holder.

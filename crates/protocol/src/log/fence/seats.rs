@@ -40,6 +40,10 @@ impl Occupant {
         Occupant { newest: self.newest.max(path), ..moved }
     }
 
+    pub(super) fn is_bound(&self) -> bool {
+        self.tenant.client.is_some()
+    }
+
     fn has_lock(&self) -> bool {
         self.locks && self.tenant.is_connected
     }
@@ -111,7 +115,7 @@ impl Seat {
 
     /// Whether it has been claimed with a lock, and nobody has shown that grant.
     pub(super) fn awaits_locking_guest(&self) -> bool {
-        self.holder.as_ref().is_some_and(|it| it.locks && it.tenant.client.is_none())
+        self.holder.as_ref().is_some_and(|it| it.locks && !it.is_bound())
     }
 
     /// The newest that has had the seat, or is to have it.

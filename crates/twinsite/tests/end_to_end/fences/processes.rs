@@ -150,3 +150,17 @@ fn a_reader_of_a_deleted_snapshot_gets_the_next_of_that_name_only_if_it_had_clos
     expect_block(&mut done.connect(), 2);
     assert!(reading.try_connect().is_err_and(|it| it.contains("has been deleted")));
 }
+
+#[test]
+fn the_lock_of_a_process_that_ends_while_its_site_does_not_serve_ends_too() {
+    let lab = lab_with("auto");
+    lab.claim("b", "v --lock").succeeds();
+    let (guest, mut connection) = writer(&lab, Way::Process, "b", 1);
+    lab.split(&[("g", "a")]);
+    assert_eq!(write(&mut connection, 2), REFUSED);
+    drop((guest, connection));
+    // This fails later than the gateway's first attempt to say that the guest has left.
+    lab.claim("b", "v").fails_saying("takes no connection now");
+    lab.control("heal").succeeds();
+    eventually("a tool writes", || write(&mut reader(&lab, Way::Process, "a").1, 3).is_ok());
+}

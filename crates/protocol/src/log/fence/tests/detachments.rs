@@ -96,3 +96,14 @@ fn a_release_lets_clients_without_certificates_in_again_if_it_knew_of_every_deta
         }
     }
 }
+
+#[test]
+fn after_a_detachment_a_host_without_a_certificate_may_show_only_a_grant_that_is_its_own() {
+    let (mut shard, who) = (Shard::new(Access::Auto), host("10.0.0.1"));
+    let own = shard.claim(&who, false).unwrap();
+    shard.open(&who, own, false).unwrap();
+    let unshown = shard.claim(&host("detached"), true).unwrap();
+    shard.follow(FencePolicy { has_detached_host: true, ..shard.policy() });
+    assert_eq!(shard.open(&who, unshown, false), Err(Fenced::NeedsCertificate.into()));
+    shard.open(&who, own, false).unwrap();
+}

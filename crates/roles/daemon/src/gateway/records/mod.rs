@@ -47,8 +47,7 @@ pub(super) struct Records {
     turns: RefCell<HashMap<Key, Weak<Mutex<()>>>>,
     /// How many each process has open to each export.
     connections: RefCell<HashMap<Key, usize>>,
-    /// The processes whose records stay until the logs know that they have ended: the hook's guests, which
-    /// have locks, and those that the gateway's last run has served, which may never connect to this one.
+    /// The processes whose records stay until the logs know that they have ended: all that may have a seat.
     watched: RefCell<HashSet<Process>>,
 }
 
@@ -203,6 +202,9 @@ impl Records {
         }
         if known == Some(record) {
             return Ok(record);
+        }
+        if record.first_use.is_some() {
+            self.watch(key.0);
         }
         let line = Line::new(key, record);
         let (path, added) = (self.path.clone(), line.clone());
