@@ -23,8 +23,10 @@ pub enum GuestStep {
     Expect,
     /// The guest's process is about to start, so its disks are to be claimed.
     Prepare,
-    /// What has been announced will not happen.
-    Withdraw,
+    /// Its next start is from saved memory, which comes in as a migration does but has no source.
+    Restore,
+    /// Its process has ended, or has failed to start. The next migration may be expected already.
+    Release,
 }
 
 /// The gateway's answer.

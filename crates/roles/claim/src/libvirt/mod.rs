@@ -41,11 +41,12 @@ pub struct Args {
 pub fn run(args: &Args) -> anyhow::Result<()> {
     // libvirt takes a hook that leaves its input unread for one that has failed.
     let xml = io::read_to_string(io::stdin()).context("cannot read the guest's XML")?;
-    let operation = match args.operation.as_str() {
-        "prepare" => Guest::prepare,
-        "migrate" => Guest::migrate,
-        // Saved memory comes in as a migration does, but has no source that goes on.
-        "restore" | "release" => Guest::withdraw,
+    let operation: fn(&Guest) -> _ = match args.operation.as_str() {
+        "prepare" => |guest| guest.prepare(),
+        "migrate" => |guest| guest.migrate(),
+        "restore" => |guest| guest.mention(GuestStep::Restore),
+        // Claims also expire, and a guest must be able to stop without its gateway.
+        "release" => |guest| guest.mention(GuestStep::Release).or(Ok(())),
         _ => return Ok(()),
     };
     Guest::new(args, &xml)
@@ -111,10 +112,9 @@ impl<'a> Guest<'a> {
         Ok(io::stdout().write_all(xml.as_bytes())?)
     }
 
-    fn withdraw(&self) -> anyhow::Result<()> {
+    fn mention(&self, step: GuestStep) -> anyhow::Result<()> {
         for socket in self.sockets.values().filter(|it| self.disks_at(it).next().is_some()) {
-            // An announcement also expires, and a guest must be able to stop without its gateway.
-            let _ = self.announce(socket, GuestStep::Withdraw);
+            self.announce(socket, step)?;
         }
         Ok(())
     }

@@ -149,6 +149,8 @@ fn claims_and_locks_outlast_restarts_of_the_gateway_and_end_with_their_guest() {
         lab.await_connection("b", "v");
     };
     restart();
+    // This is the end of an earlier attempt.
+    hook(&lab, "b", "release", &xml).succeeds();
     hook(&lab, "b", "prepare", &xml).succeeds();
     restart();
     let guest = start(&lab, "b", exports(&xml).try_into().unwrap());

@@ -47,20 +47,29 @@ impl Reception {
             return refuse("the announcement is malformed");
         };
         let records = self.records();
-        if step != GuestStep::Withdraw && records.guests().is_full() {
+        if step != GuestStep::Release && records.guests().is_full() {
             return refuse("too many guests or disks have been announced");
         }
-        if step == GuestStep::Expect {
-            self.resolve_all(written, caller).await?;
-            records.change_guests(|it| it.expect(name)).await.map_err(unrecorded)?;
-        } else {
-            let is_handover =
-                records.change_guests(|it| it.withdraw(&name)).await.map_err(unrecorded)?;
-            if step == GuestStep::Prepare {
+        match step {
+            GuestStep::Expect => {
+                self.resolve_all(written, caller).await?;
+                records.change_guests(|it| it.expect(name)).await.map_err(unrecorded)?;
+            }
+            GuestStep::Restore => {
+                records.change_guests(|it| it.take_expected(&name)).await.map_err(unrecorded)?;
+            }
+            GuestStep::Prepare => {
+                let is_handover = records
+                    .change_guests(|it| it.take_expected(&name))
+                    .await
+                    .map_err(unrecorded)?;
                 let others = others.into_iter().map(|it| (it, Disk::Unclaimed));
                 let disks = others.chain(written.into_iter().map(|it| (it, Disk::Named)));
                 self.claim_for(Guest::new(name, uuid, is_handover, disks.collect()), caller)
                     .await?;
+            }
+            GuestStep::Release => {
+                records.change_guests(|it| it.release(&name)).await.map_err(unrecorded)?;
             }
         }
         let answer = Announced { needs_names: !self.records_roles() };

@@ -13,7 +13,7 @@ const GUESTS_MAX: usize = 4096;
 /// libvirt prepares a live migration at once. Nothing says that an offline one is over.
 const MIGRATION_WAIT: Duration = Duration::from_secs(60);
 
-/// How long claims are kept for a process that does not come, if the hook does not withdraw them.
+/// How long claims are kept for a process that does not come, if the hook does not release them.
 const PROCESS_WAIT: Duration = Duration::from_secs(3600);
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -82,10 +82,14 @@ impl Guests {
         self.expected.insert(name, Process::clock());
     }
 
-    /// Forgets what has been announced of a guest and has not happened. Says whether that was a migration.
-    pub(in crate::gateway) fn withdraw(&mut self, name: &str) -> bool {
-        self.prepared.retain(|it| it.name != name || it.process.is_some());
+    /// Says whether a migration was expected, and expects it no longer.
+    pub(in crate::gateway) fn take_expected(&mut self, name: &str) -> bool {
         self.expected.remove(name).is_some()
+    }
+
+    /// Forgets the claims of a guest whose process has not come.
+    pub(in crate::gateway) fn release(&mut self, name: &str) {
+        self.prepared.retain(|it| it.name != name || it.process.is_some());
     }
 
     /// Adds a guest, or replaces what is known of it.
