@@ -135,6 +135,7 @@ impl Manager {
                 manager.begin_change()?;
                 let sets = Vec::from_iter(attachments::unsaved_exclusions(&manager.state()));
                 edits.splice(..0, sets.into_iter().map(|set| Edit::Put(Record::HostSet(set))));
+                manager.state().save_count_with(&mut edits);
                 manager.commit(&mut **catalog, &edits)?;
                 manager.update(|state| edits.into_iter().for_each(|edit| state.apply(edit)));
             }

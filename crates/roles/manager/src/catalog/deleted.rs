@@ -11,7 +11,7 @@ use twinsite_protocol::types::fence::{FencePolicy, NameHash, Presence};
 use twinsite_protocol::types::time::WallTime;
 
 use super::{Group, Volume};
-use crate::clock;
+use crate::clock::{self, Counted, Reading};
 
 const KEPT_FOR: Duration = Duration::from_secs(24 * 3600);
 
@@ -24,11 +24,15 @@ pub(crate) struct Deleted {
     /// The hosts that it was attached to in spite of an earlier detachment.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub reattached: Vec<Name>,
+    /// The count at which its day ends.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ends: Option<Counted>,
 }
 
 impl Deleted {
-    pub(crate) fn kept_until(&self) -> WallTime {
-        clock::after(self.at, KEPT_FOR)
+    pub(crate) fn kept_until(&self, group: &Group) -> Reading {
+        let wall = clock::after(self.at, KEPT_FOR);
+        Reading { wall, counted: self.ends.unwrap_or_else(|| group.count_at(wall)) }
     }
 }
 
@@ -69,13 +73,14 @@ impl Volume {
     }
 
     /// Frees the name, once the shard has committed the deletion.
-    pub(crate) fn note_deletion(&mut self, revision: u64) {
+    pub(crate) fn note_deletion(&mut self, revision: u64, now: Reading) {
         let handle = format!("deleted-{:016x}", self.spec.id.0).parse().expect("the name is valid");
         let name = std::mem::replace(&mut self.name, handle);
         let former_name = self.deleted.take().map_or(name, |it| it.former_name);
         let hosts = std::mem::take(&mut self.hosts).into_keys();
         let reattached = hosts.filter(|host| self.was_ever_detached_from(host)).collect();
-        self.deleted = Some(Deleted { former_name, at: clock::wall_time(), revision, reattached });
+        let ends = Some(now.counted.after(KEPT_FOR));
+        self.deleted = Some(Deleted { former_name, at: now.wall, revision, reattached, ends });
     }
 
     /// Whether it got this name when it was last undeleted or renamed, so that any other is out of date.

@@ -15,9 +15,10 @@ use twinsite_protocol::types::ids::{GroupId, GroupKey, NodeId, ShardIndex, Site,
 use twinsite_protocol::types::layout::{Layout, Placement, Resume, ResyncPolicy, VolumeSpec};
 use twinsite_protocol::types::limit::IoLimit;
 use twinsite_protocol::types::restores::Restores;
+use twinsite_protocol::types::time::WallTime;
 
 use super::{Deleted, Origin, Phase, Rollback, Schedule, Snapshot};
-use crate::clock;
+use crate::clock::{self, Counted, Reading};
 use twinsite_protocol::types::scrub;
 
 /// The revision of a group that was restored from a backup. Every real layout has a higher one.
@@ -89,6 +90,9 @@ pub(crate) struct Group {
     /// The oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub snapshots: Vec<Snapshot>,
+    /// Set if it was restored or adopted: the count then, and the last date that is known to have come.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub recovered_at: Option<Reading>,
 }
 
 /// The wanted state of a volume, and how much of it the shard has committed.
@@ -210,6 +214,7 @@ impl Group {
             scrub_period_seconds: None,
             schedules: BTreeMap::new(),
             snapshots: Vec::new(),
+            recovered_at: None,
             priority: 0,
             limit: IoLimit::default(),
             resync_paused: false,
@@ -233,6 +238,18 @@ impl Group {
             }
         }
         self
+    }
+
+    /// Carries its dates over to this catalog's count, with which another's has nothing in common.
+    pub(crate) fn count_from(&mut self, start: Reading) {
+        self.recovered_at = Some(start);
+        self.snapshots.iter_mut().for_each(|it| (it.lock_ends, it.turn) = (None, None));
+        self.volumes.iter_mut().flat_map(|it| &mut it.deleted).for_each(|it| it.ends = None);
+    }
+
+    /// The count by which a date has surely come, for one that was recorded without a count.
+    pub(crate) fn count_at(&self, date: WallTime) -> Counted {
+        self.recovered_at.unwrap_or_default().count_at(date)
     }
 
     /// Withdraws the deletions that no log is known to have, and names their volumes. A record that

@@ -33,7 +33,7 @@ pub(crate) use maintenance::{Maintenance, Window};
 pub(crate) use node::Node;
 pub(crate) use restores::{Origin, Rollback};
 pub(crate) use roster::Roster;
-pub(crate) use schedule::{Schedule, check_rule};
+pub(crate) use schedule::{Schedule, Turn, check_rule};
 use serde::{Deserialize, Serialize};
 pub(crate) use snapshot::{LOCK_MAX, Phase, Snapshot};
 use twinsite_api::Name;

@@ -5,9 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::ids::WitnessId;
 
+use crate::clock::Counted;
+
 /// The names of the witnesses and managers that have been heard. An upgrade waits for them all.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Roster {
     pub witnesses: BTreeMap<WitnessId, String>,
     pub managers: BTreeSet<String>,
+    /// How far the managers have counted. It has no record of its own, since version 18 could not load one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub counted: Option<Counted>,
 }

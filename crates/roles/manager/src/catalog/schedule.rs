@@ -7,7 +7,8 @@ use twinsite_api::admin::ScheduleRule;
 use twinsite_protocol::types::ids::GroupId;
 use twinsite_protocol::types::time::WallTime;
 
-use super::LOCK_MAX;
+use super::{Group, LOCK_MAX, Snapshot};
+use crate::clock::{Counted, Reading};
 
 /// Groups with one rule take their turns over this long, or over its period if that is shorter.
 const SPREAD: Duration = Duration::from_secs(600);
@@ -35,16 +36,44 @@ pub(crate) struct Schedule {
     pub served_at: WallTime,
 }
 
+/// The turn of a schedule in which a snapshot was taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Turn {
+    began: Counted,
+    every_seconds: u64,
+}
+
 impl Schedule {
     /// The group's first turn that has had no snapshot. It may lie in the past.
     pub(crate) fn next_turn(&self, group: GroupId, now: WallTime) -> WallTime {
+        // A clock that was once far ahead must not stop the schedule until that date.
+        let period = self.rule.every_seconds * 1000;
+        match self.served_at.0 > now.0 + period {
+            true => self.start_of_turn(group, now),
+            false => WallTime(self.start_of_turn(group, self.served_at).0 + period),
+        }
+    }
+
+    fn start_of_turn(&self, group: GroupId, within: WallTime) -> WallTime {
         let period = self.rule.every_seconds * 1000;
         let own_delay = group.halves().1 % period.min(SPREAD.as_millis() as u64);
         let phase = (self.rule.offset_seconds * 1000 + own_delay) % period;
-        let after = |time: u64| time + period - (time + period - phase) % period;
-        // A clock that was once far ahead must not stop the schedule until that date.
-        let was_ahead = self.served_at.0 > now.0 + period;
-        WallTime(after(if was_ahead { now.0.saturating_sub(period) } else { self.served_at.0 }))
+        WallTime(within.0.saturating_sub((within.0 % period + period - phase) % period))
+    }
+
+    pub(crate) fn turn_at(&self, group: GroupId, at: Reading) -> Turn {
+        let began = at.count_at(self.start_of_turn(group, at.wall));
+        Turn { began, every_seconds: self.rule.every_seconds }
+    }
+
+    /// The count at which as many turns as it keeps have followed the snapshot's. A wall clock that
+    /// jumps makes turns come sooner, but not this.
+    pub(crate) fn keeps_until(&self, group: &Group, snapshot: &Snapshot) -> Counted {
+        let wall = snapshot.ordered_at;
+        let uncounted = || self.turn_at(group.id, Reading { wall, counted: group.count_at(wall) });
+        let Turn { began, every_seconds } = snapshot.turn.unwrap_or_else(uncounted);
+        let period = Duration::from_secs(every_seconds.min(self.rule.every_seconds));
+        began.after(period * self.rule.keep.into())
     }
 }
 

@@ -10,8 +10,8 @@ use twinsite_protocol::types::ids::ShardIndex;
 use twinsite_protocol::types::snapshot::{SnapshotId, SnapshotMark, SnapshotOrder, SnapshotOrders};
 use twinsite_protocol::types::time::WallTime;
 
-use super::{Group, Volume};
-use crate::clock;
+use super::{Group, Turn, Volume};
+use crate::clock::{Counted, Reading};
 
 /// The longest lock. Nobody can take back a slip of the finger.
 pub(crate) const LOCK_MAX: Duration = Duration::from_secs(3660 * 24 * 3600);
@@ -33,9 +33,14 @@ pub(crate) struct Snapshot {
     pub shards: BTreeSet<ShardIndex>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub locked_until: Option<WallTime>,
+    /// The count at which that lock ends.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lock_ends: Option<Counted>,
     /// The schedule that took it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub schedule: Option<Name>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub turn: Option<Turn>,
     pub phase: Phase,
 }
 
@@ -69,9 +74,21 @@ impl Snapshot {
             && volume.deleted.as_ref().is_none_or(|it| self.ordered_in <= it.revision)
     }
 
-    /// The end of its lock, unless that has passed. An order can be withdrawn until it is carried out.
-    pub(crate) fn lock(&self) -> Option<WallTime> {
-        self.locked_until.filter(|until| self.mark().is_some() && *until > clock::wall_time())
+    /// Locks it until a date that is no earlier than its lock's.
+    pub(crate) fn lock_until(&mut self, until: WallTime, now: Reading) {
+        self.locked_until = Some(until);
+        self.lock_ends = self.lock_ends.max(Some(now.count_at(until)));
+    }
+
+    /// When its lock ends or has ended. An order can be withdrawn until it is carried out.
+    pub(crate) fn lock_end(&self, group: &Group) -> Option<Reading> {
+        let wall = self.locked_until.filter(|_| self.mark().is_some())?;
+        Some(Reading { wall, counted: self.lock_ends.unwrap_or_else(|| group.count_at(wall)) })
+    }
+
+    /// The date of its lock, unless that has ended.
+    pub(crate) fn lock(&self, group: &Group, now: Reading) -> Option<WallTime> {
+        self.lock_end(group).filter(|end| !now.has_reached(*end)).map(|end| end.wall)
     }
 }
 

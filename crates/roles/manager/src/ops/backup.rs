@@ -22,6 +22,7 @@ use twox_hash::XxHash3_64;
 use super::record;
 use super::resync::CAP_MIN;
 use crate::catalog::{Edit, Fork, Group, LastKnown, Node, Record, Volume, upgrade};
+use crate::clock::Counted;
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::{fences, unlisted, versions};
@@ -56,8 +57,23 @@ pub(crate) async fn back_up(manager: Manager) -> Result<Backup, Error> {
     records.retain(|record| {
         !matches!(record, Record::Event(..) | Record::Maintenance(_) | Record::Disregarded(..))
     });
+    // The count is cut back, so that two backups of an unchanged catalog do not differ.
+    let last_change = Counted(last_change(&records));
+    for record in &mut records {
+        if let Record::Roster(roster) = record {
+            roster.counted = roster.counted.min(Some(last_change));
+        }
+    }
     let mut records = serde_json::to_value(records).expect("records are plain data");
     Ok(Backup { twinsite_catalog_format: FORMAT, checksum: checksum(&mut records), records })
+}
+
+/// The date of the last change to a group. The count bounds it, since the wall clock may have been ahead.
+fn last_change(records: &[Record]) -> u64 {
+    let revision = |record: &Record| if let Record::Group(it) = record { it.revision } else { 0 };
+    let count = |record: &Record| if let Record::Roster(it) = record { it.counted } else { None };
+    let last = records.iter().map(revision).max().unwrap_or_default();
+    records.iter().find_map(count).map_or(last, |count| last.min(count.0))
 }
 
 pub(crate) async fn restore(manager: Manager, file: Vec<u8>) -> Result<Restored, Error> {
@@ -299,6 +315,7 @@ fn plan(
     let (mut edits, mut restored) = (Vec::new(), Restored::default());
     let (mut restored_states, mut last_known_states) = (RestoredStates::new(), HashMap::new());
     let nodes = present_nodes(state, &records);
+    let last_change = last_change(&records);
     for record in records {
         match record {
             Record::Group(saved) if !saved.founded || state.is_deleted(saved.id) => {}
@@ -327,6 +344,7 @@ fn plan(
                     }
                     None => {
                         restored.groups += 1;
+                        saved.count_from(state.time_as_of(last_change));
                         edits.push(saved.into());
                     }
                 }

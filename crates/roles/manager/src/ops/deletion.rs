@@ -10,7 +10,7 @@ use crate::catalog::{Group, Volume};
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::attachments::Inheritance;
-use crate::rules::{deleted, guests, names, revisions, snapshots};
+use crate::rules::{deleted, erasure, guests, names, revisions};
 use crate::state::{REPORT_TTL, State};
 
 /// The latest deletion comes first.
@@ -35,7 +35,7 @@ pub(crate) async fn delete(
         let next = revise(state, state.wanted.volume(&planned)?, |group, volume| {
             // One that was given up may have no log to keep it.
             if purge || volume.is_being_deleted() {
-                order_purge(group, volume)?;
+                order_purge(state, group, volume)?;
             } else {
                 volume.order_deletion();
             }
@@ -119,7 +119,7 @@ pub(crate) async fn purge(
     let plan = move |state: &State| {
         revise(state, deleted::find(state, &planned)?, |group, volume| {
             group.restores.forget(|it| accept_data_loss && it.involves(volume.spec.id));
-            order_purge(group, volume)
+            order_purge(state, group, volume)
         })
     };
     let event = match deleted::find(&manager.state(), &handle) {
@@ -148,7 +148,7 @@ pub(super) async fn purge_all(
         let (id, count) = (group.id, group.volumes.len());
         group.restores.forget(|_| true);
         for at in 0..count {
-            edit_volume(&mut group, at, order_purge)?;
+            edit_volume(&mut group, at, |group, it| order_purge(state, group, it))?;
         }
         Ok((Vec::from_iter((count > 0).then(|| group.into())), (id, count)))
     };
@@ -166,8 +166,8 @@ fn names_of(state: &State, which: &Name) -> Result<(Name, Name, Name), Error> {
     Ok((group.name.clone(), volume.name.clone(), former_name.clone()))
 }
 
-pub(super) fn order_purge(group: &mut Group, volume: &mut Volume) -> Result<(), Error> {
-    snapshots::require_purgeable(group, volume)?;
+pub(super) fn order_purge(state: &State, group: &mut Group, volume: &mut Volume) -> Result<(), Error> {
+    erasure::require_purgeable(state, group, volume)?;
     let id = volume.spec.id;
     if group.restores.defer_purge(id) && !volume.is_being_deleted() {
         if volume.deleted.is_none() {

@@ -11,7 +11,7 @@ use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::health::GroupHealth;
 use crate::rules::placement::shape::VolumeTotals;
-use crate::rules::{revisions, snapshots, unlisted};
+use crate::rules::{erasure, revisions, unlisted};
 use crate::state::{REPORT_TTL, State};
 
 pub(crate) async fn create(manager: Manager, request: CreateGroup) -> Result<GroupView, Error> {
@@ -42,11 +42,14 @@ pub(crate) async fn delete(manager: Manager, name: Name) -> Result<(), Error> {
         return Ok(());
     }
     // A group that is known not to be empty is refused without waiting.
-    require_no_live_volume(manager.state().wanted.founded_group(&name)?)?;
+    {
+ let state = manager.state();
+ require_no_live_volume(&state, state.wanted.founded_group(&name)?)?;
+}
     let _fast_reports = manager.request_fast_reports();
     await_service(&manager, &name).await?;
     let has_only_deleted_volumes = |state: &State, group: &Group| {
-        require_no_live_volume(group)?;
+        require_no_live_volume(state, group)?;
         match unlisted::volumes(state, group).is_empty() {
             true => Ok(()),
             false => Err(Error::UnlistedVolumes(group.name.clone())),
@@ -56,7 +59,7 @@ pub(crate) async fn delete(manager: Manager, name: Name) -> Result<(), Error> {
     let planned = name.clone();
     let plan = move |state: &State| {
         let group = revisions::current(state, state.wanted.founded_group(&planned)?)?;
-        require_no_live_volume(&group)?;
+        require_no_live_volume(state, &group)?;
         let health = GroupHealth::of(state, &group);
         if !health.serves() {
             return Err(Error::Unavailable { group: planned, reason: health.reason() });
@@ -101,8 +104,8 @@ async fn forget_if_held_nowhere(manager: &Manager, name: &Name) -> Result<bool, 
     manager.edit(plan).await
 }
 
-fn require_no_live_volume(group: &Group) -> Result<(), Error> {
-    snapshots::require_no_lock(group)?;
+fn require_no_live_volume(state: &State, group: &Group) -> Result<(), Error> {
+    erasure::require_no_lock(state, group)?;
     match group.live_volumes().count() {
         0 => Ok(()),
         volumes => Err(Error::GroupNotEmpty { group: group.name.clone(), volumes }),

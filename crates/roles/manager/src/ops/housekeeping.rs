@@ -16,7 +16,7 @@ use crate::clock;
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::room::{self, Needed};
-use crate::rules::{deleted, revisions, schedules, snapshots};
+use crate::rules::{deleted, erasure, revisions, schedules};
 use crate::state::State;
 
 const PERIOD: Duration = Duration::from_millis(250);
@@ -76,7 +76,7 @@ pub(super) async fn purge_now(manager: &Manager, group: GroupId) -> Result<Vec<N
         let mut done = Done::default();
         let next = state.wanted.get(group).map(|it| revisions::next_for_erasing(state, it));
         let Some(Ok(mut next)) = next else { return Ok((Vec::new(), done)) };
-        let has_changed = done.purge(&mut next, &room::needed(state));
+        let has_changed = done.purge(state, &mut next, &room::needed(state));
         // The task may have come first.
         let purging =
             next.volumes.iter().filter(|it| it.deleted.is_some() && it.is_being_deleted());
@@ -101,16 +101,17 @@ fn plan(state: &State) -> (Vec<Edit>, Done) {
             turns_left > 0 && (turn.is_some() || !schedules::surplus(state, known).is_empty());
         if !has_turn
             && !needed.snapshots.contains_key(&known.id)
-            && deleted::due(known, &needed).is_empty()
+            && deleted::due(state, known, &needed).is_empty()
         {
             continue;
         }
         let Ok(mut group) = revisions::next_for_erasing(state, known) else { continue };
-        let has_erased = done.purge(&mut group, &needed) | done.give_way(&mut group, &needed);
+        let has_erased = done.purge(state, &mut group, &needed) | done.give_way(state, &mut group, &needed);
         let has_acted = has_turn && follow_schedules(state, &mut group);
         turns_left -= usize::from(has_acted);
         edits.extend((has_erased || has_acted).then(|| group.into()));
     }
+    edits.extend(state.count_to_save());
     (edits, done)
 }
 
@@ -123,22 +124,25 @@ fn follow_schedules(state: &State, group: &mut Group) -> bool {
 }
 
 fn take_due_snapshot(state: &State, group: &mut Group) -> Option<()> {
-    let (schedule, now) = (schedules::due(state, group)?.1.clone(), clock::wall_time());
+    let (schedule, now) = (schedules::due(state, group)?.1.clone(), state.time());
     let lock = Duration::from_secs(group.schedules[&schedule].rule.lock_seconds);
-    let snapshot = add_order(state, group, schedules::snapshot_name(&schedule, now).ok()?).ok()?;
-    snapshot.locked_until = (!lock.is_zero()).then(|| clock::after(now, lock));
-    snapshot.schedule = Some(schedule);
+    let turn = group.schedules[&schedule].turn_at(group.id, now);
+    let snapshot = add_order(state, group, schedules::snapshot_name(&schedule, now.wall).ok()?).ok()?;
+    if !lock.is_zero() {
+        snapshot.lock_until(clock::after(now.wall, lock), now);
+    }
+    (snapshot.schedule, snapshot.turn) = (Some(schedule), Some(turn));
     Some(())
 }
 
 impl Done {
     /// Returns whether it has changed the group.
-    fn purge(&mut self, group: &mut Group, needed: &Needed) -> bool {
+    fn purge(&mut self, state: &State, group: &mut Group, needed: &Needed) -> bool {
         let before = self.events.len();
-        for (id, event) in deleted::due(group, needed) {
+        for (id, event) in deleted::due(state, group, needed) {
             let at =
                 group.volumes.iter().position(|it| it.spec.id == id).expect("it is the group's");
-            if edit_volume(group, at, order_purge).is_ok() {
+            if edit_volume(group, at, |group, it| order_purge(state, group, it)).is_ok() {
                 let is_early = needed.volumes.contains_key(&id);
                 let kind = if is_early { EventKind::Warning } else { EventKind::Administration };
                 self.events.push((kind, group.name.clone(), event));
@@ -149,12 +153,12 @@ impl Done {
     }
 
     /// Returns whether it has changed the group.
-    fn give_way(&mut self, group: &mut Group, needed: &Needed) -> bool {
+    fn give_way(&mut self, state: &State, group: &mut Group, needed: &Needed) -> bool {
         let Some(chosen) = needed.snapshots.get(&group.id) else { return false };
         let before = self.events.len();
         for snapshot in group.snapshots.clone() {
             if let Some(node) = chosen.get(&snapshot.order)
-                && snapshots::require_deletable(group, &snapshot).is_ok()
+                && erasure::may_delete_unasked(state, group, &snapshot)
             {
                 let event =
                     format!("snapshot {} deleted, because {node} had no space free", snapshot.name);

@@ -197,7 +197,7 @@ pub(crate) async fn remove(
             }
             spare::require_spare(state, node.id, &name, Moment::ZERO)?;
         }
-        crate::rules::snapshots::require_locked_elsewhere(state, node.id)?;
+        crate::rules::erasure::require_locked_elsewhere(state, node.id)?;
         let revision = next_removal_revision(state, node.id);
         Ok(node.with_removal(Removal { revision, removed: true }))
     })

@@ -15,7 +15,7 @@ use crate::catalog::{Edit, Group, LOCK_MAX, Phase, Snapshot};
 use crate::clock;
 use crate::error::Error;
 use crate::manager::Manager;
-use crate::rules::{revisions, snapshots, unlisted};
+use crate::rules::{erasure, revisions, snapshots, unlisted};
 use crate::state::State;
 
 /// Once one shard has taken a snapshot, the others have this long to report it. One whose hold has run
@@ -89,7 +89,7 @@ fn order(
     let mut group = revisions::next(state, state.wanted.founded_group(group)?)?;
     let id = group.id;
     let snapshot = add_order(state, &mut group, name)?;
-    snapshot.locked_until = lock;
+    lock.into_iter().for_each(|until| snapshot.lock_until(until, state.time()));
     let order = snapshot.order;
     Ok((vec![group.into()], (id, order)))
 }
@@ -128,7 +128,9 @@ pub(super) fn add_order<'a>(
         ordered_in,
         shards,
         locked_until: None,
+        lock_ends: None,
         schedule: None,
+        turn: None,
         phase: Phase::Ordered,
     });
     Ok(group.snapshots.last_mut().expect("it has just been added"))
@@ -172,8 +174,8 @@ async fn settle(
 }
 
 pub(crate) async fn delete(manager: Manager, group: Name, name: Name) -> Result<(), Error> {
-    let delete = |group: &mut Group, at: usize| {
-        snapshots::require_deletable(group, &group.snapshots[at])?;
+    let delete = |state: &State, group: &mut Group, at: usize| {
+        erasure::require_deletable(state, group, &group.snapshots[at])?;
         group.delete_snapshot(group.snapshots[at].order);
         Ok(())
     };
@@ -200,10 +202,11 @@ pub(crate) async fn lock(
     until: String,
 ) -> Result<SnapshotView, Error> {
     let until = parse_lock(&until)?;
-    let extend = move |group: &mut Group, at: usize| {
+    let extend = move |state: &State, group: &mut Group, at: usize| {
+        let lock = group.snapshots[at].lock_end(group);
         let snapshot = &mut group.snapshots[at];
         let (of, name) = (group.name.clone(), snapshot.name.clone());
-        match snapshot.lock() {
+        match lock.map(|end| end.wall) {
             _ if snapshot.mark().is_none() => {
                 Err(Error::SnapshotUnderWay { group: of, snapshot: name })
             }
@@ -213,7 +216,8 @@ pub(crate) async fn lock(
                 until: clock::rfc3339(later),
             }),
             _ => {
-                snapshot.locked_until = Some(until);
+                snapshot.lock_ends = lock.map(|end| end.counted);
+                snapshot.lock_until(until, state.time());
                 Ok(())
             }
         }
@@ -261,7 +265,7 @@ async fn change(
     manager: &Manager,
     group: &Name,
     name: &Name,
-    edit: impl Fn(&mut Group, usize) -> Result<(), Error> + Send + 'static,
+    edit: impl Fn(&State, &mut Group, usize) -> Result<(), Error> + Send + 'static,
 ) -> Result<(GroupId, SnapshotOrder), Error> {
     await_service(manager, group).await?;
     let (group, snapshot) = (group.clone(), name.clone());
@@ -269,7 +273,7 @@ async fn change(
         let mut next = revisions::next_for_erasing(state, state.wanted.founded_group(&group)?)?;
         let at = next.snapshots.iter().position(|it| it.name == snapshot && !it.is_deleted());
         let at = at.ok_or(Error::NoSuchSnapshot { group, snapshot })?;
-        edit(&mut next, at)?;
+        edit(state, &mut next, at)?;
         let changed = (next.id, next.snapshots[at].order);
         Ok((vec![next.into()], changed))
     };

@@ -5,7 +5,7 @@ use twinsite_api::admin::DeletedVolume;
 use twinsite_protocol::types::fence::{NameHash, Presence};
 use twinsite_protocol::types::ids::VolumeId;
 
-use super::{room, snapshots, unlisted};
+use super::{erasure, room, unlisted};
 use crate::catalog::{Deleted, Group, Volume};
 use crate::clock;
 use crate::error::Error;
@@ -20,7 +20,7 @@ pub(super) fn follow(state: &State, group: &Group, volume: &mut Volume, logged: 
         return;
     }
     volume.ordered_deletion.take_if(|ordered| logged.is_deleted() || *ordered <= logged);
-    let Some(hash) = logged.named else { return volume.note_deletion(group.revision) };
+    let Some(hash) = logged.named else { return volume.note_deletion(group.revision, state.time()) };
     // The catalog has missed that, and the name that it has may be another volume's by now.
     let former = volume.deleted.take().map(|it| it.former_name);
     let name = former.filter(|it| state.wanted.volume(it).is_err()).unwrap_or(volume.name.clone());
@@ -62,7 +62,7 @@ pub(crate) fn find<'a>(state: &'a State, name: &Name) -> Result<(&'a Group, &'a 
 
 pub(crate) fn views(state: &State, group: &Group) -> impl Iterator<Item = DeletedVolume> {
     group.kept_volumes().map(|(volume, deleted)| {
-        let locks = group.snapshots.iter().filter(|it| it.has(volume)).filter_map(|it| it.lock());
+        let locks = group.snapshots.iter().filter(|it| it.has(volume)).filter_map(|it| it.lock(group, state.time()));
         DeletedVolume {
             name: deleted.former_name.clone(),
             handle: volume.name.clone(),
@@ -70,20 +70,20 @@ pub(crate) fn views(state: &State, group: &Group) -> impl Iterator<Item = Delete
             size_bytes: volume.spec.size,
             used_bytes: state.used_by_volume(group, volume),
             deleted: clock::rfc3339(deleted.at),
-            kept_until: clock::rfc3339(locks.fold(deleted.kept_until(), Ord::max)),
+            kept_until: clock::rfc3339(locks.fold(deleted.kept_until(group).wall, Ord::max)),
         }
     })
 }
 
 /// The volumes that are to be purged now, each with the event that says why.
-pub(crate) fn due(group: &Group, needed: &room::Needed) -> Vec<(VolumeId, String)> {
-    let mut kept = Vec::from_iter(group.kept_volumes().filter(|(it, _)| may_purge(group, it)));
-    kept.sort_by_key(|(_, deleted)| deleted.at);
-    let (surplus, now) = (kept.len().saturating_sub(KEPT_MAX), clock::wall_time());
+pub(crate) fn due(state: &State, group: &Group, needed: &room::Needed) -> Vec<(VolumeId, String)> {
+    let mut kept = Vec::from_iter(group.kept_volumes().filter(|(it, _)| erasure::may_purge_unasked(state, group, it)));
+    kept.sort_by_key(|(_, deleted)| deleted.kept_until(group).counted);
+    let (surplus, now) = (kept.len().saturating_sub(KEPT_MAX), state.time());
     let judge = |(age, (volume, deleted)): (usize, (&Volume, &Deleted))| {
         let why = match needed.volumes.get(&volume.spec.id) {
             _ if volume.is_purge_deferred => "both sites now have its clones".to_owned(),
-            _ if deleted.kept_until() <= now => "its day had passed".to_owned(),
+            _ if now.has_reached(deleted.kept_until(group)) => "its day had passed".to_owned(),
             Some(node) => format!("{node} needed its space"),
             None if age < surplus => format!("a group keeps {KEPT_MAX} at most"),
             None => return None,
@@ -96,13 +96,6 @@ pub(crate) fn due(group: &Group, needed: &room::Needed) -> Vec<(VolumeId, String
     kept.into_iter().enumerate().filter_map(judge).collect()
 }
 
-pub(super) fn may_purge(group: &Group, volume: &Volume) -> bool {
-    volume.fence.presence.is_deleted()
-        && !volume.unconfirmed
-        && !group.restores.need_volume(volume.spec.id)
-        && snapshots::require_purgeable(group, volume).is_ok()
-}
-
 #[cfg(test)]
 mod tests {
     use twinsite_protocol::types::ids::{ShardIndex, Site};
@@ -113,13 +106,16 @@ mod tests {
     fn a_volume_is_purged_after_a_day_or_when_a_thousand_have_followed() {
         let name: Name = "v".parse().unwrap();
         let mut group = Group::new(name.clone(), Site::A, Default::default(), Vec::new());
+        let state = State::new(Vec::new(), Vec::new());
         let mut delete = |hours_ago: u64| {
             let volume = group.add_volume(name.clone(), ShardIndex(0), 512);
             volume.fence.presence.serial = 1;
-            volume.note_deletion(1);
-            volume.deleted.as_mut().unwrap().at.0 -= hours_ago * 3_600_000;
+            let mut then = state.time();
+            then.wall.0 -= hours_ago * 3_600_000;
+            then.counted.0 -= hours_ago * 3_600_000;
+            volume.note_deletion(1, then);
             let id = volume.spec.id;
-            (id, Vec::from_iter(due(&group, &Default::default()).into_iter().map(|it| it.0)))
+            (id, Vec::from_iter(due(&state, &group, &Default::default()).into_iter().map(|it| it.0)))
         };
         let ((young, none), (old, expired)) = (delete(23), delete(24));
         assert_eq!((none, expired), (vec![], vec![old]));

@@ -6,6 +6,7 @@ pub(crate) mod capacity;
 pub(crate) mod copies;
 pub(crate) mod deleted;
 pub(crate) mod diverged;
+pub(crate) mod erasure;
 pub(crate) mod faults;
 pub(crate) mod fences;
 pub(crate) mod gateways;

@@ -8,7 +8,7 @@ use twinsite_protocol::types::snapshot::SnapshotOrder;
 use twinsite_protocol::types::status::ResyncState;
 
 use super::health::GroupHealth;
-use super::{capacity, deleted, snapshots};
+use super::{capacity, erasure};
 use crate::catalog::Group;
 use crate::state::State;
 
@@ -34,7 +34,7 @@ fn deleted_volumes(state: &State) -> HashMap<VolumeId, String> {
     let short = std::cell::LazyCell::new(|| short_disks(state));
     let mut needed = HashMap::new();
     for group in state.wanted.groups() {
-        for (volume, _) in group.kept_volumes().filter(|(it, _)| deleted::may_purge(group, it)) {
+        for (volume, _) in group.kept_volumes().filter(|(it, _)| erasure::may_purge_unasked(state, group, it)) {
             let (id, shard) = (volume.spec.id, volume.spec.shard);
             let mut copies = group.holders().filter(|it| it.shard == shard).map(|it| it.node);
             let node = copies.find(|node| short.contains(&node.disk()));
@@ -116,9 +116,7 @@ fn snapshots_giving_way(state: &State) -> HashMap<GroupId, BTreeMap<SnapshotOrde
             let held = held_on_disks(state, group, |it| it == node.id).remove(&node.id)?;
             let newest_first = group.snapshots.iter().zip(held).rev();
             let may_go = newest_first.filter(|(it, _)| {
-                it.mark().is_some()
-                    && snapshots::require_deletable(group, it).is_ok()
-                    && !group.restores.need_snapshot(it.order)
+                erasure::may_delete_unasked(state, group, it)
             });
             let may_go = Vec::from_iter(may_go.map(|(it, held)| (it.order, held)));
             let total = may_go.iter().map(|(_, held)| *held).fold(0, u64::saturating_add);

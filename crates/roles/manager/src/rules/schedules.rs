@@ -8,7 +8,7 @@ use twinsite_protocol::types::snapshot::SnapshotOrder;
 use twinsite_protocol::types::status::ResyncState;
 use twinsite_protocol::types::time::WallTime;
 
-use super::snapshots;
+use super::{erasure, snapshots};
 use crate::catalog::{Group, Schedule, Snapshot};
 use crate::clock;
 use crate::state::State;
@@ -59,9 +59,8 @@ pub(crate) fn surplus(state: &State, group: &Group) -> Vec<SnapshotOrder> {
         for snapshot in taken_by(group, name).rev() {
             if wanted > 0 {
                 wanted -= usize::from(!snapshots::is_given_up(state, group, snapshot));
-            } else if snapshots::require_deletable(group, snapshot).is_ok()
-                && !group.restores.need_snapshot(snapshot.order)
-            {
+            } else if schedule.keeps_until(group, snapshot) <= state.time().counted
+ && erasure::may_delete_unasked(state, group, snapshot) {
                 surplus.push(snapshot.order);
             }
         }

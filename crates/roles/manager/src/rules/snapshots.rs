@@ -6,16 +6,13 @@ use std::time::Duration;
 
 use twinsite_api::Name;
 use twinsite_api::admin::{SnapshotState, SnapshotView};
-use twinsite_api::words::some_of;
-use twinsite_protocol::types::ids::NodeId;
 use twinsite_protocol::types::snapshot::SnapshotMark;
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 use twinsite_protocol::types::time::WallTime;
 
 use super::revisions;
-use crate::catalog::{Group, Phase, Snapshot, Volume};
+use crate::catalog::{Group, Phase, Snapshot};
 use crate::clock;
-use crate::error::Error;
 use crate::state::State;
 
 /// An order that has not been carried out after this long is withdrawn. Its command has failed by then.
@@ -103,6 +100,7 @@ pub(super) fn follow(state: &State, group: &Group) -> Option<Group> {
         if let Some((until, mark)) = missed_lock(&serving, snapshot) {
             // The shards refuse a deletion that was ordered in ignorance of the lock.
             (snapshot.locked_until, snapshot.phase) = (Some(until), Phase::Taken(mark.id));
+            snapshot.lock_ends = snapshot.lock_ends.max(Some(group.count_at(until)));
         }
     }
     Some(next)
@@ -149,60 +147,6 @@ pub(crate) fn is_lock_logged(state: &State, group: &Group, snapshot: &Snapshot) 
     snapshot.mark().is_some_and(|mark| is_whole_in(&copies, snapshot, mark))
 }
 
-fn require_unlocked(group: &Group, snapshot: &Snapshot) -> Result<(), Error> {
-    snapshot.lock().map_or(Ok(()), |until| {
-        let (group, snapshot) = (group.name.clone(), snapshot.name.clone());
-        Err(Error::SnapshotLocked { group, snapshot, until: clock::rfc3339(until) })
-    })
-}
-
-/// The one check before a snapshot is deleted, whether by a command, by a schedule or for its space.
-pub(crate) fn require_deletable(group: &Group, snapshot: &Snapshot) -> Result<(), Error> {
-    require_unlocked(group, snapshot)?;
-    let rollback = group.rollback_under_way().map(|it| &it.order);
-    let clones = Vec::from_iter(group.clones_of(snapshot.order).map(|it| it.name.as_str()));
-    if rollback.is_some_and(|it| [it.keeps, it.to.order].contains(&snapshot.order)) {
-        Err(Error::RollbackUnderWay(group.name.clone()))
-    } else if !clones.is_empty() {
-        let (group, snapshot) = (group.name.clone(), snapshot.name.clone());
-        Err(Error::SnapshotHasClones { group, snapshot, clones: some_of(clones) })
-    } else {
-        Ok(())
-    }
-}
-
-/// The one check before a volume is purged, which takes it out of every snapshot.
-pub(crate) fn require_purgeable(group: &Group, volume: &Volume) -> Result<(), Error> {
-    let holders = group.snapshots.iter().filter(|it| it.has(volume));
-    holders.max_by_key(|it| it.lock()).map_or(Ok(()), |it| require_unlocked(group, it))
-}
-
-pub(crate) fn require_no_lock(group: &Group) -> Result<(), Error> {
-    group.snapshots.iter().try_for_each(|it| require_unlocked(group, it))
-}
-
-/// Fails if the node is heard to have a part of a locked snapshot, and no other is heard to serve that.
-pub(crate) fn require_locked_elsewhere(state: &State, node: NodeId) -> Result<(), Error> {
-    for group in state.wanted.groups() {
-        for snapshot in group.snapshots.iter().filter(|it| it.lock().is_some()) {
-            let heard = state.reports.copies(group).filter(|it| it.is_fresh(state.now));
-            let holders = heard
-                .map(|it| it.status)
-                .filter(|it| it.snapshots.iter().any(|it| it.order == snapshot.order));
-            let (here, mut others): (Vec<_>, Vec<_>) =
-                holders.partition(|it| it.placement.node.disk() == node);
-            others.retain(|it| it.state == ReplicaState::Serving);
-            let is_last = |copy: &&ReplicaStatus| {
-                others.iter().all(|it| it.placement.shard != copy.placement.shard)
-            };
-            if here.iter().any(is_last) {
-                return require_unlocked(group, snapshot);
-            }
-        }
-    }
-    Ok(())
-}
-
 /// Whether every copy has been told of the snapshot's deletion, and none has it.
 fn is_forgotten(state: &State, group: &Group, snapshot: &Snapshot) -> bool {
     let Phase::DeletedIn(revision) = snapshot.phase else { return false };
@@ -232,7 +176,9 @@ fn unlisted(group: &Group, serving: &[&ReplicaStatus]) -> Vec<Snapshot> {
             ordered_in: group.revision,
             shards: holders.map(|copy| copy.placement.shard).collect(),
             locked_until: None,
+            lock_ends: None,
             schedule: None,
+            turn: None,
             phase: Phase::Taken(mark.id),
         }
     };
@@ -264,7 +210,7 @@ pub(crate) fn views(state: &State, group: &Group) -> Vec<SnapshotView> {
             Some(mark) if is_lost(&serving, snapshot, mark) => SnapshotState::GivenUp,
             Some(_) => SnapshotState::Ready,
         },
-        locked_until: snapshot.lock().map(clock::rfc3339),
+        locked_until: snapshot.lock(group, state.time()).map(clock::rfc3339),
         schedule: snapshot.schedule.clone(),
         used_bytes: snapshot.mark().map_or(0, |mark| state.used_by_snapshot(group, mark.id)),
     };

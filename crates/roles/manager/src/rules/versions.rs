@@ -37,7 +37,7 @@ pub(crate) fn processes(state: &State, since: Moment) -> Vec<ProcessBuild> {
         build: Some(build),
     };
     let unheard = |name| ProcessBuild { name, reachable: false, build: None };
-    let Roster { witnesses, mut managers } = roster(state);
+    let Roster { witnesses, mut managers, .. } = roster(state);
 
     let nodes = state.fleet.present().map(|node| Peer::Node(node.id));
     let gateways = state.reports.gateways(state.now).map(|(id, _)| Peer::Gateway(id));

@@ -1,6 +1,7 @@
 //! The manager's in-memory state. Nothing in this module does I/O.
 
 mod catalog_health;
+mod counted_time;
 mod directories;
 mod exchange;
 mod failure_detector;
@@ -59,6 +60,8 @@ pub(crate) struct State {
     pub run: RunId,
     /// The current time. It is updated whenever the state is locked.
     pub now: Moment,
+    /// The count of time when `now` was zero. A new catalog has none until it saves a group.
+    count_at_start: Option<clock::Counted>,
     pub catalog_health: catalog_health::CatalogHealth,
     /// What is wrong with this manager's own certificate.
     pub own_fault: Option<ProcessFault>,
@@ -107,6 +110,7 @@ impl State {
         let mut state = State {
             run: RunId(rand::random()),
             now: Duration::ZERO,
+            count_at_start: None,
             catalog_health: Default::default(),
             own_fault: None,
             fleet: Fleet::new(nodes),
@@ -154,6 +158,7 @@ impl State {
                 record => state.apply(Edit::Put(record)),
             }
         }
+        state.count_at_start = state.loaded_count();
         for (group, volume) in withdrawn {
             let message = format!(
                 "the deletion of volume {volume} was unfinished when this manager started; if the \
@@ -215,7 +220,7 @@ impl State {
                 self.share_resync_cap();
             }
             Edit::Put(Record::Version(version)) => self.versions.record(version),
-            Edit::Put(Record::Roster(roster)) => self.versions.roster = roster,
+            Edit::Put(Record::Roster(roster)) => self.set_roster(roster),
             Edit::Remove(Key::Version | Key::Roster) => unreachable!("these are only replaced"),
             Edit::Put(Record::Gateways(gateways)) => self.set_gateways(gateways),
             Edit::Remove(Key::Gateways) => self.saved_gateways.clear(),

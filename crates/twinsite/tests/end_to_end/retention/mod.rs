@@ -1,5 +1,7 @@
 //! What is kept and for how long: deleted volumes, scheduled snapshots and locked ones.
 
+mod clocks;
+
 use serde_json::json;
 
 use crate::harness::{Expect, Lab, Load, MIB, SITES, eventually, noise};
@@ -19,6 +21,20 @@ fn restore_catalog(lab: &Lab, file: &str) {
         lab.admin(&format!("catalog restore {file}")).output().unwrap().status.success()
     });
     lab.wait_in_sync();
+}
+
+/// Returns once the manager has had a few seconds in which to delete by itself. The schedule of another
+/// group shows that, since the same task follows it.
+fn await_housekeeping(lab: &Lab) {
+    if !column(lab, "volume list", "name").contains(&"ticks".to_owned()) {
+        lab.add_volume("ticks", "ticks", "b", "1MiB");
+        lab.admin("snapshot schedule set often --group ticks --every 1s --keep 1").succeeds();
+    }
+    let newest = || column(lab, "snapshot list --group ticks", "name").pop();
+    for _ in 0..3 {
+        let before = newest();
+        eventually("the schedule has had a turn", || newest() != before);
+    }
 }
 
 fn lab_with_own_catalog() -> Lab {

@@ -1,0 +1,81 @@
+//! A manager whose wall clock is wrong erases nothing early.
+
+use super::{await_housekeeping, column, lab_with_own_catalog};
+use crate::harness::{Expect, Lab, MIB, eventually};
+
+fn set_clock(lab: &Lab, days_ahead: i64) {
+    std::os::unix::fs::symlink((days_ahead * 86_400).to_string(), lab.path("next")).unwrap();
+    std::fs::rename(lab.path("next"), lab.path("offset")).unwrap();
+}
+
+/// Starts the manager on the clock that [`set_clock`] sets, after these commands of the lab.
+fn restart_manager(lab: &Lab, verbs: &[&str]) {
+    verbs.iter().for_each(|verb| drop(lab.control(&format!("{verb} manager-0")).succeeds()));
+    let mut start = lab.control("start manager-0");
+    start.env("LD_PRELOAD", lab.path("wall_clock.so")).env("WALL_CLOCK_OFFSET", lab.path("offset"));
+    start.succeeds();
+}
+
+fn lab_with_false_clock() -> Lab {
+    let lab = lab_with_own_catalog();
+    std::fs::write(lab.path("wall_clock.c"), include_str!("wall_clock.c")).unwrap();
+    lab.run("cc", "-shared -fPIC -O1 wall_clock.c -o wall_clock.so").succeeds();
+    set_clock(&lab, 0);
+    restart_manager(&lab, &["kill"]);
+    lab.wait_in_sync();
+    lab
+}
+
+#[test]
+fn a_clock_that_is_ahead_ends_neither_a_lock_nor_a_deleted_volumes_day() {
+    let lab = lab_with_false_clock();
+    let data = lab.fill("a", "v", 0, MIB);
+    lab.admin("snapshot create s --group g --lock-until 9d").succeeds();
+    lab.admin("volume create unlocked --group g --size 1MiB").succeeds();
+    lab.admin("volume delete unlocked").succeeds();
+    set_clock(&lab, 10);
+    lab.admin("volume delete v --force").succeeds();
+    let keeps_all = || {
+        lab.wait_in_sync();
+        await_housekeeping(&lab);
+        assert_eq!(column(&lab, "volume list --deleted", "name").len(), 2);
+        for command in ["snapshot delete s --group g", "volume purge v", "group delete g"] {
+            lab.admin(command).fails_saying("a manager has yet to see");
+        }
+    };
+    keeps_all();
+    restart_manager(&lab, &["kill"]);
+    keeps_all();
+    lab.admin("catalog backup saved").succeeds();
+    restart_manager(&lab, &["kill", "wipe"]);
+    lab.admin("catalog restore saved").succeeds();
+    keeps_all();
+    lab.admin("volume undelete v").succeeds();
+    lab.expect_contents("b", "v@s", &data);
+}
+
+#[test]
+fn a_clock_that_jumps_makes_a_schedule_delete_nothing() {
+    let lab = lab_with_false_clock();
+    lab.admin("snapshot schedule set nightly --group g --every 1d --keep 2").succeeds();
+    for (before, days_ahead) in [3, 0, 6, 9].into_iter().enumerate() {
+        set_clock(&lab, days_ahead);
+        eventually("there is one more", || {
+            let states = column(&lab, "snapshot list", "state");
+            states.iter().filter(|it| *it == "ready").count() > before
+        });
+    }
+    await_housekeeping(&lab);
+    assert!(column(&lab, "snapshot list --group g", "name").len() >= 4);
+}
+
+#[test]
+fn a_lock_still_ends_after_a_step_and_a_restart() {
+    let lab = lab_with_false_clock();
+    lab.admin("snapshot create s --group g --lock-until 8s").succeeds();
+    set_clock(&lab, 10);
+    restart_manager(&lab, &["kill"]);
+    lab.wait_in_sync();
+    eventually("the lock has ended", || column(&lab, "snapshot list", "locked_until") == ["-"]);
+    lab.admin("snapshot delete s --group g").succeeds();
+}
