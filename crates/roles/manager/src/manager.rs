@@ -257,9 +257,11 @@ impl Manager {
             let may_lapse =
                 |it: &Group| !it.cancelled.is_empty() || it.ordered_snapshot().is_some();
             let has_lapsing = self.state().wanted.groups().any(may_lapse);
+            // So may the wait for both sites, before a catalog is given its version.
+            let lacks_version = self.state().versions.recorded.is_none();
             tokio::select! {
                 () = self.shared.unreconciled.notified() => {}
-                () = tokio::time::sleep(CATALOG_RETRY), if has_unsaved || has_lapsing => {}
+                () = tokio::time::sleep(CATALOG_RETRY), if has_unsaved || has_lapsing || lacks_version => {}
             }
             let planned = self.edit(|state| {
                 let began = Instant::now();

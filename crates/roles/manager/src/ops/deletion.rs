@@ -29,7 +29,6 @@ pub(crate) async fn delete(
     if !force {
         await_gateway_statuses(&manager, &name).await;
     }
-    let purge = purge || manager.state().versions.in_force.get() < Version::SNAPSHOTS;
     let (group, planned) = (manager.state().wanted.volume(&name)?.0.id, name.clone());
     let plan = move |state: &State| {
         let next = revise(state, state.wanted.volume(&planned)?, |group, volume| {
@@ -37,6 +36,7 @@ pub(crate) async fn delete(
             if purge || volume.is_being_deleted() {
                 order_purge(state, group, volume)?;
             } else {
+                state.versions.require(Version::SNAPSHOTS, "a deletion without --purge")?;
                 volume.order_deletion();
             }
             Ok(())

@@ -1,17 +1,21 @@
 //! When a version may be put in force.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use twinsite_api::admin::{ProcessBuild, UpgradeStatus};
 use twinsite_api::sync::Build;
 use twinsite_api::words::some_of;
-use twinsite_protocol::types::ids::Peer;
+use twinsite_protocol::types::ids::{Peer, Site};
 use twinsite_protocol::types::version::Version;
 
 use super::gateways;
-use crate::catalog::{Edit, Record, Roster};
+use crate::catalog::{Edit, Node, Record, Roster};
 use crate::error::Error;
 use crate::state::{KnownVersions, Moment, REPORT_TTL, State};
+
+/// A manager that has run this long without a call from one site takes that site to be down.
+const WAIT_FOR_BOTH_SITES: Duration = Duration::from_secs(6);
 
 /// Only calls since `since` count as recent.
 pub(crate) fn status(state: &State, since: Moment) -> UpgradeStatus {
@@ -164,13 +168,12 @@ fn evident(state: &State) -> Option<Version> {
     if *recorded == Some(in_force.versions().newest) {
         return None;
     }
-    let heard = state.fleet.present().filter(|it| calls.contains_key(&Peer::Node(it.id)));
-    if 2 * heard.count() <= state.fleet.present().count() {
-        return in_force.known();
-    }
     let keepers = calls.iter().filter(|(peer, _)| !matches!(peer, Peer::Gateway(_)));
     let mut marks = Vec::from_iter(keepers.filter_map(|(_, call)| call.build.marked));
     marks.sort();
+    if marks.len() < 2 && !has_heard_enough_nodes(state) {
+        return in_force.known();
+    }
     let common =
         known_to(&processes(state, Moment::ZERO)).filter(|it| *it >= Version::FIRST).min()?;
     let marked = match marks[..] {
@@ -180,4 +183,14 @@ fn evident(state: &State) -> Option<Version> {
         _ => Version::FIRST,
     };
     Some(marked.min(common).max(in_force.get()))
+}
+
+/// Whether most nodes have called, or else all those of one site.
+fn has_heard_enough_nodes(state: &State) -> bool {
+    let is_heard = |node: &&Node| state.versions.calls.contains_key(&Peer::Node(node.id));
+    let (heard, unheard): (Vec<_>, Vec<_>) = state.fleet.present().partition(is_heard);
+    let has_any = |nodes: &[&Node], site| nodes.iter().any(|it| it.site == site);
+    let is_whole = |site| has_any(&heard, site) && !has_any(&unheard, site);
+    heard.len() > unheard.len()
+        || state.now >= WAIT_FOR_BOTH_SITES && Site::BOTH.into_iter().any(is_whole)
 }

@@ -73,6 +73,34 @@ fn no_volume_is_renamed_before_the_upgrade_is_finalised() {
 }
 
 #[test]
+fn a_volume_that_cannot_be_kept_is_erased_only_by_a_purge() {
+    let lab = Deployment::in_mid_upgrade();
+    lab.create_group("g", Default::default()).unwrap();
+    lab.create_volume("v", 1 << 20).unwrap();
+    assert_refused(lab.client.delete_volume(&name("v")), "a deletion without --purge");
+    assert_eq!(lab.world().only_group().volumes.len(), 1);
+    lab.purge_volume("v").unwrap();
+}
+
+#[test]
+fn one_site_is_enough_to_learn_the_version_with_marks_or_without() {
+    let mut lab = Deployment::in_mid_upgrade();
+    lab.upgrade_the_last();
+    lab.finalize(&[]).unwrap();
+    lab.nodes.remove(&B0);
+    lab.lose_catalog(COMMAND_TIMEOUT);
+    eventually(NEW, || lab.in_force());
+
+    // Folders of 0.3 have no marks.
+    lab.manager = None;
+    lab.builds.clear();
+    lab.start_node(A0);
+    lab.start_witness();
+    lab.lose_catalog(COMMAND_TIMEOUT);
+    eventually(NEW, || lab.in_force());
+}
+
+#[test]
 fn an_older_build_that_turns_up_afterwards_is_told_to_stop() {
     let mut lab = Deployment::new(1);
     eventually(NEW, || lab.in_force());
