@@ -26,6 +26,9 @@ pub(crate) struct Snapshot {
     /// Whether a shard has been seen in service without it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_given_up: bool,
+    /// Whether both sites are known to have had it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_mirrored: bool,
     pub ordered_at: WallTime,
     /// The group's revision in which it was ordered.
     pub ordered_in: u64,
@@ -55,6 +58,30 @@ pub(crate) enum Phase {
 }
 
 impl Snapshot {
+    /// One that has been ordered, at no known date.
+    pub(crate) fn new(
+        name: Name,
+        order: SnapshotOrder,
+        ordered_in: u64,
+        shards: BTreeSet<ShardIndex>,
+    ) -> Snapshot {
+        Snapshot {
+            name,
+            order,
+            before_rollback_to: None,
+            is_given_up: false,
+            is_mirrored: false,
+            ordered_at: WallTime::default(),
+            ordered_in,
+            shards,
+            locked_until: None,
+            lock_ends: None,
+            schedule: None,
+            turn: None,
+            phase: Phase::Ordered,
+        }
+    }
+
     pub(crate) fn mark(&self) -> Option<SnapshotMark> {
         let Phase::Taken(id) = self.phase else { return None };
         Some(SnapshotMark { order: self.order, id })

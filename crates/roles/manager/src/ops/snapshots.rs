@@ -118,21 +118,8 @@ pub(super) fn add_order<'a>(
         return Err(Error::UnlistedVolumes(group.name.clone()));
     }
     let shards = group.layout().volumes.iter().map(|volume| volume.shard).collect();
-    let (ordered_at, ordered_in) = (clock::wall_time(), group.revision);
-    group.snapshots.push(Snapshot {
-        name,
-        order: SnapshotOrder(rand::random()),
-        before_rollback_to: None,
-        is_given_up: false,
-        ordered_at,
-        ordered_in,
-        shards,
-        locked_until: None,
-        lock_ends: None,
-        schedule: None,
-        turn: None,
-        phase: Phase::Ordered,
-    });
+    let snapshot = Snapshot::new(name, SnapshotOrder(rand::random()), group.revision, shards);
+    group.snapshots.push(Snapshot { ordered_at: clock::wall_time(), ..snapshot });
     Ok(group.snapshots.last_mut().expect("it has just been added"))
 }
 

@@ -47,6 +47,14 @@ fn taken_by<'a>(group: &'a Group, name: &Name) -> impl DoubleEndedIterator<Item 
         .filter(move |it| it.mark().is_some() && it.schedule.as_ref() == Some(name))
 }
 
+/// The schedule's newest snapshot that a promotion of either site would leave. Version 18 recorded neither
+/// that nor a turn, and of its snapshots the oldest is the likeliest.
+fn last_mirrored(group: &Group, name: &Name) -> Option<SnapshotOrder> {
+    let sound = || taken_by(group, name).filter(|it| !it.is_given_up);
+    let known = sound().rfind(|it| it.is_mirrored);
+    Some(known.or_else(|| sound().find(|it| it.turn.is_none()))?.order)
+}
+
 /// The snapshots that are older than all those that their schedule keeps. One that a promotion has given
 /// up takes no good one's place.
 pub(crate) fn surplus(state: &State, group: &Group) -> Vec<SnapshotOrder> {
@@ -56,10 +64,11 @@ pub(crate) fn surplus(state: &State, group: &Group) -> Vec<SnapshotOrder> {
         if taken_by(group, name).count() <= wanted {
             continue;
         }
+        let last_mirrored = last_mirrored(group, name);
         for snapshot in taken_by(group, name).rev() {
             if wanted > 0 {
                 wanted -= usize::from(!snapshots::is_given_up(state, group, snapshot));
-            } else if schedule.keeps_until(group, snapshot) <= state.time().counted
+            } else if Some(snapshot.order) != last_mirrored && schedule.keeps_until(group, snapshot) <= state.time().counted
  && erasure::may_delete_unasked(state, group, snapshot) {
                 surplus.push(snapshot.order);
             }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use twinsite_api::Name;
 use twinsite_api::admin::{SnapshotState, SnapshotView};
+use twinsite_protocol::types::ids::Site;
 use twinsite_protocol::types::snapshot::SnapshotMark;
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 use twinsite_protocol::types::time::WallTime;
@@ -32,6 +33,18 @@ pub(super) fn serving<'a>(state: &'a State, group: &'a Group) -> Vec<&'a Replica
 fn is_whole_in(copies: &[&ReplicaStatus], snapshot: &Snapshot, mark: SnapshotMark) -> bool {
     let holders = copies.iter().filter(|copy| copy.snapshots.contains(&mark));
     snapshot.shards.is_subset(&holders.map(|copy| copy.placement.shard).collect())
+}
+
+/// Whether each site has each shard's part of the snapshot, by its own report or as a member.
+fn is_at_both_sites(state: &State, group: &Group, snapshot: &Snapshot) -> bool {
+    let Some((mark, config)) = snapshot.mark().zip(state.config(group.id)) else { return false };
+    let copies = || state.reports.copies(group).map(|copy| copy.status);
+    let has_part = |site, shard| {
+        let holders = copies().filter(|it| it.snapshots.contains(&mark)).map(|it| &it.placement);
+        config.members.iter().chain(holders).any(|it| (it.site, it.shard) == (site, shard))
+    };
+    let has_all = |site| snapshot.shards.iter().all(|shard| has_part(site, *shard));
+    !snapshot.is_given_up && Site::BOTH.into_iter().all(has_all)
 }
 
 /// The instant at which any shard has carried the order out.
@@ -63,7 +76,9 @@ pub(super) fn follow(state: &State, group: &Group) -> Option<Group> {
     let unlisted = unlisted(group, &serving);
     let is_given_up = |it: &Snapshot| is_surely_given_up(group, &serving, it);
     let has_missed_a_lock = group.snapshots.iter().any(|it| missed_lock(&serving, it).is_some());
+    let is_newly_mirrored = |it: &Snapshot| !it.is_mirrored && is_at_both_sites(state, group, it);
     let is_news = taken.is_some()
+        || group.snapshots.iter().any(is_newly_mirrored)
         || has_missed_a_lock
         || overdue.is_some()
         || !unlisted.is_empty()
@@ -85,6 +100,7 @@ pub(super) fn follow(state: &State, group: &Group) -> Option<Group> {
                 schedule.served_at = snapshot.ordered_at;
             }
         }
+        snapshot.is_mirrored |= is_newly_mirrored(snapshot);
     }
     next.snapshots.retain(|snapshot| !is_forgotten(snapshot));
     let ordered_in = next.revision;
@@ -167,20 +183,10 @@ fn unlisted(group: &Group, serving: &[&ReplicaStatus]) -> Vec<Snapshot> {
     let marks = serving.iter().flat_map(|copy| &copy.snapshots);
     let record = |mark: &SnapshotMark| {
         let holders = serving.iter().filter(|copy| copy.snapshots.contains(mark));
-        Snapshot {
-            name: format!("found-{:016x}", mark.order.0).parse().expect("the name is valid"),
-            order: mark.order,
-            before_rollback_to: None,
-            is_given_up: false,
-            ordered_at: Default::default(),
-            ordered_in: group.revision,
-            shards: holders.map(|copy| copy.placement.shard).collect(),
-            locked_until: None,
-            lock_ends: None,
-            schedule: None,
-            turn: None,
-            phase: Phase::Taken(mark.id),
-        }
+        let name = format!("found-{:016x}", mark.order.0).parse().expect("the name is valid");
+        let shards = holders.map(|copy| copy.placement.shard).collect();
+        let snapshot = Snapshot::new(name, mark.order, group.revision, shards);
+        Snapshot { phase: Phase::Taken(mark.id), ..snapshot }
     };
     marks.filter(|mark| known.insert(mark.order)).map(record).collect()
 }
