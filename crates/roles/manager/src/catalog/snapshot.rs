@@ -29,6 +29,12 @@ pub(crate) struct Snapshot {
     /// Whether both sites are known to have had it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_mirrored: bool,
+    /// Whether it comes from an old record, and no shard has been heard to have it since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unconfirmed: bool,
+    /// Whether its schedule comes from an old record, and leaves it until that is set again.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_spared: bool,
     pub ordered_at: WallTime,
     /// The group's revision in which it was ordered.
     pub ordered_in: u64,
@@ -71,6 +77,8 @@ impl Snapshot {
             before_rollback_to: None,
             is_given_up: false,
             is_mirrored: false,
+            unconfirmed: false,
+            is_spared: false,
             ordered_at: WallTime::default(),
             ordered_in,
             shards,
@@ -135,6 +143,15 @@ impl Group {
             snapshot.phase = Phase::DeletedIn(self.revision);
         }
         self.restores.forget(|it| it.is_undone && it.is_rollback_with(order));
+    }
+
+    /// For a record that is out of date. Its snapshots may have been deleted since, and its schedules
+    /// removed or told to keep more.
+    pub(crate) fn mark_snapshots_unconfirmed(&mut self) {
+        for snapshot in &mut self.snapshots {
+            snapshot.unconfirmed = snapshot.mark().is_some() && !snapshot.is_given_up;
+            snapshot.is_spared = snapshot.schedule.is_some();
+        }
     }
 
     pub(super) fn snapshot_orders(&self) -> SnapshotOrders {

@@ -25,7 +25,7 @@ use crate::catalog::{Edit, Fork, Group, LastKnown, Node, Record, Volume, upgrade
 use crate::clock::Counted;
 use crate::error::Error;
 use crate::manager::Manager;
-use crate::rules::{fences, unlisted, versions};
+use crate::rules::{fences, schedules, unlisted, versions};
 use crate::state::{REPORT_TTL, State};
 
 const FORMAT: u32 = 6;
@@ -88,11 +88,13 @@ pub(crate) async fn restore(manager: Manager, file: Vec<u8>) -> Result<Restored,
         _ => None,
     }));
     let before = present_nodes(&manager.state(), &records);
+    let schedules = lost_schedules(&manager.state(), &records);
     let (mut restored, last_known_states) =
         manager.edit(move |state| plan(state, records, &present)).await?;
     let survivors = former_survivors(&manager.state(), &last_known_states);
     restored.stopped_groups = HashSet::<_>::from_iter(survivors.iter().map(|it| it.group)).len();
     manager.update(|state| {
+        schedules.into_iter().for_each(|it| state.record_as(EventKind::Warning, None, it));
         for FormerSurvivor { group_name, node, .. } in &survivors {
             let message = format!(
                 "{} had missed a promotion that the backup knows of, and was serving old data, so \
@@ -129,6 +131,26 @@ pub(crate) async fn restore(manager: Manager, file: Vec<u8>) -> Result<Restored,
         let (group, node) = (it.group_name.clone(), state.fleet.name(it.node));
         Err(Error::FormerSurvivorServes { group, node })
     })
+}
+
+/// Describes the schedules that the backup has and the catalog lacks, and what becomes of them.
+fn lost_schedules(state: &State, records: &[Record]) -> BTreeSet<String> {
+    let mut events = BTreeSet::new();
+    for record in records {
+        let Record::Group(saved) = record else { continue };
+        for (name, schedule) in saved.schedules.iter().filter(|_| !state.is_deleted(saved.id)) {
+            events.insert(match state.wanted.get(saved.id) {
+                None => schedules::describe_restored(name, schedule),
+                Some(listed) if listed.schedules.contains_key(name) => continue,
+                Some(_) => format!(
+                    "schedule {name} ({}) was not restored to groups that were listed already; set \
+                     it again if it is still wanted",
+                    schedule.rule
+                ),
+            });
+        }
+    }
+    events
 }
 
 /// Names those of `nodes` that are now removed, since one that was added again may have a current copy.

@@ -7,12 +7,12 @@ use twinsite_protocol::types::snapshot::SNAPSHOTS_MAX;
 use twinsite_protocol::types::version::Version;
 
 use super::{bulk, record};
-use crate::catalog::{Edit, Schedule, check_rule};
+use crate::catalog::{Edit, Group, Schedule, check_rule};
 use crate::clock;
 use crate::error::Error;
 use crate::manager::Manager;
-use crate::rules::schedules;
-use crate::state::State;
+use crate::rules::{revisions, schedules};
+use crate::state::{REPORT_TTL, State};
 
 /// What a group's schedules may keep between them. The rest is for their next, and for backups.
 const KEPT_MAX: usize = SNAPSHOTS_MAX - 4;
@@ -21,7 +21,8 @@ pub(crate) fn list(state: &State, group: Option<&Name>) -> Result<Vec<ScheduleVi
     Ok(state.wanted.one_or_all(group)?.into_iter().flat_map(schedules::views).collect())
 }
 
-/// Changes all the groups or none. Schedules are not part of the layout, so the groups need not serve.
+/// Changes all the groups or none. They need not serve, since schedules are not part of the layout. Each
+/// gets a new revision if it can, by which its nodes reveal a catalog that has lost this change.
 pub(crate) async fn set(manager: Manager, bulk: Bulk<SetSchedule>) -> Result<Outcomes, Error> {
     manager.state().versions.require(Version::SNAPSHOTS, "snapshots")?;
     let SetSchedule { name, rule } = bulk.request;
@@ -35,7 +36,10 @@ pub(crate) async fn set(manager: Manager, bulk: Bulk<SetSchedule>) -> Result<Out
     let deed = rule.map_or("removed".to_owned(), |rule| format!("set ({rule})"));
     let event = format!("schedule {name} {deed} for {}", some_of(done.iter().map(Name::as_str)));
     let edit = move |state: &State, group: &Name| {
-        let mut group = state.wanted.founded_group(group)?.clone();
+        let known = state.wanted.founded_group(group)?;
+        let mut group = revisions::next(state, known).unwrap_or_else(|_| known.clone());
+        let own = group.snapshots.iter_mut().filter(|it| it.schedule.as_ref() == Some(&name));
+        own.for_each(|it| it.is_spared = false);
         match (rule, group.schedules.remove(&name)) {
             (None, None) => {
                 return Err(Error::NoSuchSchedule { group: group.name, schedule: name.clone() });
@@ -60,5 +64,13 @@ pub(crate) async fn set(manager: Manager, bulk: Bulk<SetSchedule>) -> Result<Out
     };
     manager.edit(plan).await?;
     record(&manager, done.first().filter(|_| done.len() == 1), event);
+    let _fast_reports = manager.request_fast_reports();
+    let have_reached_nodes = |state: &State| {
+        let has_reached_one = |group: &Group| {
+            state.reports.copies(group).any(|it| it.status.layout_revision >= group.revision)
+        };
+        done.iter().filter_map(|it| state.wanted.find(it)).all(has_reached_one).then_some(())
+    };
+    manager.wait_until(REPORT_TTL, have_reached_nodes).await;
     Ok(Outcomes { done, failed: Vec::new() })
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use twinsite_api::Name;
 use twinsite_api::admin::{CreateSnapshot, SnapshotView};
 use twinsite_protocol::types::ids::GroupId;
-use twinsite_protocol::types::snapshot::{SNAPSHOTS_MAX, SnapshotOrder};
+use twinsite_protocol::types::snapshot::SnapshotOrder;
 use twinsite_protocol::types::time::WallTime;
 use twinsite_protocol::types::version::Version;
 
@@ -71,8 +71,6 @@ pub(super) fn check_new(group: &Group, name: &Name) -> Result<(), Error> {
         Err(Error::SnapshotExists { group: group.name.clone(), snapshot: name.clone() })
     } else if group.live_volumes().all(|volume| volume.is_being_deleted()) {
         Err(Error::NothingToSnapshot(group.name.clone()))
-    } else if group.kept_snapshots().chain(group.deferred_snapshots()).count() >= SNAPSHOTS_MAX {
-        Err(Error::TooManySnapshots(group.name.clone()))
     } else {
         Ok(())
     }
@@ -101,6 +99,9 @@ pub(super) fn add_order<'a>(
     name: Name,
 ) -> Result<&'a mut Snapshot, Error> {
     check_new(group, &name)?;
+    if snapshots::is_full(state, group) {
+        return Err(Error::TooManySnapshots(group.name.clone()));
+    }
     if group.rollback_under_way().is_some() {
         return Err(Error::RollbackUnderWay(group.name.clone()));
     }

@@ -135,6 +135,7 @@ pub(super) fn with_layout_of(
         volume.mark_unconfirmed();
         volume.spec.shard = volume.spec.shard.min(last_shard);
     }
+    group.mark_snapshots_unconfirmed();
     group.withdraw_rollback();
     group.check().is_ok().then_some(group)
 }

@@ -68,7 +68,7 @@ pub(crate) fn surplus(state: &State, group: &Group) -> Vec<SnapshotOrder> {
         for snapshot in taken_by(group, name).rev() {
             if wanted > 0 {
                 wanted -= usize::from(!snapshots::is_given_up(state, group, snapshot));
-            } else if Some(snapshot.order) != last_mirrored && schedule.keeps_until(group, snapshot) <= state.time().counted
+            } else if !snapshot.is_spared && Some(snapshot.order) != last_mirrored && schedule.keeps_until(group, snapshot) <= state.time().counted
  && erasure::may_delete_unasked(state, group, snapshot) {
                 surplus.push(snapshot.order);
             }
@@ -93,10 +93,19 @@ pub(crate) fn views(group: &Group) -> impl Iterator<Item = ScheduleView> {
 }
 
 pub(super) fn warnings(group: &Group) -> impl Iterator<Item = String> {
-    views(group).filter(|it| it.late).map(|ScheduleView { name, group, next, .. }| {
+    let late = views(group).filter(|it| it.late).map(|ScheduleView { name, group, next, .. }| {
         format!(
             "schedule {name} has not taken the snapshot that was due at {next}; `twinsite snapshot \
              create NAME --group {group}` says what stands in the way"
         )
-    })
+    });
+    let sparing = group.schedules.iter().filter(|it| taken_by(group, it.0).any(|it| it.is_spared));
+    late.chain(sparing.map(|(name, schedule)| describe_restored(name, schedule)))
+}
+
+pub(crate) fn describe_restored(name: &Name, Schedule { rule, .. }: &Schedule) -> String {
+    format!(
+        "schedule {name} ({rule}) comes from an old catalog, so it deletes none of its earlier \
+         snapshots; confirm it with `twinsite snapshot schedule set`, or remove it"
+    )
 }

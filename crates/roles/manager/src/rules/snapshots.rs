@@ -7,7 +7,7 @@ use std::time::Duration;
 use twinsite_api::Name;
 use twinsite_api::admin::{SnapshotState, SnapshotView};
 use twinsite_protocol::types::ids::Site;
-use twinsite_protocol::types::snapshot::SnapshotMark;
+use twinsite_protocol::types::snapshot::{SNAPSHOTS_MAX, SnapshotMark};
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 use twinsite_protocol::types::time::WallTime;
 
@@ -64,7 +64,10 @@ pub(super) fn follow(state: &State, group: &Group) -> Option<Group> {
         return None;
     }
     let serving = serving(state, group);
-    let is_forgotten = |snapshot: &Snapshot| is_forgotten(state, group, snapshot);
+    let is_forgotten = |it: &Snapshot| {
+        is_forgotten(state, group, it) || it.unconfirmed && is_in_no_shard(group, &serving, it)
+    };
+    let is_confirmed = |it: &Snapshot| it.unconfirmed && first_mark(state, group, it).is_some();
     let ordered = group.ordered_snapshot();
     let taken = ordered.and_then(|it| {
         first_mark(state, group, it).filter(|mark| is_whole_in(&serving, it, *mark))
@@ -79,6 +82,7 @@ pub(super) fn follow(state: &State, group: &Group) -> Option<Group> {
     let is_newly_mirrored = |it: &Snapshot| !it.is_mirrored && is_at_both_sites(state, group, it);
     let is_news = taken.is_some()
         || group.snapshots.iter().any(is_newly_mirrored)
+        || group.snapshots.iter().any(is_confirmed)
         || has_missed_a_lock
         || overdue.is_some()
         || !unlisted.is_empty()
@@ -100,6 +104,7 @@ pub(super) fn follow(state: &State, group: &Group) -> Option<Group> {
                 schedule.served_at = snapshot.ordered_at;
             }
         }
+        snapshot.unconfirmed &= !is_confirmed(snapshot);
         snapshot.is_mirrored |= is_newly_mirrored(snapshot);
     }
     next.snapshots.retain(|snapshot| !is_forgotten(snapshot));
@@ -132,6 +137,19 @@ fn is_lost(copies: &[&ReplicaStatus], snapshot: &Snapshot, mark: SnapshotMark) -
         let mut copies = copies.iter().filter(|it| it.placement.shard == *shard).peekable();
         copies.peek().is_some() && copies.all(|copy| !copy.snapshots.contains(&mark))
     })
+}
+
+/// Whether each of the snapshot's shards serves under the group's layout, and none has it.
+fn is_in_no_shard(group: &Group, serving: &[&ReplicaStatus], snapshot: &Snapshot) -> bool {
+    let current = serving.iter().filter(|it| it.layout_revision >= group.revision);
+    snapshot.shards.is_subset(&current.map(|it| it.placement.shard).collect())
+        && serving.iter().flat_map(|it| &it.snapshots).all(|it| it.order != snapshot.order)
+}
+
+/// Whether the group can take no more. One that has been given up in every shard takes no place.
+pub(crate) fn is_full(state: &State, group: &Group) -> bool {
+    let has_place = |it: &&Snapshot| !it.is_given_up || first_mark(state, group, it).is_some();
+    group.kept_snapshots().filter(has_place).chain(group.deferred_snapshots()).count() >= SNAPSHOTS_MAX
 }
 
 /// A report of an older layout may be from before the snapshot.

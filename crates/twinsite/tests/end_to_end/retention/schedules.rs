@@ -1,6 +1,6 @@
 //! What a schedule leaves during a split, and after its catalog has gone back.
 
-use super::{column, lab_with_own_catalog};
+use super::{column, lab_with_own_catalog, restore_catalog};
 use crate::harness::{Expect, Lab, MIB, eventually};
 
 fn ready(lab: &Lab) -> Vec<String> {
@@ -36,4 +36,57 @@ fn a_schedule_prunes_during_a_split_but_leaves_the_absent_site_a_snapshot() {
         lab.admin("group promote g --site b --accept-data-loss").output().unwrap().status.success()
     });
     lab.expect_contents("b", &format!("v@{}", column(&lab, "snapshot list", "name")[0]), &data);
+}
+
+/// `save` and `go_back` take the catalog back to before a schedule was removed.
+fn check_revived_schedule(save: impl Fn(&Lab), go_back: impl Fn(&Lab)) {
+    let lab = lab_with_own_catalog();
+    let set = "snapshot schedule set often --group g --every 1s --keep 3";
+    lab.admin(set).succeeds();
+    await_turns(&lab, 3);
+    // While the group is down, the schedule replaces none of those that are saved.
+    lab.control("kill a-node-0 b-node-0").succeeds();
+    eventually("the group is down", || lab.group("g")["state"] == "unavailable");
+    save(&lab);
+    lab.admin("snapshot schedule set often --group g --every 365d --keep 9").succeeds();
+    lab.control("start a-node-0 b-node-0").succeeds();
+    lab.wait_in_sync();
+    lab.admin("snapshot schedule remove often --group g").succeeds();
+    let kept = ready(&lab);
+
+    go_back(&lab);
+    await_turns(&lab, 6);
+    assert_eq!(ready(&lab)[..kept.len()], kept);
+    lab.expect_status_says(&["comes from an old catalog"]);
+    lab.admin(set).succeeds();
+    eventually("it deletes them once it is confirmed", || !ready(&lab).contains(&kept[0]));
+}
+
+#[test]
+fn a_restored_schedule_deletes_no_earlier_snapshot_until_it_is_set_again() {
+    check_revived_schedule(
+        |lab| drop(lab.admin("catalog backup saved").succeeds()),
+        |lab| restore_catalog(lab, "saved"),
+    );
+}
+
+#[test]
+fn a_schedule_on_an_old_disk_deletes_no_earlier_snapshot_until_it_is_set_again() {
+    let copy = |lab: &Lab, files: &str| {
+        lab.control("kill manager-0").succeeds();
+        lab.run("cp", files).current_dir(lab.process("manager-0")["dir"].as_str().unwrap()).succeeds();
+        lab.control("start manager-0").succeeds();
+    };
+    check_revived_schedule(|lab| copy(lab, "catalog.redb saved"), |lab| copy(lab, "saved catalog.redb"));
+}
+
+#[test]
+fn a_restore_lists_no_snapshot_that_has_been_deleted_since() {
+    let lab = lab_with_own_catalog();
+    lab.admin("snapshot create gone --group g").succeeds();
+    lab.admin("snapshot create kept --group g").succeeds();
+    lab.admin("catalog backup saved").succeeds();
+    lab.admin("snapshot delete gone --group g").succeeds();
+    restore_catalog(&lab, "saved");
+    eventually("only one is listed", || column(&lab, "snapshot list", "name") == ["kept"]);
 }
