@@ -10,6 +10,7 @@ mod directory;
 mod discovery;
 mod diverged;
 mod exchange;
+mod figures;
 mod metrics;
 mod removals;
 mod roles;
@@ -33,6 +34,7 @@ pub use diverged::{
     DivergedSetId, DivergedSetStatus, DivergedStatus, ExportChunk, OrderId, Upload, Uploader,
 };
 pub use exchange::SyncThread;
+pub use figures::Figure;
 pub use metrics::{Connectivity, MetricsCell, ProcessMetrics, Requests};
 pub use removals::{KnownRemovals, Removal, Removals, SavedRemovals, SignedRemovals};
 pub use roles::{LaneStatus, NodeStatus, WitnessSync, gateway, node, witness};

@@ -119,6 +119,7 @@ pub struct LaneReport {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CopyUsage {
     pub group: GroupId,
+    /// It also has each [`Figure`](super::Figure), which a manager of version 18 ignores.
     pub volumes: BTreeMap<VolumeId, u64>,
     /// What each snapshot is the last to have. The volumes' figures leave that out.
     pub snapshots: BTreeMap<SnapshotId, u64>,

@@ -1,5 +1,6 @@
 //! Estimates how much data volumes hold.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -68,6 +69,61 @@ impl Usage {
         })
     }
 
+    /// An estimate of the bytes that the snapshot was the first to have, and that its volume has no longer.
+    pub fn replaced_bytes(&self, snapshot: ImageId, volume: ImageId) -> u64 {
+        let Root { stacks, layers, .. } = &*self.0;
+        let (stack, live) = (stacks.stack(snapshot), stacks.image(volume));
+        let Some((_, beneath)) = stack.split_last().filter(|_| !stacks.has_branch_on(snapshot))
+        else {
+            return 0;
+        };
+        let replaced = |id: &LayerId| {
+            let (layer, blocks) = (layers.get(id)?, self.blocks_in(*id));
+            let Some(at) = live.iter().position(|it| it == id) else { return Some(blocks) };
+            let later = Vec::from_iter(live[at + 1..].iter().filter_map(|id| layers.get(id)));
+            // What two layers have in common is estimated alike from either side.
+            let mut hidden = self.overwritten_by(layer, &later);
+            for trimming in later {
+                hidden += if hidden < blocks { self.trimmed_by(trimming, &[layer]) } else { 0 };
+            }
+            Some(hidden.min(blocks))
+        };
+        stack[stacks.pinned_depth(beneath)..].iter().filter_map(replaced).sum::<u64>() * BLOCK
+    }
+
+    /// How much of the estimate in [`snapshots`](Usage::snapshots) may be writes that only filled holes.
+    pub fn doubtful_bytes(&self, snapshot: ImageId, volume: ImageId) -> u64 {
+        let Root { stacks, layers, .. } = &*self.0;
+        let next = stacks.image_after(snapshot, volume);
+        let (beneath, above) = next.split_at(stacks.difference(&next, snapshot).shared);
+        let beneath = Vec::from_iter(beneath.iter().filter_map(|id| layers.get(id)));
+        let doubtful = |span: Range<u64>, entries: u64| {
+            let len = span.end - span.start;
+            let covered = self.entries_of(&beneath, span, len);
+            entries.min(covered) - entries.min(len).saturating_sub(len - covered)
+        };
+        let above = above.iter().filter_map(|id| layers.get(id));
+        above.map(|layer| extrapolate(layer, doubtful) * BLOCK).sum()
+    }
+
+    /// Each volume, with an estimate of the bytes that it and its snapshots share with no clone.
+    pub fn unshared(&self) -> impl Iterator<Item = (ImageId, u64)> {
+        let (stacks, mut shared) = (&self.0.stacks, BTreeSet::new());
+        for (volume, stack) in stacks.images() {
+            let lowest = stacks.beneath_last_of(volume.group, &stack[..stack.len().min(1)]);
+            shared.extend(lowest.iter().rev().skip(1).copied());
+        }
+        stacks.images().map(move |(volume, stack)| {
+            let own = stack.iter().filter(|layer| !shared.contains(*layer));
+            (volume, own.map(|layer| self.blocks_in(*layer) * BLOCK).sum())
+        })
+    }
+
+    /// An estimate of the bytes in each layer that a resync has staged, with its volume.
+    pub fn staged(&self) -> impl Iterator<Item = (ImageId, u64)> {
+        self.0.stacks.all_staged().map(|(volume, layer)| (volume, self.blocks_in(layer) * BLOCK))
+    }
+
     /// Whether some of what has been deleted or replaced has yet to return to the file system.
     pub fn is_freeing(&self) -> bool {
         self.0.is_freeing() || self.1 > FEW_HOLES
@@ -75,28 +131,43 @@ impl Usage {
 
     /// It reads no page, and takes a layer to have replaced whatever lay in the same ranges.
     fn hidden_by(&self, layer: &Layer, beneath: &[&Arc<Layer>]) -> u64 {
-        let hidden = |blocks: Range<u64>, most: u64| {
-            let zones = beneath.iter().flat_map(|layer| {
-                let zones = layer.zones_from(self.0.shape().zone_of(blocks.start).start);
-                zones.iter().take_while(|zone| zone.start < blocks.end)
-            });
-            let mut within = zones.map(|zone| entries_within(zone, &blocks));
-            within.try_fold(0, |sum, more| Some(sum + more).filter(|it| *it < most)).unwrap_or(most)
-        };
-        let (mut replacing, mut sampled) = (0, 0);
-        for zone in sample(&layer.zones) {
-            let entries = estimate_entries(std::slice::from_ref(zone));
-            (replacing, sampled) = (replacing + hidden(zone.span(), entries), sampled + entries);
-        }
+        self.overwritten_by(layer, beneath) + self.trimmed_by(layer, beneath)
+    }
+
+    fn overwritten_by(&self, layer: &Layer, beneath: &[&Arc<Layer>]) -> u64 {
+        extrapolate(layer, |span, entries| self.entries_of(beneath, span, entries))
+    }
+
+    fn trimmed_by(&self, layer: &Layer, beneath: &[&Arc<Layer>]) -> u64 {
         let trims = Vec::from_iter(layer.marks.zeros.iter());
-        let trimmed: u64 = sample(&trims).map(|run| hidden(run.clone(), run.end - run.start)).sum();
-        estimate_entries(&layer.zones) * replacing / sampled.max(1)
-            + trimmed * trims.len() as u64 / sample(&trims).len().max(1) as u64
+        let hidden = |run: &Range<u64>| self.entries_of(beneath, run.clone(), run.end - run.start);
+        let trimmed: u64 = sample(&trims).map(hidden).sum();
+        trimmed * trims.len() as u64 / sample(&trims).len().max(1) as u64
+    }
+
+    /// How many entries the layers have among `blocks`, up to `most`.
+    fn entries_of(&self, layers: &[&Arc<Layer>], blocks: Range<u64>, most: u64) -> u64 {
+        let zones = layers.iter().flat_map(|layer| {
+            let zones = layer.zones_from(self.0.shape().zone_of(blocks.start).start);
+            zones.iter().take_while(|zone| zone.start < blocks.end)
+        });
+        let mut within = zones.map(|zone| entries_within(zone, &blocks));
+        within.try_fold(0, |sum, more| Some(sum + more).filter(|it| *it < most)).unwrap_or(most)
     }
 
     fn blocks_in(&self, layer: LayerId) -> u64 {
         self.0.layers.get(&layer).map_or(0, |layer| estimate_entries(&layer.zones))
     }
+}
+
+/// Scales up to the layer what `count` says of some of its zones, given each one's span and entries.
+fn extrapolate(layer: &Layer, count: impl Fn(Range<u64>, u64) -> u64) -> u64 {
+    let (mut counted, mut sampled) = (0, 0);
+    for zone in sample(&layer.zones) {
+        let entries = estimate_entries(std::slice::from_ref(zone));
+        (counted, sampled) = (counted + count(zone.span(), entries), sampled + entries);
+    }
+    estimate_entries(&layer.zones) * counted / sampled.max(1)
 }
 
 fn entries_within(zone: &Zone, blocks: &Range<u64>) -> u64 {

@@ -154,7 +154,7 @@ impl Group {
         }
     }
 
-    pub(super) fn snapshot_orders(&self) -> SnapshotOrders {
+    pub(crate) fn snapshot_orders(&self) -> SnapshotOrders {
         let deleted = self.snapshots.iter().filter(|it| it.is_deleted()).map(|it| it.order);
         let is_withdrawn =
             self.rollback_under_way().is_some_and(|it| it.withdrawn_in.is_some() || !it.is_awaited);

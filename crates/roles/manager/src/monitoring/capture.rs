@@ -120,7 +120,9 @@ impl StatusCapture {
         let deleted = Vec::from_iter(groups().flat_map(|group| deleted::views(&state, group)));
         let mut totals = Totals {
             locked_snapshots: groups()
-                .flat_map(|group| group.snapshots.iter().filter_map(|it| it.lock(group, state.time())))
+                .flat_map(|group| {
+                    group.snapshots.iter().filter_map(|it| it.lock(group, state.time()))
+                })
                 .count(),
             clones: groups().flat_map(|it| it.live_volumes()).filter_map(|it| it.origin).count(),
             rollbacks: groups().filter_map(|it| it.rollback_under_way()).count(),

@@ -29,7 +29,9 @@ pub(crate) async fn delete(
     if !force {
         await_gateway_statuses(&manager, &name).await;
     }
-    let (group, planned) = (manager.state().wanted.volume(&name)?.0.id, name.clone());
+    let (group, id) =
+        manager.state().wanted.volume(&name).map(|(group, it)| (group.id, it.spec.id))?;
+    let planned = name.clone();
     let plan = move |state: &State| {
         let next = revise(state, state.wanted.volume(&planned)?, |group, volume| {
             // One that was given up may have no log to keep it.
@@ -55,7 +57,7 @@ pub(crate) async fn delete(
     change(&manager, &name, plan, event).await?;
     // Whoever deletes a volume to make room has that room when the command returns.
     let _fast_reports = manager.request_fast_reports();
-    let purged = housekeeping::purge_now(&manager, group).await?;
+    let purged = housekeeping::purge_now(&manager, group, id).await?;
     await_commit(&manager, &[group], |volume| purged.contains(volume)).await
 }
 
@@ -166,7 +168,11 @@ fn names_of(state: &State, which: &Name) -> Result<(Name, Name, Name), Error> {
     Ok((group.name.clone(), volume.name.clone(), former_name.clone()))
 }
 
-pub(super) fn order_purge(state: &State, group: &mut Group, volume: &mut Volume) -> Result<(), Error> {
+pub(super) fn order_purge(
+    state: &State,
+    group: &mut Group,
+    volume: &mut Volume,
+) -> Result<(), Error> {
     erasure::require_purgeable(state, group, volume)?;
     let id = volume.spec.id;
     if group.restores.defer_purge(id) && !volume.is_being_deleted() {

@@ -43,9 +43,9 @@ pub(crate) async fn delete(manager: Manager, name: Name) -> Result<(), Error> {
     }
     // A group that is known not to be empty is refused without waiting.
     {
- let state = manager.state();
- require_no_live_volume(&state, state.wanted.founded_group(&name)?)?;
-}
+        let state = manager.state();
+        require_no_live_volume(&state, state.wanted.founded_group(&name)?)?;
+    }
     let _fast_reports = manager.request_fast_reports();
     await_service(&manager, &name).await?;
     let has_only_deleted_volumes = |state: &State, group: &Group| {

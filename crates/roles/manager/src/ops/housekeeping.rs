@@ -1,13 +1,13 @@
 //! The background task that follows schedules, purges deleted volumes, and makes room on full nodes.
 //!
-//! It only records orders, and reconciliation sees them through. So it keeps no state that another
-//! manager would need, and asks for no faster reports.
+//! It only records orders, and reconciliation sees them through. So another manager can take over
+//! at any moment, and it asks for no faster reports.
 
 use std::time::Duration;
 
 use twinsite_api::Name;
 use twinsite_api::admin::EventKind;
-use twinsite_protocol::types::ids::GroupId;
+use twinsite_protocol::types::ids::{GroupId, VolumeId};
 
 use super::deletion::{edit_volume, order_purge};
 use super::snapshots::add_order;
@@ -15,7 +15,7 @@ use crate::catalog::{Edit, Group};
 use crate::clock;
 use crate::error::Error;
 use crate::manager::Manager;
-use crate::rules::room::{self, Needed};
+use crate::rules::room::{self, Needed, Rounds};
 use crate::rules::{deleted, erasure, revisions, schedules};
 use crate::state::State;
 
@@ -27,31 +27,17 @@ const IDLE_FACTOR: u32 = 10;
 /// The most groups whose schedules act in one pass. More are due only after an outage.
 const GROUPS_AT_ONCE: usize = 8;
 
-/// No snapshot gives way for this long after anything has, so that the nodes can begin to free that
-/// space and say so. The pause ends sooner, [`SETTLING`] after they have said that it is free.
-const GIVING_WAY_PAUSE: Duration = Duration::from_secs(10);
-const SETTLING: Duration = Duration::from_millis(750);
-
 #[derive(Default)]
 struct Done {
     events: Vec<(EventKind, Name, String)>,
     /// The handles of the volumes that are being purged.
     purged: Vec<Name>,
-    has_made_room: bool,
+    round: Rounds,
 }
 
 pub(crate) async fn run(manager: Manager) {
     super::inspect::await_first_reports(&manager).await;
-    let mut freeing_at = manager.state().now;
     loop {
-        {
-            let mut state = manager.state();
-            if state.made_room_at.is_some() && room::is_being_made(&state) {
-                freeing_at = state.now;
-            }
-            state.made_room_at =
-                state.made_room_at.filter(|at| state.now < freeing_at.max(*at) + SETTLING);
-        }
         let timed = |state: &State| {
             let began = std::time::Instant::now();
             let (edits, done) = plan(state);
@@ -70,13 +56,17 @@ pub(crate) async fn run(manager: Manager) {
     }
 }
 
-/// Orders the purges that are due in one group, and returns the volumes' handles.
-pub(super) async fn purge_now(manager: &Manager, group: GroupId) -> Result<Vec<Name>, Error> {
+/// Orders the purges that are due in a group that has just deleted a volume, and returns the volumes' handles.
+pub(super) async fn purge_now(
+    manager: &Manager,
+    group: GroupId,
+    deleted: VolumeId,
+) -> Result<Vec<Name>, Error> {
     let plan = move |state: &State| {
         let mut done = Done::default();
         let next = state.wanted.get(group).map(|it| revisions::next_for_erasing(state, it));
         let Some(Ok(mut next)) = next else { return Ok((Vec::new(), done)) };
-        let has_changed = done.purge(state, &mut next, &room::needed(state));
+        let has_changed = done.purge(state, &mut next, &room::needed_of(state, deleted));
         // The task may have come first.
         let purging =
             next.volumes.iter().filter(|it| it.deleted.is_some() && it.is_being_deleted());
@@ -87,10 +77,7 @@ pub(super) async fn purge_now(manager: &Manager, group: GroupId) -> Result<Vec<N
 }
 
 fn plan(state: &State) -> (Vec<Edit>, Done) {
-    let mut needed = room::needed(state);
-    if state.made_room_at.is_some_and(|at| state.now < at + GIVING_WAY_PAUSE) {
-        needed.snapshots.clear();
-    }
+    let needed = room::needed(state);
     let (mut edits, mut done, mut turns_left) = (Vec::new(), Done::default(), GROUPS_AT_ONCE);
     let turn =
         |it: &Group| Some(schedules::due(state, it).filter(|_| it.ordered_snapshot().is_none())?.0);
@@ -106,13 +93,14 @@ fn plan(state: &State) -> (Vec<Edit>, Done) {
             continue;
         }
         let Ok(mut group) = revisions::next_for_erasing(state, known) else { continue };
-        let has_erased = done.purge(state, &mut group, &needed) | done.give_way(state, &mut group, &needed);
+        let has_erased =
+            done.purge(state, &mut group, &needed) | done.give_way(state, &mut group, &needed);
         let has_acted = has_turn && follow_schedules(state, &mut group);
         turns_left -= usize::from(has_acted);
         edits.extend((has_erased || has_acted).then(|| group.into()));
     }
     edits.extend(state.count_to_save());
-    (edits, done)
+    (edits, Done { round: needed.round, ..done })
 }
 
 /// Returns whether it has changed the group. It records no event, since thousands a day would push all
@@ -127,7 +115,8 @@ fn take_due_snapshot(state: &State, group: &mut Group) -> Option<()> {
     let (schedule, now) = (schedules::due(state, group)?.1.clone(), state.time());
     let lock = Duration::from_secs(group.schedules[&schedule].rule.lock_seconds);
     let turn = group.schedules[&schedule].turn_at(group.id, now);
-    let snapshot = add_order(state, group, schedules::snapshot_name(&schedule, now.wall).ok()?).ok()?;
+    let snapshot =
+        add_order(state, group, schedules::snapshot_name(&schedule, now.wall).ok()?).ok()?;
     if !lock.is_zero() {
         snapshot.lock_until(clock::after(now.wall, lock), now);
     }
@@ -146,7 +135,6 @@ impl Done {
                 let is_early = needed.volumes.contains_key(&id);
                 let kind = if is_early { EventKind::Warning } else { EventKind::Administration };
                 self.events.push((kind, group.name.clone(), event));
-                self.has_made_room |= is_early;
             }
         }
         self.events.len() > before
@@ -163,7 +151,6 @@ impl Done {
                 let event =
                     format!("snapshot {} deleted, because {node} had no space free", snapshot.name);
                 self.events.push((EventKind::Warning, group.name.clone(), event));
-                self.has_made_room = true;
                 group.delete_snapshot(snapshot.order);
             }
         }
@@ -171,9 +158,9 @@ impl Done {
     }
 
     fn record(self, manager: &Manager) -> Vec<Name> {
+        room::remember(&mut manager.state(), self.round);
         if !self.events.is_empty() {
             manager.update(|state| {
-                state.made_room_at = self.has_made_room.then_some(state.now).or(state.made_room_at);
                 for (kind, group, event) in self.events {
                     state.record_as(kind, Some(&group), event);
                 }

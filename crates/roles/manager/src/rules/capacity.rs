@@ -100,7 +100,7 @@ fn is_filling(space: &Space, has_snapshots: bool) -> bool {
     space.free_bytes < space.resync_bytes.max(margin.min(may_grow_by))
 }
 
-fn sum(bytes: impl Iterator<Item = u64>) -> u64 {
+pub(super) fn sum(bytes: impl Iterator<Item = u64>) -> u64 {
     bytes.fold(0, u64::saturating_add)
 }
 

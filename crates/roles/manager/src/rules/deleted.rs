@@ -20,7 +20,9 @@ pub(super) fn follow(state: &State, group: &Group, volume: &mut Volume, logged: 
         return;
     }
     volume.ordered_deletion.take_if(|ordered| logged.is_deleted() || *ordered <= logged);
-    let Some(hash) = logged.named else { return volume.note_deletion(group.revision, state.time()) };
+    let Some(hash) = logged.named else {
+        return volume.note_deletion(group.revision, state.time());
+    };
     // The catalog has missed that, and the name that it has may be another volume's by now.
     let former = volume.deleted.take().map(|it| it.former_name);
     let name = former.filter(|it| state.wanted.volume(it).is_err()).unwrap_or(volume.name.clone());
@@ -62,7 +64,11 @@ pub(crate) fn find<'a>(state: &'a State, name: &Name) -> Result<(&'a Group, &'a 
 
 pub(crate) fn views(state: &State, group: &Group) -> impl Iterator<Item = DeletedVolume> {
     group.kept_volumes().map(|(volume, deleted)| {
-        let locks = group.snapshots.iter().filter(|it| it.has(volume)).filter_map(|it| it.lock(group, state.time()));
+        let locks = group
+            .snapshots
+            .iter()
+            .filter(|it| it.has(volume))
+            .filter_map(|it| it.lock(group, state.time()));
         DeletedVolume {
             name: deleted.former_name.clone(),
             handle: volume.name.clone(),
@@ -77,7 +83,9 @@ pub(crate) fn views(state: &State, group: &Group) -> impl Iterator<Item = Delete
 
 /// The volumes that are to be purged now, each with the event that says why.
 pub(crate) fn due(state: &State, group: &Group, needed: &room::Needed) -> Vec<(VolumeId, String)> {
-    let mut kept = Vec::from_iter(group.kept_volumes().filter(|(it, _)| erasure::may_purge_unasked(state, group, it)));
+    let mut kept = Vec::from_iter(
+        group.kept_volumes().filter(|(it, _)| erasure::may_purge_unasked(state, group, it)),
+    );
     kept.sort_by_key(|(_, deleted)| deleted.kept_until(group).counted);
     let (surplus, now) = (kept.len().saturating_sub(KEPT_MAX), state.time());
     let judge = |(age, (volume, deleted)): (usize, (&Volume, &Deleted))| {
@@ -115,7 +123,10 @@ mod tests {
             then.counted.0 -= hours_ago * 3_600_000;
             volume.note_deletion(1, then);
             let id = volume.spec.id;
-            (id, Vec::from_iter(due(&state, &group, &Default::default()).into_iter().map(|it| it.0)))
+            (
+                id,
+                Vec::from_iter(due(&state, &group, &Default::default()).into_iter().map(|it| it.0)),
+            )
         };
         let ((young, none), (old, expired)) = (delete(23), delete(24));
         assert_eq!((none, expired), (vec![], vec![old]));

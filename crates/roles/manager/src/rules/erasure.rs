@@ -48,7 +48,11 @@ pub(crate) fn require_deletable(
 }
 
 /// A purge takes the volume out of every snapshot.
-pub(crate) fn require_purgeable(state: &State, group: &Group, volume: &Volume) -> Result<(), Error> {
+pub(crate) fn require_purgeable(
+    state: &State,
+    group: &Group,
+    volume: &Volume,
+) -> Result<(), Error> {
     require_unlocked(state, group, group.snapshots.iter().filter(|it| it.has(volume)))
 }
 

@@ -68,8 +68,11 @@ pub(crate) fn surplus(state: &State, group: &Group) -> Vec<SnapshotOrder> {
         for snapshot in taken_by(group, name).rev() {
             if wanted > 0 {
                 wanted -= usize::from(!snapshots::is_given_up(state, group, snapshot));
-            } else if !snapshot.is_spared && Some(snapshot.order) != last_mirrored && schedule.keeps_until(group, snapshot) <= state.time().counted
- && erasure::may_delete_unasked(state, group, snapshot) {
+            } else if !snapshot.is_spared
+                && Some(snapshot.order) != last_mirrored
+                && schedule.keeps_until(group, snapshot) <= state.time().counted
+                && erasure::may_delete_unasked(state, group, snapshot)
+            {
                 surplus.push(snapshot.order);
             }
         }

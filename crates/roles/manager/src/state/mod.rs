@@ -95,8 +95,7 @@ pub(crate) struct State {
     pub rebalancing: bool,
     pub traffic: traffic::Traffic,
     pub usage: usage::Usage,
-    /// When a deleted volume or a snapshot last gave way.
-    pub made_room_at: Option<Moment>,
+    pub room: crate::rules::room::Rounds,
     pub writers: writers::Writers,
     unreached_since: BTreeMap<NodeId, Moment>,
     pub hot_nodes: HotSpots,
@@ -135,7 +134,7 @@ impl State {
             rebalancing: false,
             traffic: Default::default(),
             usage: Default::default(),
-            made_room_at: None,
+            room: Default::default(),
             writers: Default::default(),
             unreached_since: BTreeMap::new(),
             hot_nodes: HotSpots::default(),

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use twinsite_api::sync::CopyUsage;
 use twinsite_api::sync::wire::Changes;
+use twinsite_api::sync::{CopyUsage, Figure};
 use twinsite_protocol::types::ids::{GroupId, NodeId, ShardIndex, VolumeId};
 use twinsite_protocol::types::snapshot::{SNAPSHOTS_MAX, SnapshotId};
 use twinsite_protocol::util::tables::Map;
@@ -17,7 +17,10 @@ pub(crate) struct Usage(Map<(NodeId, GroupId), Sizes>);
 
 struct Sizes {
     volumes: BTreeMap<VolumeId, u64>,
+    /// The volumes that have left the log, but not yet the store.
+    purged: BTreeMap<VolumeId, u64>,
     snapshots: BTreeMap<SnapshotId, u64>,
+    figures: BTreeMap<Figure, u64>,
     total: u64,
     is_freeing: bool,
 }
@@ -39,18 +42,13 @@ impl Usage {
         self.0.iter().any(|((node, _), sizes)| sizes.is_freeing && node.disk() == disk)
     }
 
-    /// Whether the disk last had a snapshot or a volume that the catalog has let go.
-    pub(crate) fn has_unwanted(&self, disk: NodeId, state: &State) -> bool {
-        let is_wanted = |group: &Group, sizes: &Sizes| {
-            let marks = || group.kept_snapshots().filter_map(|it| it.mark());
-            let kept = || group.volumes.iter().filter(|it| !it.is_being_deleted());
-            sizes.snapshots.keys().all(|id| marks().any(|it| it.id == *id))
-                && kept().filter(|it| sizes.volumes.contains_key(&it.spec.id)).count()
-                    == sizes.volumes.len()
-        };
-        self.0.iter().filter(|((node, _), _)| node.disk() == disk).any(|((_, group), sizes)| {
-            state.wanted.get(*group).is_some_and(|it| !is_wanted(it, sizes))
-        })
+    pub(crate) fn figure(&self, node: NodeId, group: GroupId, figure: Figure) -> Option<u64> {
+        self.0.get(&(node, group))?.figures.get(&figure).copied()
+    }
+
+    pub(crate) fn freed_by_purge(&self, node: NodeId, group: GroupId, volume: VolumeId) -> u64 {
+        let size = || self.0.get(&(node, group))?.volumes.get(&volume).copied();
+        self.figure(node, group, Figure::Unshared(volume)).or_else(size).unwrap_or(0)
     }
 
     pub(super) fn forget_node(&mut self, disk: NodeId) {
@@ -66,15 +64,46 @@ impl State {
     /// A lane is believed only about the volumes in its accepted statuses, whose size is bounded.
     pub(super) fn hear_usage(&mut self, node: NodeId, changes: Changes<CopyUsage>) {
         self.usage.forget_copies(node, &changes.gone);
-        for CopyUsage { group, volumes, snapshots, is_freeing } in changes.changed {
+        for CopyUsage { group, volumes: reported, snapshots, is_freeing } in changes.changed {
             let Some(copy) = self.reports.copy_at(node, group) else { continue };
-            let capped = |(id, size): &(VolumeId, u64)| Some((*id, *volumes.get(id)?.min(size)));
-            let volumes = BTreeMap::from_iter(copy.status.volumes.iter().filter_map(capped));
             let snapshots = BTreeMap::from_iter(snapshots.into_iter().take(SNAPSHOTS_MAX));
+            let figures = (snapshots
+                .keys()
+                .flat_map(|id| [Figure::UpTo(*id), Figure::Replaced(*id), Figure::Doubtful(*id)]))
+            .chain(copy.status.volumes.iter().map(|(id, _)| Figure::Unshared(*id)))
+            .chain([Figure::Staged]);
+            let figures = figures.filter_map(|it| Some((it, *reported.get(&it.key())?))).collect();
+            let capped = |(id, size): &(VolumeId, u64)| Some((*id, *reported.get(id)?.min(size)));
+            let volumes = BTreeMap::from_iter(copy.status.volumes.iter().filter_map(capped));
+            let before = self.usage.0.get(&(node, group)).into_iter();
+            let purged = (before.flat_map(|it| it.volumes.keys().chain(it.purged.keys())))
+                .filter(|id| !volumes.contains_key(id))
+                .filter_map(|id| Some((*id, *reported.get(id)?)))
+                .collect();
             let total =
                 volumes.values().chain(snapshots.values()).copied().fold(0, u64::saturating_add);
-            self.usage.0.insert((node, group), Sizes { volumes, snapshots, total, is_freeing });
+            let sizes = Sizes { volumes, purged, snapshots, figures, total, is_freeing };
+            self.usage.0.insert((node, group), sizes);
         }
+    }
+
+    /// The bytes that the lane last had in volumes whose purge has been ordered, if it had any such volume.
+    pub(crate) fn leaving_volumes(&self, lane: NodeId, group: &Group) -> Option<u64> {
+        let sizes = self.usage.0.get(&(lane, group.id))?;
+        let ordered = group.volumes.iter().filter(|it| it.is_being_deleted()).map(|it| &it.spec.id);
+        let leaving = ordered.chain(group.deleted_volumes.iter().map(|(id, _)| id));
+        let bytes = leaving.filter_map(|id| sizes.volumes.get(id)).chain(sizes.purged.values());
+        bytes.copied().reduce(u64::saturating_add)
+    }
+
+    /// The same for snapshots.
+    pub(crate) fn leaving_snapshots(&self, lane: NodeId, group: &Group) -> Option<u64> {
+        let sizes = self.usage.0.get(&(lane, group.id)).filter(|it| !it.snapshots.is_empty())?;
+        let logged = &self.reports.copy_at(lane, group.id)?.status.snapshots;
+        let ordered = group.snapshot_orders().deleted;
+        let stays = |id| logged.iter().any(|it| it.id == id && !ordered.contains(&it.order));
+        let leaving = sizes.snapshots.iter().filter(|(id, _)| !stays(**id));
+        leaving.map(|(_, bytes)| *bytes).reduce(u64::saturating_add)
     }
 
     /// `None` until a member of the volume's shard has reported.

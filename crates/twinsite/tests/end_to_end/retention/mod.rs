@@ -1,6 +1,7 @@
 //! What is kept and for how long: deleted volumes, scheduled snapshots and locked ones.
 
 mod clocks;
+mod room;
 mod schedules;
 
 use serde_json::json;

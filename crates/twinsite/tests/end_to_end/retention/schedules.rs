@@ -45,14 +45,17 @@ fn check_revived_schedule(save: impl Fn(&Lab), go_back: impl Fn(&Lab)) {
     lab.admin(set).succeeds();
     await_turns(&lab, 3);
     // While the group is down, the schedule replaces none of those that are saved.
-    lab.control("kill a-node-0 b-node-0").succeeds();
+    lab.control("kill a-node-0").succeeds();
+    lab.control("kill b-node-0").succeeds();
     eventually("the group is down", || lab.group("g")["state"] == "unavailable");
+    let saved = ready(&lab);
     save(&lab);
     lab.admin("snapshot schedule set often --group g --every 365d --keep 9").succeeds();
-    lab.control("start a-node-0 b-node-0").succeeds();
+    lab.control("start a-node-0").succeeds();
+    lab.control("start b-node-0").succeeds();
     lab.wait_in_sync();
     lab.admin("snapshot schedule remove often --group g").succeeds();
-    let kept = ready(&lab);
+    let kept = Vec::from_iter(ready(&lab).into_iter().filter(|it| saved.contains(it)));
 
     go_back(&lab);
     await_turns(&lab, 6);
@@ -74,10 +77,15 @@ fn a_restored_schedule_deletes_no_earlier_snapshot_until_it_is_set_again() {
 fn a_schedule_on_an_old_disk_deletes_no_earlier_snapshot_until_it_is_set_again() {
     let copy = |lab: &Lab, files: &str| {
         lab.control("kill manager-0").succeeds();
-        lab.run("cp", files).current_dir(lab.process("manager-0")["dir"].as_str().unwrap()).succeeds();
+        lab.run("cp", files)
+            .current_dir(lab.process("manager-0")["dir"].as_str().unwrap())
+            .succeeds();
         lab.control("start manager-0").succeeds();
     };
-    check_revived_schedule(|lab| copy(lab, "catalog.redb saved"), |lab| copy(lab, "saved catalog.redb"));
+    check_revived_schedule(
+        |lab| copy(lab, "catalog.redb saved"),
+        |lab| copy(lab, "saved catalog.redb"),
+    );
 }
 
 #[test]

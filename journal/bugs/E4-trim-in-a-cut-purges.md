@@ -1,0 +1,14 @@
+# E4: a trim during a cut purged deleted volumes
+
+**Found by** an independent test of automatic deletions under faults.
+
+**How it showed.** On half-full nodes, a guest trimmed unwritten space during a cut of 7 s. Another group's deleted volume was purged for a resync that had nothing to stage.
+
+**Cause.** The purge followed the forecast by which `status` warns, and that counts trims as data. It also took every deleted volume on the node, from a fifth of the space downwards.
+
+**Fix.** A forecast erases nothing. A volume is purged for a resync only once its source says that it has no room, and for hosts only when the disk is about to run out.
+Only as many go as make that room, and none whose blocks its clones keep.
+
+**Tests.** `a_trim_during_a_cut_purges_no_deleted_volume` and `no_more_deleted_volumes_are_purged_than_make_enough_room`.
+
+**Cost.** A resync that needs the room waits a second or two for it. `capacity` still counts trims in what a resync needs.
