@@ -180,5 +180,5 @@ fn merge_reported_fences(state: &State, group: GroupId, volume: &mut Volume) {
     for (_, status) in fences.filter(|(id, _)| *id == volume.spec.id) {
         volume.fence.revoked.merge(&status.policy.revoked);
     }
-    volume.hosts.retain(|_, epoch| !volume.fence.revoked.contains(*epoch));
+    twinsite_api::sync::follow_revocations(&mut volume.hosts, &volume.fence.revoked);
 }
