@@ -217,12 +217,18 @@ pub(crate) fn is_served(state: &State, group: &Group, snapshot: &Snapshot) -> bo
     })
 }
 
+/// The last report of a copy that has died, or is unheard, may be from before the snapshot.
 pub(super) fn is_given_up(state: &State, group: &Group, snapshot: &Snapshot) -> bool {
-    snapshot.mark().is_some_and(|mark| is_lost(&serving(state, group), snapshot, mark))
+    let (Some(mark), mut copies) = (snapshot.mark(), serving(state, group)) else { return false };
+    if is_whole_in(&copies, snapshot, mark) {
+        return false;
+    }
+    let is_member = |node| state.config(group.id).is_some_and(|config| config.has(node));
+    copies.retain(|it| is_member(it.placement.node) && it.layout_revision > snapshot.ordered_in);
+    snapshot.is_given_up || is_lost(&copies, snapshot, mark)
 }
 
 pub(crate) fn views(state: &State, group: &Group) -> Vec<SnapshotView> {
-    let serving = serving(state, group);
     let view = |snapshot: &Snapshot| SnapshotView {
         name: snapshot.name.clone(),
         group: group.name.clone(),
@@ -231,7 +237,7 @@ pub(crate) fn views(state: &State, group: &Group) -> Vec<SnapshotView> {
         created: Some(snapshot.ordered_at).filter(|at| at.0 > 0).map(clock::rfc3339),
         state: match snapshot.mark() {
             None => SnapshotState::Creating,
-            Some(mark) if is_lost(&serving, snapshot, mark) => SnapshotState::GivenUp,
+            Some(_) if is_given_up(state, group, snapshot) => SnapshotState::GivenUp,
             Some(_) => SnapshotState::Ready,
         },
         locked_until: snapshot.lock(group, state.time()).map(clock::rfc3339),

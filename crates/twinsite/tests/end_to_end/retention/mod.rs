@@ -224,3 +224,15 @@ fn no_write_fails_while_snapshots_keep_giving_way() {
     let kept = column(&lab, "snapshot list", "name");
     assert!((6..30).contains(&kept.len()) && kept[0] != "s0", "{kept:?}");
 }
+
+#[test]
+fn a_snapshot_is_not_listed_as_given_up_while_its_survivor_waits_for_the_witness() {
+    let lab = lab_with_own_catalog();
+    lab.admin("wait witness").succeeds();
+    lab.control("kill b-node-0").succeeds();
+    lab.wait_alone_at("g", "a");
+    lab.admin("snapshot create s --group g").succeeds();
+    lab.control("kill witness-0").succeeds();
+    eventually("the survivor waits", || lab.group("g")["state"] == "unavailable");
+    assert_eq!(column(&lab, "snapshot list", "state"), ["ready"]);
+}
