@@ -149,7 +149,8 @@ fn is_in_no_shard(group: &Group, serving: &[&ReplicaStatus], snapshot: &Snapshot
 /// Whether the group can take no more. One that has been given up in every shard takes no place.
 pub(crate) fn is_full(state: &State, group: &Group) -> bool {
     let has_place = |it: &&Snapshot| !it.is_given_up || first_mark(state, group, it).is_some();
-    group.kept_snapshots().filter(has_place).chain(group.deferred_snapshots()).count() >= SNAPSHOTS_MAX
+    group.kept_snapshots().filter(has_place).chain(group.deferred_snapshots()).count()
+        >= SNAPSHOTS_MAX
 }
 
 /// A report of an older layout may be from before the snapshot.
