@@ -88,7 +88,7 @@ impl Usage {
             }
             Some(hidden.min(blocks))
         };
-        stack[stacks.pinned_depth(beneath)..].iter().filter_map(replaced).sum::<u64>() * BLOCK
+        stack[stacks.shared_depth(beneath)..].iter().filter_map(replaced).sum::<u64>() * BLOCK
     }
 
     /// How much of the estimate in [`snapshots`](Usage::snapshots) may be writes that only filled holes.
