@@ -13,6 +13,8 @@ The ranges are kept in chunks that successive roots share, in place of a tree th
 A start on a disk with little room first removes what an unfinished checkpoint has left (`full_start.rs`). A finished map that is far longer than its contents is written anew, and if there is no room for that, its second copy goes first.
 
 **Tests.** `a_map_has_a_layers_trims_only_once_however_many_zones_it_has`, with a snapshot and with a staged layer, and `a_start_removes_the_unfinished_map_or_journal_that_has_filled_the_disk`.
-The original cases now have maps of 9 MiB and at most 32 MiB.
+The original cases now have maps of 9 MiB and at most 32 MiB. With ten times the trims, 6 million on 10 TiB, the maps peaked at 317 MiB and the node's memory at 812 MiB, against 438 MiB after the first million.
+Folders that 0.4 had filled to the last byte went from 699 to 157 MiB at their first start.
+`the_reserve_holds_through_trims_snapshots_clones_and_resyncs_and_all_space_returns` mixes all that takes space on nearly full disks.
 
-**What remains.** A checkpoint that changes a layer still writes all its ranges once, at about 8 bytes each. Dropping the ranges that hide no data was rejected, since dirty bitmaps report them and a resync can fill a lower layer later.
+**What remains.** A checkpoint that changes a layer still writes all its ranges once, at about 8 bytes each. Ranges that hide no data are kept, since dirty bitmaps report them, until the node has no free space (`a_short_disk_remembers_only_the_trims_that_hide_data`).

@@ -48,6 +48,7 @@ mod space;
 mod splits;
 mod spreading;
 mod stolen_credentials;
+mod tight_disks;
 mod try_script;
 mod uninvited;
 mod upgrade;

@@ -121,17 +121,18 @@ fn verify_passes_only_on_files_that_a_restart_would_find() {
     eventually("the data is in the store", || lab.stored_bytes("b-node-0") >= MIB);
     let delete =
         |name| lab.files("b-node-0", name).into_iter().for_each(|it| fs::remove_file(it).unwrap());
-    let passes = || lab.admin("group verify g").output().unwrap().status.success();
     delete("data.0");
-    assert!(!passes());
+    let mut verify = lab.admin("group verify g").spawn().unwrap();
     eventually("the node has stopped", || lab.pid("b-node-0").is_none());
+    assert!(verify.try_wait().unwrap().is_none_or(|status| !status.success()));
     lab.control("start b-node-0").succeeds();
+    verify.wait().unwrap();
     lab.wait_in_sync();
 
     let copies = ["checkpoint.0", "checkpoint.1"];
     eventually("the repair is in the store", || lab.stored_bytes("b-node-0") >= MIB);
     copies.into_iter().for_each(delete);
-    assert!(passes());
+    lab.admin("group verify g").succeeds();
     let data_file = lab.files("b-node-0", "data.0").remove(0);
     assert!(copies.iter().all(|name| data_file.with_file_name(name).exists()));
     lab.expect_mirrored("g", "v", &data);
@@ -144,7 +145,10 @@ fn a_survivor_whose_data_file_is_deleted_runs_until_another_copy_has_the_data() 
     let data = lab.fill("a", "v", 0, MIB);
     eventually("the data is in the store", || lab.stored_bytes("a-node-0") >= MIB);
     lab.files("a-node-0", "data.0").into_iter().for_each(|it| fs::remove_file(it).unwrap());
-    assert!(!lab.admin("group verify g").output().unwrap().status.success());
+    lab.admin("group set g --scrub-period 2s").succeeds();
+    let log = lab.path(lab.process("a-node-0")["log"].as_str().unwrap());
+    let log = || fs::read_to_string(&log).unwrap();
+    eventually("the node has noticed", || log().contains("has been deleted or replaced"));
     lab.expect_contents("a", "v", &data);
     lab.control("heal").succeeds();
     eventually("the node has stopped", || lab.pid("a-node-0").is_none());

@@ -6,7 +6,7 @@
 use serde_json::json;
 
 use crate::harness::nbd::{ENOSPC, Failure, TRIM};
-use crate::harness::{Expect, Lab, MIB, eventually, noise};
+use crate::harness::{Expect, Lab, MIB, eventually, noise, web};
 
 /// The group `g` has the empty volume `v`, and 80 MiB in the volume `junk`.
 fn lab_with_junk() -> Lab {
@@ -29,6 +29,8 @@ fn a_node_that_fills_up_leaves_with_room_to_restart_and_returns_after_a_deletion
     assert_eq!(lab.group("g")["serving_sites"], json!(["a"]));
     lab.expect_status_says(&["Free space on b-node-0: no copy there is in sync"]);
     assert!(!lab.admin("status").succeeds().contains("trim"));
+    let ready = format!("http://{}/readyz", lab.process("b-node-0")["metrics"].as_str().unwrap());
+    eventually("the full node is not ready", || web::get(&ready).0 == 503);
     let more = lab.fill("b", "v", 64 * MIB, MIB);
 
     lab.control("kill b-node-0").succeeds();
@@ -119,4 +121,21 @@ fn a_nearly_full_node_refuses_a_trim_only_for_part_of_a_block_that_a_snapshot_ho
         expected[offset as usize..][..4096].fill(0);
     }
     lab.expect_contents("b", "v", &expected);
+}
+
+#[test]
+fn a_node_that_comes_back_empty_on_a_smaller_disk_is_named_until_it_is_restarted() {
+    let lab = Lab::with_volume("64MiB");
+    lab.fill("a", "v", 0, MIB);
+    let says_so = |command| lab.admin(command).succeeds().contains("b-node-0 has come back empty");
+    for command in ["kill b-node-0", "wipe b-node-0", "disk-fault b-node-0 small", "start b-node-0"]
+    {
+        lab.control(command).succeeds();
+    }
+    eventually("an event says so", || says_so("events"));
+    lab.wait_in_sync();
+    assert!(says_so("status"));
+    lab.control("kill b-node-0").succeeds();
+    lab.control("start b-node-0").succeeds();
+    eventually("the warning has gone", || !says_so("status"));
 }

@@ -2,6 +2,7 @@
 //! of background work: it folds layers, moves buffered entries to pages, and frees dropped leaves.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use twinsite_protocol::types::extent::{BLOCK, Content, Extent};
@@ -98,6 +99,9 @@ impl NewRoot {
             for depth in 1..=stack.len() {
                 let read = stacks.beneath_last_of(volume.group, &stack[..depth]);
                 let written = context.flush(frozen, &read, &mut layers)?;
+                if frozen.is_short {
+                    context.forget_idle_trims(frozen, &read, &mut layers)?;
+                }
                 fold_budget += if depth > 1 { written } else { 0 };
             }
             losses.extend(context.take_loss(volume));
@@ -225,6 +229,37 @@ impl<D: Disk> CheckpointContext<'_, D> {
         let edits = self.write_blocks(patches, &mut lookup, &mut layer.marks.overlays)?;
         layer.edit(self, &edits, Cause::Rewritten)?;
         Ok((edits.entries.len() + edits.zeros.run_count()) as u64)
+    }
+
+    /// Takes the new trims that hide no data out of the top layer of an image. A full node accepts any
+    /// number of those, so it must not keep them.
+    fn forget_idle_trims(
+        &mut self,
+        frozen: &FrozenStore,
+        stack: &[LayerId],
+        layers: &mut Layers,
+    ) -> Result<(), DiskError> {
+        let [beneath @ .., top] = stack else { return Ok(()) };
+        let Some(patches) = frozen.generation.get(top) else { return Ok(()) };
+        let mut lookup =
+            Lookup::new(beneath, &[&frozen.generation], &frozen.root, Patience::Normal);
+        let zeros = &mut layer_mut(layers, *top).marks.zeros;
+        for blocks in patches.iter().map(|patch| patch.extent.blocks()) {
+            // A trim that has joined others costs nothing more.
+            let is_own = |run: &Range<u64>| blocks.start <= run.start && run.end <= blocks.end;
+            let Some(run) = zeros.run_from(blocks.start).filter(is_own) else { continue };
+            let mut bytes = run.start * BLOCK..run.end * BLOCK;
+            while !bytes.is_empty()
+                && let span = lookup.span(self.disk, bytes.clone())?
+                && span.is_hole()
+            {
+                bytes.start = span.bytes.end;
+            }
+            if bytes.is_empty() {
+                zeros.remove(run);
+            }
+        }
+        Ok(())
     }
 
     fn write_blocks(

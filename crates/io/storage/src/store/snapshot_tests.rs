@@ -219,9 +219,14 @@ fn a_scrub_of_a_volume_that_was_rolled_back_leaves_no_block_to_a_snapshot_that_m
 struct Forest {
     images: BTreeMap<u64, (u64, Vec<u8>)>,
     last: u64,
+    is_short: bool,
 }
 
 impl Expected for Forest {
+    fn is_short(&self) -> bool {
+        self.is_short
+    }
+
     fn change_at_random(&mut self, random: &mut impl FnMut(u64) -> u64) -> Change {
         self.last += 2;
         if self.images.is_empty() {
@@ -285,10 +290,10 @@ impl Expected for Forest {
 fn rollbacks_and_clones_keep_every_image_and_bitmap_right_and_leak_nothing() {
     let store = Shape { zone_blocks: 16, fold_entries: 4, ..Geometry::TINY.store };
     let geometry = Geometry { store, ..Geometry::TINY };
-    for seed in 0..20 {
+    for seed in 0..40 {
         let (disk, random) = (&mut SimDisk::new(), &mut random(seed));
         let mut node = recover(disk, geometry, NodeId(0), 0).unwrap();
-        let mut model = Forest::default();
+        let mut model = Forest { is_short: seed >= 20, ..Forest::default() };
         churn(&mut model, 10, &mut node, disk, geometry, random);
         for id in model.images.keys() {
             node.store.apply(Change::Unpin { snapshot: image(*id) });
@@ -304,6 +309,10 @@ fn rollbacks_and_clones_keep_every_image_and_bitmap_right_and_leak_nothing() {
 trait Expected {
     fn change_at_random(&mut self, random: &mut impl FnMut(u64) -> u64) -> Change;
     fn check(&self, store: &Store, disk: &mut SimDisk);
+
+    fn is_short(&self) -> bool {
+        false
+    }
 }
 
 /// Takes the store through checkpoints and losses of power, with fewer than `changes` before each.
@@ -317,6 +326,7 @@ fn churn(
 ) {
     for round in 1..80 {
         let Recovered { journal, store, durable_state, last, .. } = &mut *node;
+        store.set_short(model.is_short());
         (0..random(changes)).for_each(|_| store.apply(model.change_at_random(random)));
         let mut checkpoint = Checkpoint::begin(journal, store, *last, durable_state.encode());
         let meanwhile = random(8).saturating_sub(2);

@@ -43,7 +43,7 @@ fn filled(disk: &mut SimDisk) -> Recovered {
 }
 
 /// Saves a checkpoint, and punches only the holes that it owes, as a busy node may.
-pub(super) fn save_in_haste(node: &mut Recovered, disk: &mut SimDisk) {
+fn save_in_haste(node: &mut Recovered, disk: &mut SimDisk) {
     let Recovered { journal, store, durable_state, last, .. } = node;
     let mut checkpoint = Checkpoint::begin(journal, store, *last, durable_state.encode());
     checkpoint.save(disk).unwrap();
@@ -54,7 +54,7 @@ pub(super) fn save_in_haste(node: &mut Recovered, disk: &mut SimDisk) {
 }
 
 /// Does all the work that the store has, and returns how many blocks its data files then take.
-pub(super) fn settle(node: &mut Recovered, disk: &mut SimDisk) -> u64 {
+fn settle(node: &mut Recovered, disk: &mut SimDisk) -> u64 {
     save(node, disk);
     while node.store.has_cleanup_work() {
         save(node, disk);
@@ -183,4 +183,30 @@ fn what_a_rollback_or_two_clones_hide_of_a_deleted_snapshot_is_freed() {
         write(&mut node, second, (2..BLOCKS).step_by(4).map(|block| zeros(block * BLOCK)));
         assert_eq!(settle(&mut node, disk), BLOCKS * 5 / 4);
     }
+}
+
+#[test]
+fn a_short_disk_remembers_only_the_trims_that_hide_data() {
+    let disk = &mut SimDisk::new();
+    let mut node = filled(disk);
+    node.store.apply(Change::Pin { volume: image(0), snapshot: VolumeId(1) });
+    node.store.set_short(true);
+    write(&mut node, 0, (0..10 * BLOCKS).step_by(2).map(|block| zeros(block * BLOCK)));
+    save(&mut node, disk);
+    let runs: usize = node.store.root.layers.values().map(|it| it.marks.zeros.run_count()).sum();
+    assert_eq!(runs as u64, BLOCKS / 2);
+}
+
+#[test]
+#[should_panic = "the checkpoint has repeated the trims"]
+fn known_issue_a_checkpoint_of_one_write_saves_all_of_its_layers_trims_again() {
+    let disk = &mut SimDisk::new();
+    let mut node = filled(disk);
+    node.store.apply(Change::Pin { volume: image(0), snapshot: VolumeId(1) });
+    write(&mut node, 0, (0..200_000).map(|at| zeros(at << 20)));
+    settle(&mut node, disk);
+    let before = disk.bytes_written();
+    write(&mut node, 0, [data(1)].into_iter());
+    save(&mut node, disk);
+    assert!(disk.bytes_written() - before < 1 << 20, "the checkpoint has repeated the trims");
 }

@@ -74,6 +74,8 @@ impl Lanes {
             ops: Vec::new(),
             monitor: self.monitor.for_lane(lane),
             synced: last,
+            is_stalled: false,
+            is_full: false,
             written: self.space.add_lane(move |input| for_space.order(input), set_short),
             completions,
             diverged_data,

@@ -176,6 +176,8 @@ struct NodeEnvironment {
     completions: mpsc::UnboundedReceiver<Result<NodeInput, DiskError>>,
     monitor: Monitor,
     synced: Lsn,
+    is_stalled: bool,
+    is_full: bool,
     written: SpaceUse,
     diverged_data: DivergedHandle,
     shutdown: Shutdown,
@@ -190,7 +192,7 @@ impl NodeEnvironment {
     fn complete(&mut self, input: NodeInput, inputs: &mut Vec<NodeInput>) {
         match input {
             NodeInput::Synced(lsn) => self.synced = lsn,
-            NodeInput::DiskStalled(stalled) => self.monitor.vitals.disk_stalled = stalled,
+            NodeInput::DiskStalled(stalled) => self.is_stalled = stalled,
             _ => {}
         }
         inputs.push(input);
@@ -213,9 +215,16 @@ impl Environment<Node> for NodeEnvironment {
         self.lost_file.poll(&self.engine, node)?;
         self.shutdown.poll(node, inputs);
         inputs.extend(self.bidder.poll(cx, node.resync_bid()));
+        let first_order = inputs.len();
         self.mailbox.poll(cx, inputs, || {
             Some((node.take_changes(clock::now())?, node.take_traffic(clock::now())))
         });
+        for order in &inputs[first_order..] {
+            if let NodeInput::Full(is) = order {
+                self.is_full = *is;
+            }
+        }
+        self.monitor.vitals.disk_stalled = self.is_stalled || self.is_full;
         self.version.poll(inputs);
         Ok(())
     }

@@ -38,6 +38,14 @@ pub(crate) fn describe(group: &Name, node: &str, finding: Finding) -> String {
     }
 }
 
+pub(crate) fn came_back_empty(node: &str, has_shrunk: bool) -> String {
+    let place = if has_shrunk { " on a far smaller file system" } else { "" };
+    format!(
+        "{node} has come back empty{place}; unless its disk was replaced, stop it, check that the \
+         disk is mounted, and start it again"
+    )
+}
+
 pub(crate) fn cannot_save(node: &str, trouble: &str) -> String {
     format!("{node} cannot save the extents that it gives up, so its resync waits: {trouble}")
 }

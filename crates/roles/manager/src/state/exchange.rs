@@ -82,7 +82,8 @@ impl Role for Nodes {
         let Some(report) = call.report else {
             return Ok(CallOutcome::nothing(!report_cache.is_from(call.run)));
         };
-        let was_away = !report_cache.is_fresh(state.now) || !report_cache.is_from(call.run);
+        let is_new_run = !report_cache.is_from(call.run);
+        let was_away = !report_cache.is_fresh(state.now) || is_new_run;
         if !report_cache.admit(state.run, call.run, &report) {
             return Ok(CallOutcome::nothing(true));
         }
@@ -120,7 +121,12 @@ impl Role for Nodes {
         if may_keep_less {
             state.release_keeper(call.id);
         }
+        let disk_before = state.reports.disk(call.id);
         state.reports.disks.extend(disk.map(|disk| (call.id, disk)));
+        match is_new_run {
+            true => state.judge_start(call.id, disk_before),
+            false => state.follow_filling(call.id),
+        }
         changed.sort();
         for of_group in changed.chunk_by(|one, other| one.0 == other.0) {
             state.follow_copies(of_group[0].0, of_group.iter().map(|(_, node)| *node), was_away);

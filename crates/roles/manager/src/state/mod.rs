@@ -3,6 +3,7 @@
 mod catalog_health;
 mod counted_time;
 mod directories;
+mod empty_nodes;
 mod exchange;
 mod failure_detector;
 mod feed;

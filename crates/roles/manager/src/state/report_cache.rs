@@ -13,6 +13,7 @@ use twinsite_protocol::types::ids::{GroupId, Lane};
 use twinsite_protocol::types::status::ReplicaStatus;
 use twinsite_protocol::util::tables::Map;
 
+use super::empty_nodes::EmptyStart;
 use crate::error::Error;
 
 /// The time since the manager started.
@@ -41,6 +42,8 @@ pub(super) struct ReportCache<Status, Key = GroupId> {
     pub(super) groups: Map<Key, Status>,
     /// The sum of the statuses' [weights](weight).
     weight: usize,
+    /// Only a node has one.
+    pub(super) empty_start: Option<EmptyStart>,
 }
 
 /// A reported status, which was true at some time after `gathered_after`.
@@ -61,7 +64,13 @@ impl<Status> Timestamped<'_, Status> {
 
 impl<Status, Key> Default for ReportCache<Status, Key> {
     fn default() -> Self {
-        ReportCache { run: None, gathered_after: Moment::ZERO, groups: Map::default(), weight: 0 }
+        ReportCache {
+            run: None,
+            gathered_after: Moment::ZERO,
+            groups: Map::default(),
+            weight: 0,
+            empty_start: None,
+        }
     }
 }
 

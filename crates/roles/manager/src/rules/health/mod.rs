@@ -82,6 +82,7 @@ pub(crate) fn view_with_unlisted(state: &State, group: &Group, unlisted: usize) 
     view.warnings.extend(super::rollback::warnings(state, group));
     view.warnings
         .extend(super::room::warnings(state, group).chain(super::schedules::warnings(group)));
+    view.warnings.extend(state.warnings_of_empty_nodes(group));
     match unlisted {
         0 => {}
         count => view.warnings.push(warnings::unlisted_volumes(count)),
