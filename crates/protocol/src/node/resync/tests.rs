@@ -136,7 +136,11 @@ fn a_lost_range_of_blocks_that_were_written_in_part_is_sent_in_valid_chunks() {
         let dirty = &mut cx.durable.dirty_logs.get_mut(&OTHER).unwrap().dirty;
         dirty.add(blocks::BlockKind::Zeros, VOLUME, all);
         for offset in all.blocks().map(|block| block * BLOCK + 512) {
-            dirty.sectors.note_written(VOLUME, Extent { offset, len: 512 }, |_| true);
+            dirty.sectors.note_written(
+                VOLUME,
+                Extent { offset, len: 512 },
+                |_, _| Some(Vec::new()),
+            );
         }
         let mut source = Source::start(cx, OTHER, view_nonce);
         let begun = ResyncMessage::Begun {
