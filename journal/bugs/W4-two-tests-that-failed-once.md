@@ -12,3 +12,6 @@ and three of the five were then useless. Trying them in turn could outlast the l
 
 ## A burst of large writes
 `a_burst_of_large_writes_waits_in_the_sockets` had failed once in 30 runs. [One stall made every client seem slow](../floods-and-limits.md#one-stall-made-every-client-slow), which `3d0f9a25` fixed. No second cause was found.
+
+## Repeats
+On a machine of 32 cores with a load of about 30 to 40, the burst passed 254 times of 254. The detachment's three variants each passed 132 times of 132. About half of the runs were on etcd.
