@@ -65,3 +65,27 @@ fn they_also_stay_if_the_snapshot_is_deleted_after_a_write_elsewhere() {
     spoil_at_site_a(&lab, &block);
     expect_after_the_resync(&lab, &rewrite(&lab, &block, 3, 0, 512));
 }
+
+#[test]
+fn a_replaced_copy_saves_a_lost_block_that_only_a_snapshot_has() {
+    let lab = Lab::up("--lanes 1 --repair-after 2s");
+    lab.add_volume("v", "g", "a", "1MiB");
+    let block = lab.fill("a", "v", 0, BLOCK);
+    take(&lab, "s");
+    rewrite(&lab, &block, 1, 0, BLOCK);
+    lab.control("add-node --site b").succeeds();
+    lab.admin("resync pause").succeeds();
+    lab.control("kill b-node-0").succeeds();
+    spoil_at_site_a(&lab, &block);
+    lab.admin("resync resume").succeeds();
+    lab.wait_in_sync();
+    lab.control("start b-node-0").succeeds();
+    eventually("the snapshot's block is saved", || {
+        lab.report("group diverged g").to_string().contains("-v-at-s")
+    });
+    let report = lab.report("group diverged g --export out");
+    let mut paths =
+        report["volumes"].as_array().unwrap().iter().map(|it| it["path"].as_str().unwrap());
+    let path = std::path::Path::new(paths.find(|it| it.contains("-v-at-s")).unwrap());
+    assert!(std::fs::read(path.with_extension("raw")).unwrap().starts_with(&block));
+}

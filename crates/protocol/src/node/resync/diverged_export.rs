@@ -15,7 +15,9 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+use super::matching_blocks::lineage;
 use super::{Staging, StagingStep, kept, unread_extents};
+use crate::log::snapshots::Link;
 use crate::log::{Applied, Log};
 use crate::membership::Image;
 use crate::mutants::{self, Mutant};
@@ -23,12 +25,13 @@ use crate::node::Step;
 use crate::node::replica::Purpose;
 use crate::node::shared::Cx;
 use crate::types::config::{Config, LogPoint, Timeline};
-use crate::types::extent::{BLOCK, Content, Extent, Piece, VOLUME_SIZE_MAX};
+use crate::types::extent::{BLOCK, Content, Extent, Piece, Run, VOLUME_SIZE_MAX};
 use crate::types::extent_set::ExtentSet;
 use crate::types::ids::{GroupId, GroupKey, Lsn, VolumeId};
 use crate::types::position::Index;
 use crate::types::resync::{Attempt, ChunkId, StagingId};
 use crate::types::scrub::LostSectors;
+use crate::types::snapshot::Bitmaps;
 use crate::types::store::Query;
 use crate::types::time::Instant;
 
@@ -89,6 +92,14 @@ struct Batch {
     extents: Vec<Extent>,
     /// Set if they are in the staged layer, to the attempt that last added to that.
     staged_by: Option<Attempt>,
+    /// For a snapshot, the next image of its chain. The blocks that they share are saved only with that.
+    child: Option<VolumeId>,
+}
+
+impl Batch {
+    fn of(volume: VolumeId, extents: Vec<Extent>) -> Batch {
+        Batch { last: ChunkId(0), volume, extents, staged_by: None, child: None }
+    }
 }
 
 /// How far the operator's order to give up the skipped sectors has got.
@@ -182,14 +193,27 @@ impl DivergedExport {
     pub(super) fn of_lost(cx: &Cx, lost: &LostSectors) -> DivergedExport {
         let mut diverged_export = DivergedExport::of_staged(cx, lost);
         let LostSectors::Listed(runs) = lost else {
-            diverged_export.add_volumes_other_than(cx, &BTreeSet::new());
+            for (&volume, &len) in cx.durable.log.volumes() {
+                diverged_export.add_chain(cx, volume, &[Extent { offset: 0, len }]);
+            }
             return diverged_export;
         };
-        diverged_export.batches.extend(runs.chunk_by(|one, next| one.0 == next.0).map(|runs| {
-            let extents = runs.iter().map(|(_, run)| *run).collect();
-            Batch { last: ChunkId(0), volume: runs[0].0, extents, staged_by: None }
-        }));
+        for runs in runs.chunk_by(|one, next| one.0 == next.0) {
+            let is_held = |volume: &VolumeId| cx.durable.log.volumes().contains_key(volume);
+            let volume = lineage(cx, runs[0].0).into_iter().find(is_held).unwrap_or(runs[0].0);
+            diverged_export.add_chain(cx, volume, &Vec::from_iter(runs.iter().map(|it| it.1)));
+        }
         diverged_export
+    }
+
+    /// Queues sectors of a volume and of its snapshots, since the members do not say which image lacks them.
+    fn add_chain(&mut self, cx: &Cx, volume: VolumeId, extents: &[Extent]) {
+        self.batches.push_back(Batch::of(volume, extents.to_vec()));
+        for Link { image, parent, .. } in cx.durable.log.snapshots().chain(volume) {
+            let batch =
+                |parent| Batch { child: Some(image), ..Batch::of(parent, extents.to_vec()) };
+            self.batches.extend(parent.map(batch));
+        }
     }
 
     /// Exports the data that the staged layer has of the `lost` sectors.
@@ -206,7 +230,7 @@ impl DivergedExport {
                 }
                 LostSectors::Unlisted => vec![Extent { offset: 0, len: VOLUME_SIZE_MAX }],
             };
-            Batch { last: ChunkId(0), volume, extents, staged_by: Some(attempt) }
+            Batch { staged_by: Some(attempt), ..Batch::of(volume, extents) }
         }));
         diverged_export
     }
@@ -243,12 +267,9 @@ impl DivergedExport {
     /// too, so the source may never create it.
     pub(super) fn add_volumes_other_than(&mut self, cx: &Cx, known: &BTreeSet<VolumeId>) {
         let others = cx.durable.log.volumes().iter().filter(|(volume, _)| !known.contains(volume));
-        self.batches.extend(others.map(|(volume, size)| Batch {
-            last: ChunkId(0),
-            volume: *volume,
-            extents: vec![Extent { offset: 0, len: *size }],
-            staged_by: None,
-        }));
+        self.batches.extend(
+            others.map(|(volume, size)| Batch::of(*volume, vec![Extent { offset: 0, len: *size }])),
+        );
     }
 
     pub(super) fn is_finished(&self) -> bool {
@@ -322,7 +343,7 @@ impl DivergedExport {
                 batch.last = id;
                 batch.extents.extend(extents);
             }
-            None => self.batches.push_back(Batch { last: id, volume, extents, staged_by: None }),
+            None => self.batches.push_back(Batch { last: id, ..Batch::of(volume, extents) }),
         }
     }
 
@@ -335,19 +356,38 @@ impl DivergedExport {
         while let Some(batch) = self.batches.pop_front_if(|batch| batch.extents.is_empty()) {
             self.saved = batch.last;
         }
-        if let Some(Batch { volume, extents, staged_by, .. }) = self.batches.front()
+        if let Some(Batch { volume, extents, staged_by, child, .. }) = self.batches.front()
             && !cx.shared.diverged_saves.has_any_of(cx.group)
             && cx.has_passed(self.next_read_at)
         {
             let (volume, extents, budget) = (*volume, extents.clone(), READ_BUDGET);
-            let read = match staged_by {
-                Some(_) => Query::ReadStaged { volume, extents, budget },
-                None => Query::Read { volume, extents, budget },
+            let read = match (staged_by, *child) {
+                (Some(_), _) => Query::ReadStaged { volume, extents, budget },
+                (None, Some(child)) => Query::Written {
+                    volume: child,
+                    extent: extents[0],
+                    bitmaps: Bitmaps::since(volume),
+                },
+                (None, None) => Query::Read { volume, extents, budget },
             };
             cx.query(read, Purpose::DivergedExport(attempt));
             self.pending = 1;
             self.began.get_or_insert(cx.now);
         }
+    }
+
+    /// Queues the blocks in which a snapshot has turned out to differ from its child.
+    pub(super) fn handle_map(&mut self, runs: &[Run]) {
+        let Some(batch) = self.batches.front_mut().filter(|it| it.child.is_some()) else { return };
+        let (rest, mut differing) = (&mut batch.extents[0], Vec::new());
+        for &Run { len, written, .. } in runs {
+            differing.extend((written != 0).then_some(Extent { offset: rest.offset, len }));
+            *rest = Extent { offset: rest.offset + len, len: rest.len - len };
+        }
+        batch.extents.retain(|it| it.len > 0);
+        let differing = Batch::of(batch.volume, differing);
+        self.batches.push_front(differing);
+        self.pending = 0;
     }
 
     /// Saves what has been read. `unread` is set if the disk has failed to read some of it.

@@ -401,8 +401,10 @@ impl Joiner {
                     search.handle_read(cx, pieces, false);
                 }
             }
-            Answer::Map(_) => {
-                unreachable!("the answer does not match the query")
+            Answer::Map(runs) => {
+                if let Some(diverged_export) = self.diverged_export(attempt) {
+                    diverged_export.handle_map(&runs);
+                }
             }
         }
     }

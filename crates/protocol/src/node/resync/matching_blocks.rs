@@ -94,18 +94,24 @@ fn related_images(cx: &Cx, volume: VolumeId) -> Vec<VolumeId> {
     if mutants::active(Mutant::SearchOnlyVolumes) {
         return vec![volume];
     }
+    let chain = |volume| Vec::from_iter(cx.durable.log.snapshots().chain(volume)).into_iter().rev();
+    lineage(cx, volume).into_iter().flat_map(chain).map(|link| link.image).collect()
+}
+
+/// The volume, the one that it was cloned from, and so forth.
+pub(super) fn lineage(cx: &Cx, volume: VolumeId) -> Vec<VolumeId> {
     let (own, layout) = (cx.durable.log.snapshots(), &cx.durable.layout);
     let theirs = cx.durable.staging.as_ref().map_or(own, |it| &it.snapshots.followed);
     let cloned_from = |clone| {
         let origin = theirs.clones().get(&clone).or(layout.snapshots.clones.get(&clone))?;
         Some(theirs.find(*origin).or(own.find(*origin))?.1)
     };
-    let (mut images, mut next) = (Vec::new(), Some(volume));
-    while let Some(volume) = next.filter(|it| !images.contains(it)) {
-        images.extend(Vec::from_iter(own.chain(volume)).iter().rev().map(|link| link.image));
+    let (mut volumes, mut next) = (Vec::new(), Some(volume));
+    while let Some(volume) = next.filter(|it| !volumes.contains(it)) {
+        volumes.push(volume);
         next = cloned_from(volume);
     }
-    images
+    volumes
 }
 
 impl BlockSearch {

@@ -52,8 +52,17 @@ pub(crate) fn unsaved_bytes(state: &State, group: GroupId) -> BTreeMap<NodeId, u
 }
 
 /// Returns the volume's name. A deleted volume is named by its id too, since its name may have been
-/// reused.
+/// reused. So is a snapshot's image of a volume.
 fn volume_name(group: &Group, id: VolumeId) -> Name {
+    let image = group.snapshots.iter().find_map(|snapshot| {
+        let of = snapshot.mark()?.id.volume_of(id);
+        Some((&group.volumes.iter().find(|it| it.spec.id == of)?.name, &snapshot.name))
+    });
+    if let Some((volume, snapshot)) = image {
+        let stem = format!("snapshot-{:016x}", id.0);
+        let named = format!("{stem}-{volume}-at-{snapshot}").parse();
+        return named.or_else(|_| stem.parse()).expect("that is a plain name");
+    }
     match group.volumes.iter().find(|volume| volume.spec.id == id) {
         Some(volume) => volume.name.clone(),
         None => {
