@@ -19,3 +19,5 @@ The simulator's scenario `restores` catches `DeleteClonesOrigin`.
 
 **Cost.** During a split, what only the origin holds is not freed at either site, unless the operator gives `--accept-data-loss`. Each clone or rollback costs one more change of the catalog, which has new fields.
 An older manager ignores them, and behaves as it always did.
+
+**An old catalog** has no record of what was restored since. If it is restored during a split, it assumes a restore behind each of the operator's deletions: see [the adopted clone](new-adopted-clone-reads-zeros.md).

@@ -29,8 +29,17 @@ pub struct Restore {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Made {
-    Rollback { keeps: SnapshotOrder },
-    Clone { volume: VolumeId, of: VolumeId },
+    Rollback {
+        keeps: SnapshotOrder,
+    },
+    Clone {
+        volume: VolumeId,
+        of: VolumeId,
+    },
+    /// Whatever a catalog that is old may have missed: a rollback, or else a clone `of` this volume.
+    Unknown {
+        of: Option<VolumeId>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,12 +56,14 @@ impl Restore {
         match self.made {
             Made::Clone { of, .. } => Some(of),
             Made::Rollback { .. } => None,
+            Made::Unknown { of } => of,
         }
     }
 
     /// Whether the volume is the clone, or the one that has been cloned.
     pub fn involves(&self, id: VolumeId) -> bool {
-        matches!(self.made, Made::Clone { volume, of } if [volume, of].contains(&id))
+        self.origin_volume() == Some(id)
+            || matches!(self.made, Made::Clone { volume, .. } if volume == id)
     }
 
     /// Whether it is a rollback to that snapshot, or one that keeps it.
@@ -66,17 +77,21 @@ impl Restore {
         let is_same_era =
             |copy: &ReplicaStatus| copy.config.as_ref().is_some_and(|it| it.era == self.era);
         let has_volume = |copy: &ReplicaStatus, id| copy.volumes.iter().any(|it| it.0 == id);
+        let is_later = |copy: &ReplicaStatus| {
+            is_same_era(copy) && ended_by.is_some_and(|it| copy.layout_revision >= it)
+        };
         let has_it = |copy: &ReplicaStatus| match self.made {
             Made::Clone { volume, .. } => has_volume(copy, volume),
+            Made::Unknown { .. } => is_later(copy),
             // The snapshot that it keeps may have been deleted.
             Made::Rollback { keeps } => {
-                copy.snapshots.iter().any(|mark| mark.order == keeps)
-                    || is_same_era(copy) && ended_by.is_some_and(|it| copy.layout_revision >= it)
+                copy.snapshots.iter().any(|mark| mark.order == keeps) || is_later(copy)
             }
         };
         let may_get_it = |copy: &ReplicaStatus| match self.made {
             Made::Clone { of, .. } => has_volume(copy, of) && copy.snapshots.contains(&self.from),
             Made::Rollback { .. } => copy.is_rolling_back,
+            Made::Unknown { .. } => false,
         };
         let is_mirrored = |copy: &ReplicaStatus| {
             has_it(copy) && copy.config.as_ref().is_some_and(|it| it.exposed.is_empty())
@@ -94,7 +109,7 @@ impl Restore {
     fn defers_deletions(&self) -> bool {
         let bug = match self.made {
             Made::Rollback { .. } => Mutant::DeleteRollbacksTarget,
-            Made::Clone { .. } => Mutant::DeleteClonesOrigin,
+            Made::Clone { .. } | Made::Unknown { .. } => Mutant::DeleteClonesOrigin,
         };
         !self.is_undone && !mutants::active(bug)
     }
@@ -130,8 +145,10 @@ impl Restores {
         let Some(at) = self.0.iter().position(|it| it == restore) else { return };
         let is_alike = |it: &Restore| it.from == restore.from && it.origin_volume().is_none();
         match (fate, restore.made) {
+            (Fate::Mirrored, Made::Clone { .. }) | (_, Made::Unknown { .. }) => {
+                _ = self.0.remove(at)
+            }
             (Fate::Undone, _) => self.0[at].is_undone = true,
-            (Fate::Mirrored, Made::Clone { .. }) => _ = self.0.remove(at),
             (Fate::Mirrored, _) => self.0.extract_if(..=at, |it| is_alike(it)).for_each(drop),
         }
     }

@@ -246,6 +246,27 @@ fn a_rollback_brings_the_images_that_a_promotion_has_joined_to_one_instant() {
 }
 
 #[test]
+fn a_forgotten_snapshot_that_only_one_shard_still_has_is_not_rolled_back_to() {
+    let scene = Scene::start("--nodes-per-site 2 --catalog embedded");
+    let lab = &scene.lab;
+    lab.admin("catalog backup old").succeeds();
+    scene.control("kill", &[("a", 0)]);
+    eventually("site a has dropped out", || {
+        lab.admin("events").succeeds().contains("site b carries on alone")
+    });
+    lab.admin("snapshot create half --group g").succeeds();
+    scene.control("kill", &[("b", 1)]);
+    scene.expect_preview(&["order of writes is no longer promised"]);
+    lab.admin(&format!("{PROMOTE} --accept-older-image")).succeeds();
+
+    crate::origins::restore_the_old_catalog(lab);
+    let found = || lab.report("snapshot list")["snapshots"][0].clone();
+    eventually("it is listed as given up", || found()["state"] == "given-up");
+    let rollback = format!("group rollback g --to {}", found()["name"].as_str().unwrap());
+    lab.admin(&rollback).fails_saying("given up");
+}
+
+#[test]
 fn a_shard_whose_disks_were_both_replaced_is_diverged_only_on_request() {
     let scene = Scene::start("--nodes-per-site 2");
     let lab = &scene.lab;

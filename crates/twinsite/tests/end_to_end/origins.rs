@@ -7,7 +7,11 @@ use crate::snapshots::{rewrite, take};
 
 /// Both sites have the data, in `v` and in its snapshot `s`. Site a then goes on alone.
 fn split() -> (Lab, Vec<u8>) {
-    let lab = Lab::up("--lanes 1");
+    split_with("--lanes 1")
+}
+
+fn split_with(flags: &str) -> (Lab, Vec<u8>) {
+    let lab = Lab::up(flags);
     lab.add_volume("v", "g", "a", "1MiB");
     lab.admin("volume create other --group g --size 32MiB").succeeds();
     let data = lab.fill("a", "v", 0, MIB);
@@ -147,4 +151,29 @@ fn the_operator_can_have_an_origin_erased_at_once() {
     eventually("nothing waits", || !warnings(&lab).contains("--accept-data-loss"));
     lab.control("heal").succeeds();
     lab.expect_mirrored("g", "heir", &data);
+}
+
+pub(crate) fn restore_the_old_catalog(lab: &Lab) {
+    for verb in ["kill", "wipe", "start"] {
+        lab.control(&format!("{verb} manager-0")).succeeds();
+    }
+    for command in ["catalog restore old", "catalog adopt"] {
+        eventually(command, || lab.admin(command).output().unwrap().status.success());
+    }
+}
+
+#[test]
+fn a_clone_that_the_catalog_has_missed_keeps_its_origin_and_never_reads_as_zeros() {
+    let (lab, data) = split_with("--lanes 1 --catalog embedded");
+    lab.admin("catalog backup old").succeeds();
+    lab.admin("volume clone v@s heir").succeeds();
+    restore_the_old_catalog(&lab);
+    lab.admin("volume delete v --force --purge").succeeds();
+    lab.admin("snapshot delete s --group g").succeeds();
+    assert!(lose_the_survivor(&lab).contains("these clones are given up: heir"));
+    lab.expect_status_says(&["given up volume heir"]);
+    assert!(lab.try_connect("b", "heir").is_err());
+    lab.admin("volume undelete v").succeeds();
+    eventually("the snapshot is back", || lab.try_connect("b", "v@s").is_ok());
+    lab.expect_contents("b", "v@s", &data);
 }

@@ -268,3 +268,19 @@ fn the_oldest_snapshot_gives_way_when_a_node_runs_out_of_space() {
     eventually("its space is free", || lab.stored_bytes("b-node-0") < 70 * MIB);
     lab.expect_contents("b", "v@new", &image);
 }
+
+#[test]
+#[should_panic = "an offered bitmap fails"]
+fn known_issue_a_bitmap_fails_since_a_snapshot_that_is_older_than_all_volumes_of_its_shard() {
+    let lab = Lab::up("--nodes-per-site 2 --lanes 1");
+    lab.admin("group create g --prefer a --shards 2").succeeds();
+    for (volume, snapshot) in [("v", "monday"), ("w", "tuesday")] {
+        lab.admin(&format!("volume create {volume} --group g --size 1MiB")).succeeds();
+        take(&lab, snapshot);
+    }
+    let args = format!("--map=qemu:dirty-bitmap:monday {}", lab.uri("a", "w@tuesday"));
+    assert!(
+        lab.run("nbdinfo", &args).output().unwrap().status.success(),
+        "an offered bitmap fails"
+    );
+}

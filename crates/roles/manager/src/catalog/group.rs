@@ -17,6 +17,7 @@ use twinsite_protocol::types::limit::IoLimit;
 use twinsite_protocol::types::restores::Restores;
 use twinsite_protocol::types::time::WallTime;
 
+use super::restores::MissedRestores;
 use super::{Deleted, Origin, Phase, Rollback, Schedule, Snapshot};
 use crate::clock::{self, Counted, Reading};
 use twinsite_protocol::types::scrub;
@@ -85,6 +86,8 @@ pub(crate) struct Group {
     pub last_rollback: Option<Box<Rollback>>,
     #[serde(default, skip_serializing_if = "Restores::is_empty")]
     pub restores: Restores,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub missed_restores: Option<MissedRestores>,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub schedules: BTreeMap<Name, Schedule>,
     /// The oldest first.
@@ -211,6 +214,7 @@ impl Group {
             verify: 0,
             last_rollback: None,
             restores: Restores::default(),
+            missed_restores: None,
             scrub_period_seconds: None,
             schedules: BTreeMap::new(),
             snapshots: Vec::new(),

@@ -1,9 +1,11 @@
 //! The catalog's records of rollbacks and clones.
 
 use serde::{Deserialize, Serialize};
+use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::ids::VolumeId;
-use twinsite_protocol::types::restores::Restore;
-use twinsite_protocol::types::snapshot::{RollbackOrder, SnapshotMark, SnapshotOrder};
+use twinsite_protocol::types::position::Era;
+use twinsite_protocol::types::restores::{Made, Restore};
+use twinsite_protocol::types::snapshot::{RollbackOrder, SnapshotId, SnapshotMark, SnapshotOrder};
 
 use super::{Group, Phase, Snapshot, Volume};
 
@@ -26,12 +28,46 @@ pub(crate) struct Origin {
 }
 
 impl Origin {
+    /// For a volume that may be a clone. It names no snapshot, so a log that lacks the volume never creates it.
+    pub(crate) fn unknown(volume: VolumeId) -> Origin {
+        Origin { volume, snapshot: SnapshotMark { order: SnapshotOrder(0), id: SnapshotId(0) } }
+    }
+
     pub(super) fn image(self) -> VolumeId {
         self.snapshot.id.image_of(self.volume)
     }
 }
 
+/// The catalog has turned out to be old during a split, so it may have missed rollbacks and clones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct MissedRestores {
+    pub era: Era,
+    /// They were made from snapshots that the catalog had listed by this revision.
+    pub listed_by: u64,
+}
+
 impl Group {
+    /// To be called when the nodes turn out to have a newer layout.
+    pub(crate) fn note_missed_restores(&mut self, config: &Config) {
+        let missed = MissedRestores { era: config.era, listed_by: self.revision };
+        self.missed_restores = (!config.exposed.is_empty()).then_some(missed);
+    }
+
+    /// Records the restore that the catalog may have missed, before the operator deletes its origin. That is
+    /// the newest of the snapshots that are meant, or else the volume `of` that snapshot.
+    pub(crate) fn assume_restore(
+        &mut self,
+        of: Option<VolumeId>,
+        is_meant: impl Fn(&Snapshot) -> bool,
+    ) {
+        let Some(MissedRestores { era, listed_by }) = self.missed_restores else { return };
+        let mut meant =
+            self.snapshots.iter().rev().filter(|it| it.ordered_in <= listed_by && is_meant(it));
+        if let Some(from) = meant.find_map(Snapshot::mark) {
+            self.restores.add(from, Made::Unknown { of }, self.shards().collect(), era);
+        }
+    }
+
     pub(crate) fn rollback_under_way(&self) -> Option<&Rollback> {
         let ordered = self.ordered_snapshot()?.order;
         self.last_rollback.as_deref().filter(|it| it.order.keeps == ordered)
@@ -97,7 +133,6 @@ impl Group {
 mod tests {
     use serde_json::{from_value, json};
     use twinsite_protocol::types::ids::Site;
-    use twinsite_protocol::types::snapshot::SnapshotId;
 
     use super::*;
 

@@ -6,7 +6,7 @@ use twinsite_protocol::types::version::Version;
 
 use super::volumes::{await_commit, await_unused, change, check_new};
 use super::{housekeeping, inspect, record};
-use crate::catalog::{Group, Volume};
+use crate::catalog::{Group, Origin, Volume};
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::attachments::Inheritance;
@@ -120,8 +120,11 @@ pub(crate) async fn purge(
     let planned = handle.clone();
     let plan = move |state: &State| {
         revise(state, deleted::find(state, &planned)?, |group, volume| {
-            group.restores.forget(|it| accept_data_loss && it.involves(volume.spec.id));
-            order_purge(state, group, volume)
+            order_purge(state, group, volume)?;
+            if accept_data_loss {
+                purge_at_once(group, volume);
+            }
+            Ok(())
         })
     };
     let event = match deleted::find(&manager.state(), &handle) {
@@ -148,9 +151,10 @@ pub(super) async fn purge_all(
         let mut group = revisions::next_for_erasing(state, state.wanted.founded_group(&planned)?)?;
         check(state, &group)?;
         let (id, count) = (group.id, group.volumes.len());
-        group.restores.forget(|_| true);
         for at in 0..count {
-            edit_volume(&mut group, at, |group, it| order_purge(state, group, it))?;
+            edit_volume(&mut group, at, |group, volume| {
+                order_purge(state, group, volume).map(|()| purge_at_once(group, volume))
+            })?;
         }
         Ok((Vec::from_iter((count > 0).then(|| group.into())), (id, count)))
     };
@@ -175,19 +179,29 @@ pub(super) fn order_purge(
 ) -> Result<(), Error> {
     erasure::require_purgeable(state, group, volume)?;
     let id = volume.spec.id;
+    let may_be_its_clone =
+        |it: &Volume| it.spec.id != id && it.origin == Some(Origin::unknown(it.spec.id));
+    if group.volumes.iter().any(may_be_its_clone) {
+        group.assume_restore(Some(id), |it| it.is_newer_than(volume));
+    }
     if group.restores.defer_purge(id) && !volume.is_being_deleted() {
         if volume.deleted.is_none() {
             volume.order_deletion();
         }
         volume.is_purge_deferred = true;
         group.restores.forget(|it| it.is_undone && it.origin_volume() == Some(id));
-        return Ok(());
+    } else {
+        purge_at_once(group, volume);
     }
-    group.restores.forget(|it| it.involves(id));
+    Ok(())
+}
+
+/// The volume must have been found to be purgeable.
+fn purge_at_once(group: &mut Group, volume: &mut Volume) {
+    group.restores.forget(|it| it.involves(volume.spec.id));
     volume.order_purge(group.revision);
     // A volume that was given up stays if its copies return before the group is promoted.
     group.given_up.remove(&volume.spec.id);
-    Ok(())
 }
 
 /// Returns the group's next revision, after `change` has been called with the volume. The logs may have

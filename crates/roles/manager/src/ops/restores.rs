@@ -14,7 +14,7 @@ use twinsite_protocol::types::version::Version;
 
 use super::snapshots::{add_order, check_new, find};
 use super::{await_service, inspect, reason, record, volumes};
-use crate::catalog::{Group, Origin, Phase, Rollback, Snapshot};
+use crate::catalog::{Group, Origin, Phase, Rollback, Snapshot, Volume};
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::attachments::Inheritance;
@@ -103,9 +103,10 @@ fn order(state: &State, name: &Name, request: &RollBack) -> Result<(Group, Rolle
     kept.before_rollback_to = Some(request.snapshot.clone());
     let (keeps, shards) = (kept.order, kept.shards.clone());
     let (target, to) = ready(state, &group, &request.snapshot)?;
+    let has = |it: &Volume| target.has(it) && target.shards.contains(&it.spec.shard);
     let names = |are_in_it| {
         let volumes =
-            group.live_volumes().filter(|it| !it.is_being_deleted() && target.has(it) == are_in_it);
+            group.live_volumes().filter(|it| !it.is_being_deleted() && has(it) == are_in_it);
         volumes.map(|it| it.name.clone()).collect()
     };
     let (snapshot, volumes, unchanged) = (target.name.clone(), names(true), names(false));
@@ -185,7 +186,7 @@ pub(crate) async fn clone(
         let (taken, mark) = ready(state, group, &snapshot)?;
         if volume.is_being_deleted() {
             return Err(Error::BeingDeleted(of.clone()));
-        } else if !taken.has(volume) {
+        } else if !taken.has(volume) || !taken.shards.contains(&volume.spec.shard) {
             return Err(Error::NotInSnapshot { volume: of.clone(), snapshot: snapshot.clone() });
         } else if volume.unconfirmed {
             return Err(Error::MembersUnheard(group.name.clone()));

@@ -164,7 +164,9 @@ async fn settle(
 pub(crate) async fn delete(manager: Manager, group: Name, name: Name) -> Result<(), Error> {
     let delete = |state: &State, group: &mut Group, at: usize| {
         erasure::require_deletable(state, group, &group.snapshots[at])?;
-        group.delete_snapshot(group.snapshots[at].order);
+        let order = group.snapshots[at].order;
+        group.assume_restore(None, |it| it.order == order);
+        group.delete_snapshot(order);
         Ok(())
     };
     let _fast_reports = manager.request_fast_reports();

@@ -8,13 +8,19 @@ use twinsite_protocol::types::scrub::Completeness;
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 
 use super::{revisions, snapshots};
-use crate::catalog::{Group, Volume};
+use crate::catalog::{Group, Origin, Volume};
 use crate::state::State;
 
 /// Returns the group's next record, if the reports call for one.
 pub(super) fn follow(state: &State, group: &Group) -> Option<Group> {
-    if group.restores.is_empty() || !revisions::is_current(state, group) {
+    if group.restores.is_empty() && group.missed_restores.is_none()
+        || !revisions::is_current(state, group)
+    {
         return None;
+    }
+    let config = state.config(group.id)?;
+    if group.missed_restores.is_some_and(|it| it.era != config.era || config.exposed.is_empty()) {
+        return Some(Group { missed_restores: None, ..group.clone() });
     }
     let serving = snapshots::serving(state, group);
     let ended_by = group.rollback_under_way().is_none().then_some(group.revision);
@@ -87,6 +93,12 @@ pub(super) fn rollbacks_lacking_from(group: &Group, copies: &[&ReplicaStatus]) -
 
 pub(super) fn warnings(state: &State, group: &Group) -> impl Iterator<Item = String> {
     let lost = group.live_volumes().filter(|it| is_given_up(state, group, it)).map(|clone| {
+        if clone.origin == Some(Origin::unknown(clone.spec.id)) {
+            return format!(
+                "a promotion has given up volume {}, which may have been a clone; delete it",
+                clone.name
+            );
+        }
         let is_origin =
             |it: &Volume| clone.origin.is_some_and(|origin| origin.volume == it.spec.id);
         let origin = group.kept_volumes().find(|(it, _)| is_origin(it));

@@ -137,6 +137,7 @@ pub(super) fn with_layout_of(
     }
     group.mark_snapshots_unconfirmed();
     group.withdraw_rollback();
+    group.note_missed_restores(config);
     group.check().is_ok().then_some(group)
 }
 

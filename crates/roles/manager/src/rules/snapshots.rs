@@ -111,6 +111,7 @@ pub(super) fn follow(state: &State, group: &Group) -> Option<Group> {
     let ordered_in = next.revision;
     // Nothing tells whether they are older than a deletion.
     if !unlisted.is_empty() {
+        next.missed_restores.iter_mut().for_each(|it| it.listed_by = ordered_in);
         next.volumes
             .iter_mut()
             .flat_map(|it| &mut it.deleted)
@@ -201,9 +202,8 @@ fn unlisted(group: &Group, serving: &[&ReplicaStatus]) -> Vec<Snapshot> {
     let mut known = BTreeSet::from_iter(group.snapshots.iter().map(|snapshot| snapshot.order));
     let marks = serving.iter().flat_map(|copy| &copy.snapshots);
     let record = |mark: &SnapshotMark| {
-        let holders = serving.iter().filter(|copy| copy.snapshots.contains(mark));
         let name = format!("found-{:016x}", mark.order.0).parse().expect("the name is valid");
-        let shards = holders.map(|copy| copy.placement.shard).collect();
+        let shards = super::unlisted::shards_of_snapshot(group, serving, *mark);
         let snapshot = Snapshot::new(name, mark.order, group.revision, shards);
         Snapshot { phase: Phase::Taken(mark.id), ..snapshot }
     };

@@ -12,11 +12,12 @@ use twinsite_api::admin::{AdminState, GroupOptions, GroupView};
 use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::ids::{GroupId, GroupKey, NodeId, Peer, ShardIndex, VolumeId};
 use twinsite_protocol::types::layout::VolumeSpec;
+use twinsite_protocol::types::snapshot::SnapshotMark;
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 
 use super::health::GroupHealth;
 use super::{revisions, warnings};
-use crate::catalog::{Group, LastKnown, Volume};
+use crate::catalog::{Group, LastKnown, Origin, Volume};
 use crate::error::Error;
 use crate::state::{Moment, State};
 
@@ -124,11 +125,40 @@ fn volumes_under(state: &State, group: &Group, config: &Config) -> Vec<Volume> {
             }
         }
     }
+    // A promotion would create a volume that its images lack, and a clone must not begin as zeros.
+    let may_be_new_clone = |shard| {
+        config.exposure_of(shard).is_some()
+            && copies(state, group.id)
+                .any(|it| it.placement.shard == shard && !it.snapshots.is_empty())
+    };
     let volume = |spec: VolumeSpec| Volume {
+        origin: may_be_new_clone(spec.shard).then(|| Origin::unknown(spec.id)),
         committed: Some(spec.size),
         ..Volume::new(volume_name(spec.id), spec)
     };
     found.into_values().map(volume).collect()
+}
+
+/// The shards that took a snapshot which the catalog has forgotten. Some may have deleted it since. One
+/// that lacks it took it all the same if it has an older snapshot, or a volume that the catalog remembers.
+pub(super) fn shards_of_snapshot(
+    group: &Group,
+    serving: &[&ReplicaStatus],
+    mark: SnapshotMark,
+) -> BTreeSet<ShardIndex> {
+    let holders = serving.iter().filter(|copy| copy.snapshots.contains(&mark));
+    let older =
+        holders.clone().flat_map(|copy| copy.snapshots.iter().take_while(|it| **it != mark));
+    let older = BTreeSet::from_iter(older);
+    let elders = serving.iter().filter(|copy| {
+        !copy.volumes.is_empty() && copy.snapshots.iter().any(|it| older.contains(it))
+    });
+    let remembered = group.volumes.iter().filter(|it| it.created_in > 0 && it.committed.is_some());
+    holders
+        .chain(elders)
+        .map(|copy| copy.placement.shard)
+        .chain(remembered.map(|it| it.spec.shard))
+        .collect()
 }
 
 /// Fails if the nodes hold anything that the catalog does not list. The catalog then does not know
