@@ -26,7 +26,7 @@ use crate::clock::Counted;
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::{fences, schedules, unlisted, versions};
-use crate::state::{REPORT_TTL, State};
+use crate::state::{REPORT_TTL, Recollections, State};
 
 const FORMAT: u32 = 6;
 const FORMAT_OF_0_3: u32 = 5;
@@ -80,6 +80,13 @@ pub(crate) async fn restore(manager: Manager, file: Vec<u8>) -> Result<Restored,
     let records = parse(&file)?;
     check(&records).map_err(refusal)?;
     let _fast_reports = manager.request_fast_reports();
+    let have_answered = |state: &State| {
+        let mut heard = state.reports.gateways(state.now).filter(|(_, is_heard)| *is_heard);
+        // A manager that has just started does not know every gateway yet.
+        (state.now >= REPORT_TTL && heard.all(|(id, _)| state.directories.has_answered(id)))
+            .then_some(())
+    };
+    manager.wait_until(2 * REPORT_TTL, have_answered).await;
     let present = manager.records().await?.iter().map(|it| it.key().to_string()).collect();
     let keepers = nodes_by_group(&records, |it| &it.keep_diverged);
     let left_out = nodes_by_group(&records, |it| &it.left_out);
@@ -337,7 +344,7 @@ fn plan(
     let (mut edits, mut restored) = (Vec::new(), Restored::default());
     let (mut restored_states, mut last_known_states) = (RestoredStates::new(), HashMap::new());
     let nodes = present_nodes(state, &records);
-    let last_change = last_change(&records);
+    let (last_change, directories) = (last_change(&records), state.directories.by_volume());
     for record in records {
         match record {
             Record::Group(saved) if !saved.founded || state.is_deleted(saved.id) => {}
@@ -347,6 +354,7 @@ fn plan(
                 let in_service = state.reports.serving_copies(saved.id).flat_map(|it| &it.volumes);
                 let in_service: HashSet<_> = in_service.map(|(volume, _)| *volume).collect();
                 saved.deleted_volumes.retain(|(volume, _)| !in_service.contains(volume));
+                add_attachments_of_gateways(&directories, &mut saved);
                 let volumes = lost_volumes(state, &saved, current)?;
                 restored.volumes += volumes.len();
                 restored_states.insert(saved.id, None);
@@ -513,6 +521,17 @@ fn add_names_of(state: &State, group: &mut Group, saved: &Group) {
         {
             volume.name = saved.name.clone();
         }
+    }
+}
+
+/// Only the gateways know of the hosts that were attached since the backup.
+fn add_attachments_of_gateways(directories: &Recollections, saved: &mut Group) {
+    for volume in saved.volumes.iter_mut().filter(|it| it.deleted.is_none()) {
+        for (host, epoch) in directories.hosts(volume.spec.id) {
+            let latest = volume.hosts.entry(host).or_insert(epoch);
+            *latest = epoch.max(*latest);
+        }
+        follow_revocations(&mut volume.hosts, &volume.fence.revoked);
     }
 }
 

@@ -123,6 +123,34 @@ fn an_old_catalog_takes_back_no_fence_and_attaches_with_a_live_epoch() {
 }
 
 #[test]
+fn a_restore_keeps_an_attachment_that_is_newer_than_its_backup() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    let backup = lab.client.back_up_catalog().unwrap();
+    lab.client.attach(&name("v"), &name("h")).unwrap();
+    let epoch = epoch_of(&lab, "h").unwrap();
+    lab.lose_catalog(COMMAND_TIMEOUT);
+    lab.client.restore_catalog(backup).unwrap();
+    assert_eq!(lab.client.volume(&name("v")).unwrap().hosts, [name("h")]);
+    lab.client.attach(&name("v"), &name("other")).unwrap();
+    lab.client.detach(&name("v"), &name("other")).unwrap();
+    assert!(!committed(&lab).revoked.contains(epoch));
+}
+
+#[test]
+#[should_panic = "the attachment is lost"]
+fn known_issue_a_catalog_whose_disk_goes_back_loses_an_attachment() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    lab.manager = None;
+    let old = std::fs::read(lab.catalog_file()).unwrap();
+    lab.restart_manager(COMMAND_TIMEOUT);
+    lab.client.attach(&name("v"), &name("h")).unwrap();
+    lab.manager = None;
+    std::fs::write(lab.catalog_file(), old).unwrap();
+    lab.restart_manager(COMMAND_TIMEOUT);
+    assert_eq!(lab.client.volume(&name("v")).unwrap().hosts, [name("h")], "the attachment is lost");
+}
+
+#[test]
 fn a_site_that_is_promoted_after_a_restore_has_the_backup_s_detachments() {
     let mut lab = Deployment::with_volume(GroupOptions::default());
     let (volume, host) = (name("v"), name("h"));

@@ -1,0 +1,16 @@
+# U14: a restore lost the attachments since its backup
+
+**Found by** a review of the project's own documents.
+
+**How it showed.** A host that was attached after the backup lost its volume at the restore. Once it was attached again, the detachment of any other host fenced its old connection.
+
+**Cause.** The restore replaced the gateways' newer listings with the backup's.
+
+**Fix.** A restore takes attachments from the gateways too, with their epochs, as an adoption does. Those that the backup or the nodes know to be revoked are left out.
+
+**Test.** `a_restore_keeps_an_attachment_that_is_newer_than_its_backup`.
+
+**Cost.** A restore waits up to 3 s for the gateways, and believes them about attachments.
+
+**What remains.** A catalog whose own disk goes back still loses them (`known_issue_a_catalog_whose_disk_goes_back_loses_an_attachment`). Mending that alike would have every manager that starts grant access on one gateway's word.
+The lost setting and the volume that is listed as ready, which [the manual](../../docs/catalog.md#an-old-catalog) describes, were not attempted.
