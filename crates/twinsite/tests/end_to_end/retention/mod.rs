@@ -4,7 +4,7 @@ mod clocks;
 mod room;
 mod schedules;
 
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::harness::{Expect, Lab, Load, MIB, SITES, eventually, noise};
 
@@ -235,4 +235,34 @@ fn a_snapshot_is_not_listed_as_given_up_while_its_survivor_waits_for_the_witness
     lab.control("kill witness-0").succeeds();
     eventually("the survivor waits", || lab.group("g")["state"] == "unavailable");
     assert_eq!(column(&lab, "snapshot list", "state"), ["ready"]);
+}
+
+#[test]
+fn an_edited_backup_erases_nothing_that_is_locked() {
+    let lab = lab_with_own_catalog();
+    let data = lab.fill("a", "v", 0, MIB);
+    lab.admin("snapshot create s --group g --lock-until 1y").succeeds();
+    lab.admin("volume create later --group g --size 1MiB").succeeds();
+    lab.connect("a", "v").write(0, &noise(7, MIB)).unwrap();
+    lab.admin("catalog backup saved").succeeds();
+    let saved: Value = serde_json::from_slice(&std::fs::read(lab.path("saved")).unwrap()).unwrap();
+    for (field, value) in [
+        ("/group/volumes/0/created_in", json!(1_u64 << 62)),
+        ("/group/snapshots/0/phase", json!({"deleted_in": 1})),
+    ] {
+        let mut backup = saved.clone();
+        let mut records = backup["records"].as_array_mut().unwrap().iter_mut();
+        *records.find_map(|it| it.pointer_mut(field)).unwrap() = value;
+        backup.sort_all_objects();
+        let sum = twox_hash::XxHash3_64::oneshot(backup["records"].to_string().as_bytes());
+        backup["checksum"] = json!(format!("{sum:016x}"));
+        std::fs::write(lab.path("edited"), backup.to_string()).unwrap();
+        restore_catalog(&lab, "edited");
+        eventually("the snapshot is listed with its data", || {
+            lab.report("snapshot list")["snapshots"][0]["used_bytes"] == MIB
+        });
+        lab.admin("volume delete v --force --purge").fails_saying("is locked until");
+        lab.expect_contents("b", "v@s", &data);
+    }
+    lab.admin("volume delete later --purge").succeeds();
 }
