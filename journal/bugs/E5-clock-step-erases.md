@@ -18,3 +18,5 @@ A group that is restored or adopted counts from the last change that its backup 
 The catalog gets one small write every 5 s while a group has a deleted volume, a lock or a schedule.
 
 **Rejected.** A single clock that may never run faster than the monotonic one. It lags by all downtime ever, so after a week's outage a lock of an hour would last a week.
+
+**What remains.** A lock is asked for as a date. If the manager's clock has been ahead ever since it started, which looks like downtime, and stays so, a lock that is set meanwhile is that much shorter.

@@ -20,6 +20,13 @@ impl State {
         Reading { wall, counted }
     }
 
+    /// The same without the steps forward that this manager has seen, which would bring a date nearer.
+    pub(crate) fn earliest_time(&self) -> Reading {
+        let now = self.time();
+        let steady = clock::after(self.started_at, self.now).max(WallTime(now.counted.0));
+        Reading { wall: now.wall.min(steady), ..now }
+    }
+
     /// The moment from which a group counts if it is recovered from a record of this revision. That is
     /// the date of the record's last change, and nothing shows that any time has passed since.
     pub(crate) fn time_as_of(&self, revision: u64) -> Reading {

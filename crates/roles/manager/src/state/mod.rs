@@ -46,6 +46,7 @@ use twinsite_api::sync::Removals;
 use twinsite_api::sync::wire::RunId;
 use twinsite_protocol::types::ids::{GroupId, NodeId, Peer, Site};
 use twinsite_protocol::types::status::{Exposure, ReplicaState};
+use twinsite_protocol::types::time::WallTime;
 use twinsite_protocol::util::tables::Map;
 use twinsite_settings::NodeEntry;
 pub(crate) use versions::{KnownVersions, VersionCall};
@@ -63,6 +64,8 @@ pub(crate) struct State {
     pub now: Moment,
     /// The count of time when `now` was zero. A new catalog has none until it saves a group.
     count_at_start: Option<clock::Counted>,
+    /// What the wall clock said then.
+    started_at: WallTime,
     pub catalog_health: catalog_health::CatalogHealth,
     /// What is wrong with this manager's own certificate.
     pub own_fault: Option<ProcessFault>,
@@ -111,6 +114,7 @@ impl State {
             run: RunId(rand::random()),
             now: Duration::ZERO,
             count_at_start: None,
+            started_at: clock::wall_time(),
             catalog_health: Default::default(),
             own_fault: None,
             fleet: Fleet::new(nodes),

@@ -79,3 +79,12 @@ fn a_lock_still_ends_after_a_step_and_a_restart() {
     eventually("the lock has ended", || column(&lab, "snapshot list", "locked_until") == ["-"]);
     lab.admin("snapshot delete s --group g").succeeds();
 }
+
+#[test]
+fn a_lock_that_is_set_while_the_clock_is_ahead_has_its_whole_length() {
+    let lab = lab_with_false_clock();
+    set_clock(&lab, 5);
+    lab.admin("snapshot create s --group g --lock-until 156h").succeeds();
+    set_clock(&lab, 10);
+    lab.admin("snapshot delete s --group g").fails_saying("has yet to see 6days");
+}
