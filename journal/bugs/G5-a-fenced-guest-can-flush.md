@@ -25,3 +25,6 @@ It used to keep a read's too, so that its flushes still failed after an attachme
 A flush now waits through a failover, and fails at a site that does not serve. So a guest with unflushed writes cannot be migrated or saved from there until it serves again: it may have been replaced.
 
 **What remains.** QEMU sends no flush for a disk that has had no write since the last. Until the upgrade is finalised, a flush is judged as before.
+
+So an idle guest that has been replaced can still be migrated: `known_issue_a_replaced_guest_with_nothing_to_flush_can_be_migrated`. libvirt calls no hook at the source, and the XML does not say which process that is.
+A handover could refuse to take a disk from any connected holder with a lock. That was not built: the log also takes a guest with a claimed name for connected after its gateway has restarted, and would then stop it at a sound migration.

@@ -1,7 +1,10 @@
+use twinsite_nbd::rig::{Backend, Reply};
 use twinsite_nbd::wire::command::*;
 use twinsite_nbd::wire::errno::*;
 use twinsite_nbd::wire::{RequestHeader, chunk, command_flag};
-use twinsite_nbd::{ConnectionError, PAYLOAD_MAX};
+use twinsite_nbd::{
+    Answer, Caller, Command, ConnectionError, Export, Failure, PAYLOAD_MAX, Refusal, RequestInfo,
+};
 
 use crate::client::*;
 
@@ -80,5 +83,43 @@ fn garbage_closes_only_its_own_connection() {
         bad.put(&[0xaa; RequestHeader::SIZE]).await;
         assert!(matches!(bad.ending().await, Err(ConnectionError::RequestMagic(_))));
         assert_eq!(good.call(header(FLUSH, 0, 0), 0).await.error, 0);
+    });
+}
+
+/// Refuses reads and writes of the first sector as fenced.
+struct Fencing;
+
+impl Backend for Fencing {
+    type Volume = ();
+    type Permit = ();
+
+    fn list(&self, _: Option<&str>) -> Vec<String> {
+        Vec::new()
+    }
+
+    async fn find(&self, _: &str, _: Caller<'_>) -> Result<Export<()>, Refusal> {
+        Ok(Export::new(SIZE, ()))
+    }
+
+    async fn permit(&self, (): &(), _: RequestInfo) {}
+
+    fn submit(&self, (): &(), command: Command, reply: Reply, (): ()) {
+        reply.send(match command {
+            Command::Read { offset: 0, .. } | Command::Write { offset: 0, .. } => {
+                Err(Failure::Fenced("fenced"))
+            }
+            _ => Ok(Answer::Written),
+        });
+    }
+}
+
+#[test]
+fn flushes_fail_after_a_write_has_been_fenced_but_not_after_a_read() {
+    run(async {
+        let mut client = Client::new(std::rc::Rc::new(Fencing)).open(true).await;
+        for (command, offset, error) in [(READ, 0, 0), (WRITE, 0, EIO), (WRITE, 512, 0)] {
+            client.call(header(command, offset, 512), 1).await;
+            assert_eq!(client.call(header(FLUSH, 0, 0), 0).await.error, error);
+        }
     });
 }

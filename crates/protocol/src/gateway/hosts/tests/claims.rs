@@ -36,3 +36,19 @@ fn a_claim_that_was_held_up_replaces_a_later_writer_only_if_its_caller_still_wai
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "the later guest has been fenced")]
+fn known_issue_a_claim_whose_caller_has_died_unnoticed_fences_a_later_guest() {
+    let mut fixture = Fixture::new(Access::Auto);
+    fixture.is_served = false;
+    fixture.connect(Identity::Claim { seat: None, is_handover: false, locks: true });
+    // The caller's machine dies here, so its close never arrives.
+    let held_up = std::mem::take(&mut fixture.unanswered);
+    fixture.is_served = true;
+    let later = fixture.connect(NEW_PROCESS);
+    assert_eq!(fixture.write(later), DONE);
+    fixture.unanswered = held_up;
+    fixture.settle();
+    assert_eq!(fixture.write(later), DONE, "the later guest has been fenced");
+}

@@ -186,3 +186,16 @@ fn known_issue_a_destination_that_reads_a_header_and_has_no_handover_is_refused(
     shard.change(leave(source, source, true)).unwrap();
     shard.change(FenceChange::Take { token, taker }).expect("the destination is refused");
 }
+
+#[test]
+#[should_panic(expected = "the replaced guest has taken over")]
+fn known_issue_a_replaced_guest_with_nothing_to_flush_can_be_migrated() {
+    let mut shard = Shard::new(Access::Auto);
+    let (_, replaced) = writer(&mut shard);
+    lock(&mut shard, false);
+    writer(&mut shard);
+    let heir = lock(&mut shard, true);
+    let destination = shard.open(&local(), heir, true).unwrap();
+    shard.change(leave(replaced, replaced, true)).unwrap();
+    assert!(take_by_claim(&mut shard, destination).is_err(), "the replaced guest has taken over");
+}
