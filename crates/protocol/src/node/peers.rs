@@ -295,6 +295,11 @@ impl PeerReplicas {
             .map(|peer| peer.placement.node)
     }
 
+    /// Our next status then asks each peer for its own.
+    pub(super) fn forget_statuses(&mut self) {
+        self.all.iter_mut().for_each(|peer| peer.peer_status = None);
+    }
+
     /// Notes the leases outstanding as a view ends. Later ones do not cover that view.
     pub(super) fn close_leases(&mut self, cx: &Cx) {
         for peer in &mut self.all {

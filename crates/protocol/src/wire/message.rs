@@ -369,6 +369,16 @@ impl Watermark {
         let asked = request.raise.as_ref().map(|it| it.position.index);
         Watermark { id: request.id, asked, ..Watermark::default() }
     }
+
+    /// What a witness sends unasked to a run that another has replaced. No answer looks like it, since a
+    /// refusal never has `knows_group`.
+    pub(crate) fn of_replacement() -> Watermark {
+        Watermark { knows_group: true, rival: Some(0), ..Watermark::default() }
+    }
+
+    pub(crate) fn is_of_replacement(&self) -> bool {
+        self.knows_group && self.rival.is_some()
+    }
 }
 
 /// A copy's status, as sent to the other copies of its shard.

@@ -18,6 +18,7 @@ mod group_record;
 mod lanes;
 mod questions;
 mod quota;
+mod runs;
 mod saves;
 mod state;
 
@@ -348,7 +349,12 @@ impl Witness {
                 if report.promised.is_none() || report.fitness == Fitness::Blank || has_come_back {
                     state.to_repeat.insert(node, ());
                 }
+                let was_replaced = state.runs.screen(&mut report);
                 state.proposer.hear(node, report);
+                if was_replaced {
+                    let notice = GroupMessage::Watermark(Watermark::of_replacement().into());
+                    self.nodes.send(node, group, notice);
+                }
                 self.pending.push(group);
             }
             GroupMessage::Repeat => {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use super::lanes::Nodes;
 use super::questions::{Filing, Questions};
 use super::quota::Charges;
+use super::runs::Runs;
 use super::saves::Saves;
 use super::{GroupRecord, RecordChange, SaveId};
 use crate::membership::{Announcement, HealthCheck, Proposer, Report, Timeout};
@@ -34,6 +35,7 @@ pub(super) struct GroupState {
     pub(super) key: GroupKey,
     pub(super) charges: Charges,
     pub(super) proposer: Proposer,
+    pub(super) runs: Runs,
     pub(super) group_record: Option<GroupRecord>,
     /// The last save of something that an announcement would reveal.
     pub(super) save: SaveId,

@@ -378,6 +378,39 @@ fn a_replaced_process_does_not_serve_with_a_peer_that_its_clone_went_on_without(
     }
 }
 
+/// Site b and the clone may still be serving, out of the witness's hearing.
+#[test]
+fn a_replaced_process_does_not_go_on_alone_through_a_witness_that_has_heard_its_clone() {
+    for hears_b in [false, true] {
+        let mut cluster = Cluster::new(&layout(), 1);
+        cluster.run_until("both serve", |it| it.serving_nodes() == [A, B]);
+        let sleeper = cluster.replace_by_clone(A);
+        cluster.run_until("the clone serves", |it| it.serving_nodes() == [A, B]);
+        cluster.cut(&[WITNESS], if hears_b { &[A] } else { &[A, B] });
+        commit(&mut cluster);
+        cluster.run_for(1000);
+        cluster.cut(&[A], &[B]);
+        cluster.wake(A, sleeper);
+        cluster.heal(&[A], &[WITNESS]);
+        assert_never_serves(&mut cluster, A);
+        assert_eq!(cluster.serving_nodes().contains(&B), hears_b);
+    }
+}
+
+#[test]
+fn a_process_whose_clone_reached_only_the_witness_can_still_win_a_split() {
+    let mut cluster = Cluster::new(&layout(), 1);
+    cluster.run_until("both serve", |it| it.serving_nodes() == [A, B]);
+    cluster.cut(&[A], &[B]);
+    let sleeper = cluster.replace_by_clone(A);
+    cluster.run_for(300);
+    cluster.wake(A, sleeper);
+    cluster.heal(&[A], &[B]);
+    commit(&mut cluster);
+    cluster.stop(B);
+    commit(&mut cluster);
+}
+
 #[test]
 fn a_replaced_process_that_wakes_beside_a_healthy_peer_is_resynced() {
     for sleep in [0, 3000] {

@@ -1,5 +1,7 @@
 //! Every disk that knew of a write goes back, but the gateway that acknowledged it remembers, or the witness waits.
 
+mod two_runs;
+
 use std::process::Command;
 use std::time::{Duration, Instant};
 

@@ -320,6 +320,12 @@ impl Replica {
     }
 
     pub(super) fn handle_watermark(&mut self, cx: &mut Cx, from: Peer, mut answer: Watermark) {
+        if answer.is_of_replacement() && matches!(from, Peer::Witness(_)) {
+            // A peer may have turned to the other run too, and the end of our connection be on its way.
+            self.peers.forget_statuses();
+            self.leave_view(cx);
+            return self.supersede(cx, 0);
+        }
         let Some(recorder) = self.recorders.all.get_mut(from) else { return };
         let request = recorder.last_request.as_ref().filter(|it| it.id == answer.id);
         let Some(request) = request.filter(|_| recorder.is_awaited) else { return };
