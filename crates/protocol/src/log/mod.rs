@@ -1,6 +1,7 @@
 //! A shard's replicated log: a tail of uncommitted entries, on top of the state that the committed
 //! entries have built.
 
+mod authors;
 pub mod fence;
 pub mod format_12;
 pub mod history;
@@ -560,6 +561,7 @@ impl Log {
             self.fences.values_mut().for_each(Fences::note_new_era);
         }
         self.tail.base = Position { view, index: self.tail.base.index.next() };
+        self.note_author(&entry);
         if matches!(entry, Entry::Change(_) | Entry::Fence { .. }) {
             // No entry of release 0.3 can follow.
             self.reservations = Default::default();
@@ -645,7 +647,7 @@ impl Log {
                 None
             }
             Entry::Version(version) => {
-                self.version = LogVersion::Raised(self.version().max(version));
+                self.raise_version(version);
                 None
             }
             Entry::Scrubbed(state) => {
@@ -744,10 +746,10 @@ impl Validate for Log {
             last_void: _,
             locks: _,
             snapshots,
-            version: _,
+            version,
             rollbacks,
         } = self;
-        self.version().validate()?;
+        version.validate()?;
         snapshots.validate()?;
         rollbacks.prepared().map_or(Ok(()), Validate::validate)?;
         reservations.validate()?;

@@ -3,14 +3,27 @@
 use serde::{Deserialize, Serialize};
 
 use super::Log;
+use super::authors::Authors;
+use crate::types::validate::{Validate, Validity};
 use crate::types::version::Version;
 
 /// A version that gives a log further state adds a variant to hold it.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub enum LogVersion {
     #[default]
     First,
     Raised(Version),
+    WithAuthors(Version, Authors),
+}
+
+impl Validate for LogVersion {
+    fn validate(&self) -> Validity {
+        match self {
+            LogVersion::First => Ok(()),
+            LogVersion::Raised(version) => version.validate(),
+            LogVersion::WithAuthors(version, authors) => version.validate().and(authors.validate()),
+        }
+    }
 }
 
 impl Log {
@@ -18,7 +31,17 @@ impl Log {
     pub(crate) fn version(&self) -> Version {
         match self.version {
             LogVersion::First => Version::FIRST,
-            LogVersion::Raised(version) => version,
+            LogVersion::Raised(version) | LogVersion::WithAuthors(version, _) => version,
         }
+    }
+
+    /// Applies the entry that has just been committed.
+    pub(super) fn raise_version(&mut self, to: Version) {
+        let to = self.version().max(to);
+        self.version = match std::mem::take(&mut self.version) {
+            LogVersion::WithAuthors(_, authors) => LogVersion::WithAuthors(to, authors),
+            _ if to < Version::SAFEGUARDS => LogVersion::Raised(to),
+            _ => LogVersion::WithAuthors(to, Authors::after(self.committed().index)),
+        };
     }
 }

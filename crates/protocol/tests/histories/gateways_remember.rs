@@ -1,11 +1,13 @@
 //! Every disk that knew of a write goes back, but the gateway that acknowledged it still runs.
 
 use twinsite_protocol::gateway::RouterInput;
-use twinsite_protocol::types::ids::{GroupId, NodeId, Site};
-use twinsite_protocol::types::status::{ReplicaState, Wait};
+use twinsite_protocol::node::NodeInput;
+use twinsite_protocol::types::ids::{GatewayId, GroupId, NodeId, Peer, Site};
+use twinsite_protocol::types::status::{ImageAge, ReplicaState, Wait};
+use twinsite_protocol::types::version::Version;
 use twinsite_protocol::witness::{Promotion, WitnessInput};
 
-use crate::cluster::{A, B, Cluster};
+use crate::cluster::{A, B, Cluster, WITNESS};
 
 /// Takes the nodes and the witness back to before whatever `happens`.
 fn forget(cluster: &mut Cluster, nodes: &[NodeId], happens: impl FnOnce(&mut Cluster)) {
@@ -202,4 +204,62 @@ fn one_old_disk_catches_up_from_the_other_site() {
     cluster.run_for(8000);
     cluster.await_members(&[A, B]);
     assert!(cluster.holds(A, 0..8, 2));
+}
+
+/// Site b's gateway writes and is then away, while the disks restart and site a writes so many times.
+fn grow_while_a_gateway_is_away(is_write_lost: bool, writes: u8) -> Cluster {
+    let mut cluster = Cluster::in_sync();
+    [A, B].into_iter().for_each(|node| cluster.tell(node, NodeInput::InForce(Version::NEWEST)));
+    cluster.run_for(100);
+    let (gateway, nodes) = ([Peer::Gateway(GatewayId(1))], [A, B].map(Peer::Node));
+    forget(&mut cluster, if is_write_lost { &[A, B] } else { &[A] }, |it| {
+        it.write(Site::B, 0..8, 2);
+        it.cut(&gateway, &nodes);
+    });
+    cluster.await_members(&[A, B]);
+    (0..writes).for_each(|value| cluster.write(Site::A, 8..16, value));
+    cluster.stop(B);
+    cluster.await_members(&[A]);
+    cluster.restart(B);
+    cluster.await_members(&[A, B]);
+    cluster.heal(&gateway, &nodes);
+    cluster
+}
+
+#[test]
+fn a_lost_write_is_noticed_however_far_the_log_has_grown() {
+    for writes in [1, 2, 50] {
+        let mut cluster = grow_while_a_gateway_is_away(true, writes);
+        assert_wait_for_a_promotion(&mut cluster, &[A, B]);
+        promote_a(&mut cluster);
+        cluster.write(Site::B, 0..8, 4);
+    }
+}
+
+#[test]
+fn a_gateway_whose_write_was_kept_stops_nothing_when_it_returns() {
+    let mut cluster = grow_while_a_gateway_is_away(false, 50);
+    cluster.run_for(3000);
+    cluster.write(Site::B, 0..8, 4);
+    assert_eq!(cluster.serving_members(), Some([A, B].into()));
+}
+
+#[test]
+fn an_image_that_lacks_a_gateways_write_is_promoted_only_as_an_older_one() {
+    for is_write_lost in [false, true] {
+        let mut cluster = Cluster::in_sync();
+        cluster.write(Site::B, 0..8, 1);
+        let (before, nodes) = (cluster.journal_len(B), [A, B].map(Peer::Node));
+        cluster.cut(&[WITNESS], &nodes);
+        cluster.write(Site::B, 0..8, 2);
+        nodes.into_iter().for_each(|node| cluster.stop(node));
+        if is_write_lost {
+            cluster.roll_back(B, before);
+        }
+        cluster.heal(&[WITNESS], &nodes);
+        cluster.restart(B);
+        cluster.run_for(5000);
+        let age = cluster.witness_status(WITNESS).promoted_images[Site::B.index()][0].age;
+        assert_eq!(age, if is_write_lost { ImageAge::Unknown } else { ImageAge::Current });
+    }
 }

@@ -73,7 +73,7 @@ fn a_member_that_a_promotion_left_out_saves_its_writes_before_it_is_dropped() {
     let before = cluster.journal_len(A);
     cluster.write(Site::A, 0..8, 1);
     [A, B].into_iter().for_each(|node| cluster.stop(node));
-    Site::BOTH.into_iter().for_each(|site| cluster.restart_gateway(site));
+    Site::BOTH.into_iter().for_each(|site| cluster.restart_gateway_on_an_empty_folder(site));
     cluster.restart_witness_on_an_empty_disk();
     cluster.roll_back(A, before);
     cluster.restart(A);

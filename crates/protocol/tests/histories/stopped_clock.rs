@@ -293,6 +293,7 @@ fn the_manager_has_the_limit_if_the_survivor_and_the_witnesss_disk_are_both_lost
 fn known_issue_a_late_write_is_promoted_if_the_survivor_and_the_witnesss_disk_are_both_lost() {
     let mut cluster = with_a_late_write();
     cluster.stop(B);
+    cluster.restart_gateway_on_an_empty_folder(Site::B);
     cluster.restart_witness_on_an_empty_disk();
     cluster.restart(A);
     promote_a(&mut cluster);

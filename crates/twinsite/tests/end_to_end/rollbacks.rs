@@ -117,6 +117,42 @@ fn both_sites_lose_a_write_that_the_witness_has_not_heard_of() {
     expect_a_wait_for_the_operator(&lab);
 }
 
+#[test]
+fn a_gateway_that_returns_late_notices_a_lost_write_although_the_log_has_grown_past_it() {
+    let (lab, nodes) = (lab(), ["a-node-0", "b-node-0"]);
+    control(&lab, "pause", &["witness-0"]);
+    back_up(&lab, &nodes);
+    lab.fill("a", "v", 0, BLOCK);
+    control(&lab, "pause", &["a-gateway-0"]);
+    control(&lab, "kill", &["witness-0"]);
+    restore(&lab, &nodes);
+    control(&lab, "start", &["witness-0"]);
+    eventually("site b serves", || serves(&lab, "b"));
+    (0..20).for_each(|_| drop(lab.fill("b", "v", BLOCK, BLOCK)));
+    control(&lab, "kill", &nodes);
+    control(&lab, "start", &nodes);
+    eventually("site b serves again", || serves(&lab, "b"));
+    control(&lab, "resume", &["a-gateway-0"]);
+    assert!(!serves(&lab, "a"), "site a serves without the write that it has acknowledged");
+    expect_a_wait_for_the_operator(&lab);
+}
+
+#[test]
+fn a_promotion_says_that_a_site_lacks_a_write_that_only_a_gateway_knows_of() {
+    let lab = lab();
+    control(&lab, "pause", &["witness-0"]);
+    back_up(&lab, &["b-node-0"]);
+    lab.fill("b", "v", 0, BLOCK);
+    control(&lab, "kill", &["witness-0", "a-node-0"]);
+    restore(&lab, &["b-node-0"]);
+    control(&lab, "start", &["witness-0"]);
+    lab.expect_status_says(&["DOWN", "b-node-0 is of unknown age, and may lack writes"]);
+    let promote = "group promote g --site b --accept-data-loss";
+    lab.admin(promote).fails_saying("--accept-older-image");
+    lab.admin(promote).arg("--accept-older-image").succeeds();
+    lab.expect_contents("b", "v", &lab.fill("b", "v", 0, BLOCK));
+}
+
 fn witness(lab: &Lab, args: &str) -> Command {
     lab.admin(&format!("witness {args} --config lab/config/witness-0.toml"))
 }

@@ -36,14 +36,14 @@ use crate::membership::Fitness;
 use crate::types::claim::Claim;
 use crate::types::class::Class;
 use crate::types::config::{Config, ConfigId, LogPoint};
-use crate::types::ids::{Lsn, NodeId, Peer, Site, WitnessId};
+use crate::types::ids::{GatewayId, Lsn, NodeId, Peer, Site, WitnessId};
 use crate::types::position::View;
 use crate::types::resync::Attempt;
 use crate::types::scrub::{Completeness, Rescrub};
 use crate::types::status::Exposure;
 use crate::types::store::{Answer, KeptId};
 use crate::types::time::{Instant, TICK};
-use crate::util::tables::SmallVec;
+use crate::util::tables::{SmallMap, SmallVec};
 use crate::wire::message::{
     Absence, GroupMessage, MemberState, PeerStatus, Progress, Reply, Request, ResyncMessage, Route,
     ViewMessage, ViewNonce,
@@ -88,8 +88,8 @@ pub(super) struct Replica {
     recording: Recording,
     /// See [`Report::cleared_by`](crate::membership::Report::cleared_by).
     cleared_by: SmallVec<WitnessId>,
-    /// The furthest write that any gateway has said was acknowledged.
-    acknowledged: Option<LogPoint>,
+    /// The furthest write that each gateway has said was acknowledged.
+    acknowledged: SmallMap<GatewayId, LogPoint, 1>,
     omission: Omission,
     /// As a member: [`Fitness::Unvouched`], [`Fitness::Doubtful`] or [`Fitness::Trusted`].
     trust: Fitness,
@@ -145,7 +145,7 @@ impl Replica {
             claim: None,
             recording: Recording::default(),
             cleared_by: SmallVec::new(),
-            acknowledged: None,
+            acknowledged: SmallMap::default(),
             omission: Omission::default(),
             trust: Fitness::Unvouched,
             self_vouched: false,
@@ -479,10 +479,11 @@ impl Replica {
                     view.handle_gateways_answer(cx, gateway, question, is_yes);
                 }
             }
-            (Peer::Gateway(_), GroupMessage::Acknowledged(shard, point))
+            (Peer::Gateway(gateway), GroupMessage::Acknowledged(shard, point))
                 if shard == cx.durable.placement.shard =>
             {
-                self.acknowledged = self.acknowledged.max(Some(point));
+                let known = self.acknowledged.get_or_insert_with(gateway.process(), || point);
+                *known = point.max(*known);
                 self.needs_reconcile |= self.lacks_an_acknowledged_write(cx);
             }
             (Peer::Witness(witness), GroupMessage::Repeat) => {

@@ -339,7 +339,7 @@ impl Replica {
             sealed: cx.durable.sealed_log_point().filter(|_| acceptor.accepted.is_some()),
             was_sealed: acceptor.was_sealed,
             is_founding: acceptor.promised.is_none() || self.proposer_client.is_founding(),
-            damaged: cx.durable.damage.exists(),
+            damaged: cx.durable.damage.exists() || self.lacks_an_acknowledged_write(cx),
             completeness: self.completeness(cx.durable),
             // A pass finds lost sectors all the time, and nothing relies on them until it has ended.
             lost: match cx.membership().is_some() && cx.durable.rescrub == Rescrub::NotNeeded {

@@ -28,7 +28,8 @@
 //! it long enough, but it is then only as good as the log that the entries came from.
 //!
 //! A gateway says how far it has had writes acknowledged whenever it connects. Nobody waits for that, but
-//! a member whose log is shorter, or of an earlier timeline, is not trusted, or no longer.
+//! a member whose log lacks that entry, or is of an earlier timeline, is not trusted, or no longer. It
+//! tells the witness so, and a promotion then counts its image as an older one.
 //!
 //! If the sites cannot reach each other, the witness compares their logs, and leaves the group to one
 //! that the other corroborates. That site then has no other member to wait for.
@@ -82,12 +83,12 @@ impl Replica {
 
     /// Whether a gateway knows of a write that followed a promotion of which this member has not heard.
     fn has_missed_a_promotion(&self, cx: &Cx) -> bool {
-        let known = self.acknowledged.zip(cx.membership());
+        let known = self.acknowledged.values().max().zip(cx.membership());
         known.is_some_and(|(point, config)| point.timeline > config.id.timeline)
     }
 
-    /// Whether a gateway knows of a write that this member lacks. A write of its own timeline says nothing
-    /// about the disk of one that may have been omitted.
+    /// Whether a gateway knows of a write that this member lacks. One that may have been omitted
+    /// answers only for what it has committed.
     pub(super) fn lacks_an_acknowledged_write(&self, cx: &Cx) -> bool {
         // This rule would hide those planted bugs, since either rule prevents their histories.
         let hidden = [
@@ -96,10 +97,13 @@ impl Replica {
             Mutant::IgnoreRecall,
             Mutant::SkipRecallWait,
         ];
-        let is_short = self.acknowledged.zip(cx.membership()).is_some_and(|(point, config)| {
-            point.timeline == config.id.timeline && point.index > cx.durable.log.end().index
-        }) && cx.durable.quorum() == QuorumState::All;
-        (is_short || self.has_missed_a_promotion(cx)) && !hidden.into_iter().any(mutants::active)
+        let timeline = cx.membership().map(|config| config.id.timeline);
+        let mut points = self.acknowledged.iter().filter(|(_, it)| Some(it.timeline) == timeline);
+        let lacks_one = points.any(|(gateway, point)| match cx.durable.quorum() {
+            QuorumState::All => cx.durable.log.lacks(gateway, point.index),
+            _ => cx.durable.log.has_replaced(gateway, point.index),
+        });
+        (lacks_one || self.has_missed_a_promotion(cx)) && !hidden.into_iter().any(mutants::active)
     }
 
     /// The end of this member's log, if it lacks only corroboration, and could give that too.

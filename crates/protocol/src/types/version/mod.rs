@@ -30,6 +30,7 @@ pub const ADDITIONS: &[Addition] = &[
     (Version::SNAPSHOTS, "GatewayOrder", "Snapshots"),
     (Version::SNAPSHOTS, "GatewayOrder", "Revive"),
     (Version::SNAPSHOTS, "Attachment", "Renamed"),
+    (Version::SAFEGUARDS, "LogVersion", "WithAuthors"),
     (Version::SAFEGUARDS, "Taker", "Guest"),
     (Version::SAFEGUARDS, "Request", "Flush"),
     (Version::SAFEGUARDS, "FenceChange", "Backlog"),

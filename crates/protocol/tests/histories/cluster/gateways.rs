@@ -32,6 +32,12 @@ impl Cluster {
         self.gateways[site.index()] = gateway;
     }
 
+    pub(crate) fn restart_gateway_on_an_empty_folder(&mut self, site: Site) {
+        self.saved_points[site.index()].clear();
+        self.gateway_disks[site.index()] = Default::default();
+        self.restart_gateway(site);
+    }
+
     pub(crate) fn read_locally(&mut self, site: Site) {
         self.gateways[site.index()].set_local_reads(true);
     }
