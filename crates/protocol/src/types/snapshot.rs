@@ -78,11 +78,21 @@ pub struct SnapshotOrders {
     /// The last rollback that was ordered. It is wanted only while `take` names its snapshot.
     pub rollback: Option<Box<RollbackOrder>>,
     /// The volumes that begin as a snapshot's image instead of zeros, each with that image.
-    /// A clone is at least as large as its image.
+    /// A clone is at least as large as its image. See also [`SnapshotOrders::withhold`].
     pub clones: BTreeMap<VolumeId, VolumeId>,
 }
 
 impl SnapshotOrders {
+    /// Has the nodes keep a snapshot, but treat it as deleted towards hosts. Its id is listed among the
+    /// clones, where it names no volume, so a release that does not know this order ignores it.
+    pub fn withhold(&mut self, SnapshotId(id): SnapshotId) {
+        self.clones.insert(VolumeId(id), VolumeId(id));
+    }
+
+    pub(crate) fn withholds(&self, SnapshotId(id): SnapshotId) -> bool {
+        self.clones.get(&VolumeId(id)) == Some(&VolumeId(id))
+    }
+
     /// The rollback that is wanted now.
     pub fn wanted_rollback(&self) -> Option<&RollbackOrder> {
         self.rollback.as_deref().filter(|it| self.take == Some(it.keeps))

@@ -177,3 +177,15 @@ fn a_clone_that_the_catalog_has_missed_keeps_its_origin_and_never_reads_as_zeros
     eventually("the snapshot is back", || lab.try_connect("b", "v@s").is_ok());
     lab.expect_contents("b", "v@s", &data);
 }
+
+#[test]
+fn a_gateway_that_has_missed_a_deferred_deletion_does_not_serve_the_snapshot() {
+    let (lab, data) = split_with("--lanes 1 --catalog embedded");
+    lab.admin("group rollback g --to s").succeeds();
+    lab.expect_contents("a", "v@s", &data);
+    let mut reader = lab.connect("a", "v@s");
+    lab.control("cut a-gateway-0 manager-0").succeeds();
+    lab.admin("snapshot delete s --group g").succeeds();
+    take(&lab, "s");
+    assert!(lab.try_connect("a", "v@s").is_err() && reader.read(0, 512).is_err());
+}

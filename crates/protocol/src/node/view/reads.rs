@@ -175,6 +175,12 @@ impl ClientQuery {
     fn next_step(&self, cx: &Cx) -> Result<Query<VolumeId>, Reply> {
         let (log, volume) = (&cx.durable.log, self.volume);
         let out_of_range = Reply::Failed(Failure::OutOfRange);
+        if !log.volumes().contains_key(&volume)
+            && let Some((mark, ..)) = log.snapshots().find(volume)
+            && cx.durable.layout.snapshots.withholds(mark.id)
+        {
+            return Err(out_of_range);
+        }
         if let Wanted::Data(extent, token) | Wanted::Map(extent, token, _) = self.wanted {
             log.check_read(volume, token).map_err(Reply::Failed)?;
             if !log.holds(volume, extent) {

@@ -5,7 +5,9 @@ use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::ids::VolumeId;
 use twinsite_protocol::types::position::Era;
 use twinsite_protocol::types::restores::{Made, Restore};
-use twinsite_protocol::types::snapshot::{RollbackOrder, SnapshotId, SnapshotMark, SnapshotOrder};
+use twinsite_protocol::types::snapshot::{
+    RollbackOrder, SnapshotId, SnapshotMark, SnapshotOrder, SnapshotOrders,
+};
 
 use super::{Group, Phase, Snapshot, Volume};
 
@@ -82,6 +84,17 @@ impl Group {
     /// The deleted snapshots that no copy is told to erase yet.
     pub(crate) fn deferred_snapshots(&self) -> impl Iterator<Item = &Snapshot> {
         self.snapshots.iter().filter(|it| it.is_deleted() && self.restores.defer_deletion(it.order))
+    }
+
+    /// A gateway that has missed their deletion would otherwise serve them, even under a reused name.
+    pub(super) fn withholding_deferred(&self, mut orders: SnapshotOrders) -> SnapshotOrders {
+        let origins = self.restores.iter().map(|it| it.from);
+        for mark in
+            origins.filter(|mark| self.deferred_snapshots().any(|it| it.order == mark.order))
+        {
+            orders.withhold(mark.id);
+        }
+        orders
     }
 
     /// Whether a deletion or a purge waits for both sites to have `restore`.

@@ -175,7 +175,6 @@ pub(crate) async fn delete(manager: Manager, group: Name, name: Name) -> Result<
     // A shard that is late deletes it when it next serves, and no gateway opens it meanwhile.
     let is_gone = |state: &State| {
         find(state, id, order)
-            .filter(|(group, _)| !group.restores.defer_deletion(order))
             .is_none_or(|(group, it)| !snapshots::is_served(state, group, it))
             .then_some(())
     };

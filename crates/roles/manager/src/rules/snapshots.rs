@@ -210,11 +210,16 @@ fn unlisted(group: &Group, serving: &[&ReplicaStatus]) -> Vec<Snapshot> {
     marks.filter(|mark| known.insert(mark.order)).map(record).collect()
 }
 
-/// Whether a copy in service has the snapshot.
+/// Whether a copy in service offers the snapshot to hosts.
 pub(crate) fn is_served(state: &State, group: &Group, snapshot: &Snapshot) -> bool {
+    let withholds = |layout| {
+        matches!(snapshot.phase, Phase::DeletedIn(revision) if layout >= revision)
+            && group.restores.defer_deletion(snapshot.order)
+    };
     state.reports.copies(group).filter(|copy| copy.is_fresh(state.now)).any(|copy| {
         copy.status.state == ReplicaState::Serving
             && copy.status.snapshots.iter().any(|mark| mark.order == snapshot.order)
+            && !withholds(copy.status.layout_revision)
     })
 }
 
