@@ -58,7 +58,7 @@ enum Command {
     /// Delete a snapshot, and free what only it holds.
     Delete {
         name: Name,
-        /// Erase it in one group without waiting until both sites have the rollbacks and clones made from it.
+        /// Erase one that you have deleted already, and that waits until both sites have what was made from it.
         /// A promotion may then lose data from before the split.
         #[arg(long)]
         accept_data_loss: bool,

@@ -146,7 +146,10 @@ fn the_operator_can_have_an_origin_erased_at_once() {
         "snapshot delete --accept-data-loss",
     ]);
     lab.admin("volume purge v --accept-data-loss").succeeds();
+    take(&lab, "s");
     lab.admin("snapshot delete s --group g --accept-data-loss").succeeds();
+    lab.admin("snapshot delete s --group g --accept-data-loss").fails_saying("nothing was changed");
+    lab.expect_contents("a", "heir@s", &data);
     assert!(!keeps_a_deleted_volume(&lab));
     eventually("nothing waits", || !warnings(&lab).contains("--accept-data-loss"));
     lab.control("heal").succeeds();

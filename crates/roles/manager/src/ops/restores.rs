@@ -149,25 +149,23 @@ async fn withdraw(manager: &Manager, id: GroupId, keeps: SnapshotOrder) -> Resul
     manager.edit(plan).await
 }
 
-/// Erases a snapshot whose deletion has been deferred, or else deletes one so that it is not.
+/// Erases a snapshot whose deletion has been deferred. It never takes a listed one, which may have reused the name.
 pub(crate) async fn erase_snapshot(manager: Manager, group: Name, name: Name) -> Result<(), Error> {
-    let deferred = |group: &Group, name: &Name| {
-        group.deferred_snapshots().find(|it| it.name == *name).map(|it| it.order)
-    };
-    if deferred(manager.state().wanted.founded_group(&group)?, &name).is_none() {
-        super::snapshots::delete(manager.clone(), group.clone(), name.clone()).await?;
-    }
     let event = format!("snapshot {name} erased, although one site may lack what was made from it");
     let of = group.clone();
     let plan = move |state: &State| {
         let mut next = revisions::next_for_erasing(state, state.wanted.founded_group(&of)?)?;
-        let Some(order) = deferred(&next, &name) else { return Ok((Vec::new(), false)) };
+        let deferred = next.deferred_snapshots().find(|it| it.name == name).map(|it| it.order);
+        let order = deferred.ok_or_else(|| {
+            Error::Malformed(format!(
+                "nothing was changed: no deleted snapshot {name} of group {of} waits to be erased"
+            ))
+        })?;
         next.restores.forget(|it| it.from.order == order);
-        Ok((vec![next.into()], true))
+        Ok((vec![next.into()], ()))
     };
-    if manager.edit(plan).await? {
-        record(&manager, Some(&group), event);
-    }
+    manager.edit(plan).await?;
+    record(&manager, Some(&group), event);
     Ok(())
 }
 
