@@ -21,3 +21,6 @@ The simulator's scenario `restores` catches `DeleteClonesOrigin`.
 An older manager ignores them, and behaves as it always did.
 
 **An old catalog** has no record of what was restored since. If it is restored during a split, it assumes a restore behind each of the operator's deletions: see [the adopted clone](new-adopted-clone-reads-zeros.md).
+
+**Review.** An independent review showed that a clone which the previous release had made in the same split had no record. During a split, records are now derived for each clone and for the last rollback, unless the other site is reported to have them.
+So after a restart of the manager, an old clone's origin may wait needlessly. The test is `a_clone_without_a_record_keeps_its_origin_until_the_other_site_reports_it`.

@@ -71,6 +71,15 @@ impl Restore {
         matches!(self.made, Made::Rollback { keeps } if [keeps, self.from.order].contains(&order))
     }
 
+    /// Whether the copy reports the clone, or the snapshot that the rollback keeps.
+    pub fn is_listed_by(&self, copy: &ReplicaStatus) -> bool {
+        match self.made {
+            Made::Clone { volume, .. } => copy.volumes.iter().any(|it| it.0 == volume),
+            Made::Rollback { keeps } => copy.snapshots.iter().any(|mark| mark.order == keeps),
+            Made::Unknown { .. } => false,
+        }
+    }
+
     /// What has become of it, if the copies that are `serving` in the group's timeline show that.
     /// `ended_by` is a revision of the layout that was made after the rollback had ended.
     pub fn fate(&self, serving: &[&ReplicaStatus], ended_by: Option<u64>) -> Option<Fate> {
@@ -80,14 +89,9 @@ impl Restore {
         let is_later = |copy: &ReplicaStatus| {
             is_same_era(copy) && ended_by.is_some_and(|it| copy.layout_revision >= it)
         };
-        let has_it = |copy: &ReplicaStatus| match self.made {
-            Made::Clone { volume, .. } => has_volume(copy, volume),
-            Made::Unknown { .. } => is_later(copy),
-            // The snapshot that it keeps may have been deleted.
-            Made::Rollback { keeps } => {
-                copy.snapshots.iter().any(|mark| mark.order == keeps) || is_later(copy)
-            }
-        };
+        // The snapshot that a rollback keeps may have been deleted.
+        let is_clone = matches!(self.made, Made::Clone { .. });
+        let has_it = |copy: &ReplicaStatus| self.is_listed_by(copy) || !is_clone && is_later(copy);
         let may_get_it = |copy: &ReplicaStatus| match self.made {
             Made::Clone { of, .. } => has_volume(copy, of) && copy.snapshots.contains(&self.from),
             Made::Rollback { .. } => copy.is_rolling_back,

@@ -192,3 +192,20 @@ fn a_gateway_that_has_missed_a_deferred_deletion_does_not_serve_the_snapshot() {
     take(&lab, "s");
     assert!(lab.try_connect("a", "v@s").is_err() && reader.read(0, 512).is_err());
 }
+
+/// The manager cannot tell this clone from one that an earlier release made during the split.
+#[test]
+fn a_clone_without_a_record_keeps_its_origin_until_the_other_site_reports_it() {
+    let lab = Lab::up("--lanes 1 --catalog embedded");
+    lab.add_volume("v", "g", "a", "1MiB");
+    take(&lab, "s");
+    lab.admin("volume clone v@s heir").succeeds();
+    take(&lab, "later");
+    for command in ["kill manager-0", "kill b-node-0", "start manager-0"] {
+        lab.control(command).succeeds();
+    }
+    lab.wait_alone_at("g", "a");
+    assert!(lab.admin("volume delete v --force --purge").succeeds().contains("once both sites"));
+    lab.control("start b-node-0").succeeds();
+    eventually("the purge is carried out", || !keeps_a_deleted_volume(&lab));
+}

@@ -13,10 +13,18 @@ use crate::state::State;
 
 /// Returns the group's next record, if the reports call for one.
 pub(super) fn follow(state: &State, group: &Group) -> Option<Group> {
-    if group.restores.is_empty() && group.missed_restores.is_none()
+    let unrecorded = unrecorded(state, group);
+    if group.restores.is_empty() && group.missed_restores.is_none() && unrecorded.is_empty()
         || !revisions::is_current(state, group)
     {
         return None;
+    }
+    if !unrecorded.is_empty() {
+        let mut next = group.clone();
+        unrecorded
+            .into_iter()
+            .for_each(|it| next.restores.add(it.from, it.made, it.shards, it.era));
+        return Some(next);
     }
     let config = state.config(group.id)?;
     if group.missed_restores.is_some_and(|it| it.era != config.era || config.exposed.is_empty()) {
@@ -45,6 +53,46 @@ pub(super) fn follow(state: &State, group: &Group) -> Option<Group> {
         }
     }
     next
+}
+
+/// An earlier release's manager keeps no records. So during a split, each clone and the last rollback
+/// get one, unless a report shows that the other site has them.
+fn unrecorded(state: &State, group: &Group) -> Vec<Restore> {
+    let config =
+        state.config(group.id).filter(|it| !it.exposed.is_empty() && !group.snapshots.is_empty());
+    let Some(config) = config else { return Vec::new() };
+    let restore =
+        |from, made, shards| Restore { from, made, shards, era: config.era, is_undone: false };
+    let clones = group.volumes.iter().filter(|it| !it.is_being_deleted()).filter_map(|clone| {
+        let (of, snapshot) = group.origin_of(clone).filter(|it| !it.0.is_being_deleted())?;
+        let made = Made::Clone { volume: clone.spec.id, of: of.spec.id };
+        Some(restore(
+            snapshot.mark().filter(|_| !snapshot.is_given_up)?,
+            made,
+            [clone.spec.shard].into(),
+        ))
+    });
+    let is_ready = |order| {
+        group.snapshots.iter().any(|it| it.order == order && it.mark().is_some() && !it.is_given_up)
+    };
+    let rollback = group.last_rollback.iter().map(|it| &it.order);
+    let rollback = rollback.filter(|it| is_ready(it.keeps) && is_ready(it.to.order));
+    let rollback =
+        rollback.map(|it| restore(it.to, Made::Rollback { keeps: it.keeps }, it.shards.clone()));
+    let serving = snapshots::serving(state, group);
+    let may_be_lacked = |restore: &Restore| {
+        let mut exposed = config.exposed.iter().filter(|it| restore.shards.contains(&it.shard));
+        exposed.any(|exposed| {
+            let copies = state.reports.copies(group).map(|copy| copy.status);
+            !copies
+                .filter(|it| {
+                    it.placement.shard == exposed.shard && it.placement.site != exposed.site
+                })
+                .any(|it| restore.is_listed_by(it))
+        }) && restore.fate(&serving, None).is_none()
+    };
+    let is_recorded = |restore: &Restore| group.restores.iter().any(|it| it.made == restore.made);
+    clones.chain(rollback).filter(|it| !is_recorded(it) && may_be_lacked(it)).collect()
 }
 
 /// Whether the volume is a clone that those of the `copies` which are its shard's lack, and cannot make.

@@ -8,6 +8,7 @@ use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::ids::{GroupId, Peer, ShardIndex, Site, WitnessId};
 use twinsite_protocol::types::layout::Placement;
 use twinsite_protocol::types::status::{Exposure, GroupStatus, ImageAge, PromotedImage};
+use twinsite_protocol::types::time::LEASE;
 use twinsite_protocol::witness::PromotionRefused;
 
 use super::{Verdict, Violation, require, unless};
@@ -230,8 +231,14 @@ fn possibly_exposed(evidence: &Evidence, group: GroupId, spell: &Spell) -> Expos
         spell.get(&write.address.shard).is_some_and(|since| !write.acknowledged_before(*since))
     });
     // The manager hears of a rollback from one member, and another may commit it only after the split.
+    // So it counts unless the shard has since acknowledged a write that was issued well after it.
     let rollbacks = evidence.snapshots.rollbacks.values().filter(|it| it.group == group);
-    let rollbacks = rollbacks.flat_map(|it| it.commits.keys()).filter(|it| spell.contains_key(it));
+    let rollbacks = rollbacks.flat_map(|it| it.commits.keys().map(|shard| (*shard, it.ended)));
+    let rollbacks = rollbacks.filter(|&(shard, ended)| {
+        let later = evidence.history.writes(group).filter(|it| it.address.shard == shard);
+        let mut later = later.filter(|it| ended.is_some_and(|at| it.issued > at + LEASE));
+        spell.get(&shard).is_some_and(|since| !later.any(|it| it.acknowledged_before(*since)))
+    });
     writes.fold(Exposure { writes: rollbacks.count() as u64, bytes: 0 }, |sum, write| Exposure {
         writes: sum.writes
             + write.extent.len.div_ceil(PART_MIN)
