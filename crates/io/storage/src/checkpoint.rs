@@ -255,7 +255,7 @@ impl Saved {
 }
 
 /// The format and the body of a copy that passes its checksum.
-fn intact(encoded: &[u8]) -> Option<(Format, &[u8])> {
+pub(crate) fn intact(encoded: &[u8]) -> Option<(Format, &[u8])> {
     let (body, sum) = encoded.split_last_chunk()?;
     let passes = |Format(seed)| checksum::of_bytes(seed.into(), body) == u64::from_le_bytes(*sum);
     Some((Format::find(passes)?, body))

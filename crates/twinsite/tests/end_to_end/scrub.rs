@@ -155,3 +155,42 @@ fn a_survivor_whose_data_file_is_deleted_runs_until_another_copy_has_the_data() 
     lab.wait_alone_at("g", "b");
     lab.expect_contents("b", "v", &data);
 }
+
+#[test]
+fn a_data_file_that_is_deleted_at_both_sites_is_refilled_at_one_after_the_other() {
+    let (lab, nodes) = (Lab::with_volume("64MiB"), ["b-node-0", "a-node-0"]);
+    let data = lab.fill("a", "v", 0, 32 * MIB);
+    for node in nodes {
+        eventually("the data is in the store", || lab.stored_bytes(node) >= 32 * MIB);
+    }
+    nodes.iter().flat_map(|it| lab.files(it, "data.0")).for_each(|it| fs::remove_file(it).unwrap());
+    lab.admin("group set g --scrub-period 2s").succeeds();
+    let mut restarted = Vec::new();
+    eventually("each node has stopped", || {
+        for node in nodes.into_iter().filter(|node| lab.pid(node).is_none()) {
+            lab.control(&format!("start {node}")).succeeds();
+            restarted.push(node);
+        }
+        restarted.len() == 2
+    });
+    lab.expect_mirrored("g", "v", &data);
+}
+
+#[test]
+fn verify_has_files_mended_that_were_overwritten_in_place() {
+    let lab = Lab::with_volume("64MiB");
+    let data = lab.fill("a", "v", 0, MIB);
+    eventually("the data is in the store", || lab.stored_bytes("b-node-0") >= MIB);
+    let file = |name| lab.files("b-node-0", "data.0")[0].with_file_name(name);
+    for name in ["checkpoint.0", "journal"] {
+        let harmed = fs::File::options().write(true).open(file(name)).unwrap();
+        harmed.write_all_at(&[1; 8192], 0).and_then(|()| harmed.sync_all()).unwrap();
+        lab.admin("group verify g").succeeds();
+        assert!(!fs::read(file(name)).unwrap().starts_with(&[1; 8192]), "{name}");
+    }
+    fs::File::create(file("journal")).unwrap();
+    lab.admin("group set g --scrub-period 2s").output().unwrap();
+    eventually("the node without a journal has stopped", || lab.pid("b-node-0").is_none());
+    lab.control("start b-node-0").succeeds();
+    lab.expect_mirrored("g", "v", &data);
+}

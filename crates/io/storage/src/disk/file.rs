@@ -8,7 +8,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use rustix::fs::{Advice, FallocateFlags, FlockOperation, Mode, OFlags};
@@ -226,6 +226,18 @@ impl FileDisk {
         self.if_present(id, Access::Sync, write_behind)
             .map(drop)
             .map_err(|error| failed("sync", &self.path(id), error))
+    }
+
+    /// Reads a whole file by its name, unless it cannot be read or was last changed at `seen`. Returns
+    /// the time of that change too.
+    pub(crate) fn read_if_changed(
+        &self,
+        id: FileId,
+        seen: Option<SystemTime>,
+    ) -> Option<(SystemTime, Vec<u8>)> {
+        let changed = self.watch(Access::Other, || std::fs::metadata(self.path(id))?.modified());
+        let changed = changed.ok().filter(|it| Some(*it) != seen)?;
+        Some((changed, self.watch(Access::Other, || std::fs::read(self.path(id))).ok()?))
     }
 
     /// An open file of the journal or the store that its name no longer leads to, if there is one.

@@ -109,7 +109,9 @@ impl Checkpointer {
 
     /// Takes one step of the scrub, and returns the time until the next.
     fn scrub(&self, context: &mut Context, lap: &mut FileScrub) -> Result<Duration, DiskError> {
-        context.check_files()?;
+        if context.check_files()? {
+            lock(&self.store).has_damaged_file = true;
+        }
         let mut files = SavedFiles::of(&lock(&self.store));
         lap.step(&mut context.disk, &mut files, SCRUB_BYTES)?;
         if files.report_to(&mut lock(&self.store)) {

@@ -161,6 +161,7 @@ impl Engine {
         }
 
         let files = threads.context().files;
+        files.ring_len.get_or_init(|| Journal::file_len(geometry));
         files.set_saved(SavedFiles::of(&store).lengths());
         let (to_points, points) = channel();
         let journal = JournalHandle::start(&mut threads, journal, to_points)?;

@@ -9,7 +9,7 @@
 
 use super::format::{Cursor, Incarnation, ReplayPoint};
 use crate::checksum;
-use crate::disk::{DIRECT_ALIGN, Disk, DiskError, FileId, Patience, salvage};
+use crate::disk::{DIRECT_ALIGN, Disk, DiskError, FileId, Patience, salvage, try_read};
 
 const SLOT_LEN: usize = DIRECT_ALIGN;
 pub(super) const SUPERBLOCK_LEN: u64 = 3 * SLOT_LEN as u64;
@@ -41,6 +41,16 @@ impl Superblock {
         salvage(disk, FileId::Ring, 0, &mut bytes, SLOT_LEN, Patience::Normal)?;
         let slots = [Slot::Begun, Slot::Completed, Slot::Spilled];
         Ok(Superblock(slots.map(|slot| slot.decode(&bytes[slot.offset()..]))))
+    }
+
+    /// Whether it can be read, and names no checkpoint at all. Slots are written one at a time, so
+    /// another thread may be writing.
+    pub(crate) fn is_wiped(disk: &mut impl Disk) -> Result<bool, DiskError> {
+        let mut bytes = vec![0; Slot::Spilled.offset()];
+        Ok(try_read(disk, FileId::Ring, 0, &mut bytes)?
+            && [Slot::Begun, Slot::Completed]
+                .iter()
+                .all(|it| it.decode(&bytes[it.offset()..]).is_none()))
     }
 
     /// Whether the superblock names this checkpoint, in which case the two are equally current.

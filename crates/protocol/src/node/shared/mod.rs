@@ -27,6 +27,7 @@ use crate::types::ids::{
 };
 use crate::types::layout::ResyncLimit;
 use crate::types::resync::Attempt;
+use crate::types::scrub::Rescrub;
 use crate::types::store::{Asker, Change, Query};
 use crate::types::time::Instant;
 use crate::types::version::Version;
@@ -214,12 +215,15 @@ impl Cx<'_> {
 
     /// Sends a query to the store. The answer reflects every step recorded so far.
     pub(super) fn query(&mut self, query: Query<VolumeId>, purpose: Purpose) {
+        // A pass that refills another member must go on, even from files that have lost their names.
+        let refills_another =
+            self.durable.log.scrub().after_damage && self.durable.rescrub == Rescrub::NotNeeded;
         let asker = match purpose {
             Purpose::Client(..) => Asker::Host,
             Purpose::DivergedExport(_) | Purpose::BlockSearch(_) => Asker::Export,
             Purpose::Source(..) | Purpose::LayerSearch(_) => Asker::Source,
             _ if matches!(query, Query::SplitsShared { .. }) => Asker::Host,
-            _ if purpose.is_scrub_step() => Asker::Scrub,
+            _ if purpose.is_scrub_step() && !refills_another => Asker::Scrub,
             _ => Asker::Node,
         };
         let id = self.shared.queries.begin(self.group, purpose);

@@ -66,6 +66,7 @@ impl Lanes {
             diverged_data: diverged_data.clone(),
             usage: UsageMeter::new(engine.usage_reader()),
         });
+        let site = settings.site().expect("settings are checked as they are loaded");
         let set_short = engine.shortage_setter();
         let environment = NodeEnvironment {
             store: Delegation::new(self.assistant.clone(), engine.performer()),
@@ -81,7 +82,11 @@ impl Lanes {
             diverged_data,
             mailbox,
             shutdown: self.handover.add_lane(),
-            lost_file: LostFileWatch::new(self.lost_file.clone(), lane),
+            lost_file: LostFileWatch::new(
+                self.lost_file.clone(),
+                site,
+                settings.id.with_lane(lane),
+            ),
             version: LaneVersion::new(self.manager.in_force.clone()),
             bidder: Bidder::new(self.bids.clone(), lane),
             busy_poll: process::busy_poll(settings.poll),

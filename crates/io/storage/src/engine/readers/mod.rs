@@ -121,7 +121,7 @@ impl Pool {
                     return context.deliver(answer);
                 }
                 context.files.hold(answer);
-                context.end(checker.check_files());
+                context.end(checker.check_files().map(drop));
             };
             context.end(run(&mut context.disk.clone(), jobs, *habits, begin_batch, deliver));
         });
