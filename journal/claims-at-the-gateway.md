@@ -25,9 +25,9 @@ The log cannot tell a source that has ended from one that is reconnecting, so wh
 Starts use only entries that version 18 has. A gateway that may still go back has the hook write a migration's handovers into the XML, since the older release could not go on with a kept one. They are ignored at any later start.
 
 ## How it is checked
-`log/fence/lives.rs` runs all 261,097 histories of up to 8 steps of one guest's disk against the real log. `guests::libvirt` runs two real libvirtds.
+`log/fence/lives.rs` runs all histories of up to 8 steps of one guest's disk against the real log. `guests::libvirt` runs two real libvirtds.
 
 ## Cost
 - A start takes two more entries for each disk but the last, and the gateway rewrites its file of records once for each disk. A write costs nothing more.
 - The hook calls the gateway for guests that have no volume too. A frozen gateway delays their start by 20 s.
-- The gateway looks in `/proc` four times a second for each guest, and for each process from before its own start.
+- The gateway looks in `/proc` four times a second for each process that may have a seat and has no connection.

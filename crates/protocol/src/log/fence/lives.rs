@@ -25,7 +25,7 @@ enum Op {
     Cancel,
     /// The destination's machine dies, so the log never hears that it has left.
     LoseDestination,
-    /// A tool opens the disk, and may write it at any later time.
+    /// A tool opens the disk, another guest is given it by mistake, and either may write it at any later time.
     OpenTool,
 }
 
@@ -95,7 +95,7 @@ struct World {
     has_lock: bool,
     destination: Option<Process>,
     replaced: Vec<Process>,
-    tool: Option<Process>,
+    strays: Vec<Process>,
 }
 
 impl World {
@@ -131,8 +131,14 @@ impl World {
             }
             Cancel => self.destination.take()?.leave(shard),
             LoseDestination => _ = self.destination.take()?,
-            OpenTool if self.tool.is_some() => return None,
-            OpenTool => self.tool = Some(Process::start(shard, elsewhere, Role::Plain)),
+            OpenTool if !self.strays.is_empty() => return None,
+            OpenTool => {
+                self.strays.push(Process::start(shard, elsewhere, Role::Plain));
+                // Unless the disk has been claimed, that looks like the guest's successor.
+                if self.has_lock && self.guest?.role != Role::Guest {
+                    self.strays.push(Process::start(shard, elsewhere, Role::Guest));
+                }
+            }
         }
         Some(self)
     }
@@ -147,7 +153,7 @@ impl World {
             Err("the guest cannot write".into())
         } else if self.replaced.iter().copied().any(writes) {
             Err("a guest that has been replaced writes".into())
-        } else if is_locked && self.tool.into_iter().chain([stray]).any(writes) {
+        } else if is_locked && self.strays.iter().copied().chain([stray]).any(writes) {
             Err("a stray process writes".into())
         } else {
             Ok(())
@@ -168,9 +174,9 @@ impl World {
 
 #[test]
 fn only_the_running_guest_writes_and_nothing_routine_stops_it() {
-    let (guest, has_lock, destination, replaced, tool) = Default::default();
+    let (guest, has_lock, destination, replaced, strays) = Default::default();
     let world =
-        World { shard: Shard::new(Access::Auto), guest, has_lock, destination, replaced, tool };
+        World { shard: Shard::new(Access::Auto), guest, has_lock, destination, replaced, strays };
     // The shortest history that fails comes first.
     for depth in 1..=DEPTH {
         let count = world.explore(&BEGINNINGS, depth).unwrap_or_else(|history| panic!("{history}"));

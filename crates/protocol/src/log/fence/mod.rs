@@ -448,11 +448,17 @@ impl Fences {
         {
             return Err(Fenced::Replaced.into());
         }
-        let locks = seat.awaits_locking_guest() || matches!(taker, Taker::Guest { .. });
-        seat.check_free(grant, *first_use, *has_waited, locks && has_safeguards)?;
+        let (is_awaited, is_guest) =
+            (seat.awaits_locking_guest(), matches!(taker, Taker::Guest { .. }));
+        let locks = is_awaited || is_guest;
+        seat.check_free(grant, *first_use, *has_waited, is_guest, locks && has_safeguards)?;
         let (grant, host) = (GrantId { era: token.era, number: grant }, host.clone());
         let holder = Occupant::new(grant, path, Some(Client { gateway, host }), locks);
-        self.seat(now, id, name.as_deref(), holder, has_safeguards)
+        self.seat(now, id, name.as_deref(), holder, has_safeguards)?;
+        if is_guest && !is_awaited {
+            self.seats.listed(id).expect("it has a holder").note_unclaimed_lock();
+        }
+        Ok(())
     }
 
     fn seat(

@@ -101,10 +101,12 @@ pub(super) struct Seat {
     /// Older grants never write again.
     floor: Index,
     last_write: Option<LastWrite>,
-    /// Its grant is the floor, unless it is [presumed](Seat::presume_handover).
+    /// Its grant is the floor, unless it is [presumed](Seat::presume_handover), or has been
+    /// [fenced](Seats::end_sharing) and only keeps anonymous clients out.
     holder: Option<Occupant>,
     heir: Option<Occupant>,
-    /// When the heir first found the holder there with a lock.
+    /// When the heir first found the holder there with a lock. Until then it is the holder's own grant if that
+    /// has [locked without a claim](Seat::has_unclaimed_lock). The stored format has no other place for that.
     heir_waits_since: Option<Index>,
 }
 
@@ -130,7 +132,7 @@ impl Seat {
     /// Says whether `grant` holds the seat. It fails if that path of the grant can never write.
     pub(super) fn is_held_by(&self, grant: Index, path: Index) -> Result<bool, Fenced> {
         match &self.holder {
-            Some(holder) if holder.number() == grant => {
+            Some(holder) if holder.number() == grant && grant >= self.floor => {
                 holder.check_path(path).map(|()| path <= holder.path && grant <= self.floor)
             }
             _ if grant >= self.floor => Ok(false),
@@ -167,24 +169,39 @@ impl Seat {
         has_waited: bool,
     ) -> Result<(), Failure> {
         let is_locked = self.holder.as_ref().is_some_and(Occupant::has_lock);
-        self.heir_waits_since = self.heir_waits_since.or(is_locked.then_some(now));
+        let since = self.heir_waits_since.filter(|_| !self.has_unclaimed_lock());
+        self.heir_waits_since = since.or(is_locked.then_some(now));
         self.heir_waits_since.map_or(Ok(()), |since| self.check_quiet(grant, since, has_waited))
     }
 
-    /// Requires that a process may take the seat. If it `may_be_source` of a migration, the lock of a newer
-    /// grant does not count. That has not written, so its migration may be under way or have failed.
+    /// Requires that a process may take the seat.
+    ///
+    /// A lock that no claim has made yields to one that `is_guest`, since its successor makes none either.
+    /// The heir's lock yields to one that `may_be_source` of its migration, unless the holder was there later.
     pub(super) fn check_free(
         &self,
         grant: Index,
         first_use: Index,
         has_waited: bool,
+        is_guest: bool,
         may_be_source: bool,
     ) -> Result<(), Failure> {
         self.check_quiet(grant, first_use, has_waited)?;
+        let is_source = may_be_source
+            && self.holder.as_ref().is_none_or(|it| !it.tenant.is_connected && it.path <= grant);
+        let holder = self.holder.iter().filter(|_| !(is_guest && self.has_unclaimed_lock()));
         // A migrated guest is the heir until its first write.
-        let is_locked =
-            self.occupants().any(|it| it.has_lock() && !(may_be_source && grant < it.number()));
-        if is_locked { Err(Fenced::Locked.into()) } else { Ok(()) }
+        let heir = self.heir.iter().filter(|it| !(is_source && grant < it.number()));
+        if holder.chain(heir).any(Occupant::has_lock) { Err(Fenced::Locked.into()) } else { Ok(()) }
+    }
+
+    /// Whether the holder is a guest that was given the disk while it ran.
+    fn has_unclaimed_lock(&self) -> bool {
+        self.holder.as_ref().is_some_and(|it| Some(it.number()) == self.heir_waits_since)
+    }
+
+    pub(super) fn note_unclaimed_lock(&mut self) {
+        self.heir_waits_since = self.holder.as_ref().map(Occupant::number);
     }
 
     pub(super) fn give_to(&mut self, holder: Occupant) {
@@ -201,7 +218,8 @@ impl Seat {
     }
 
     pub(super) fn promise_to(&mut self, heir: Occupant) {
-        (self.heir, self.heir_waits_since) = (Some(heir), None);
+        self.heir_waits_since = self.heir_waits_since.filter(|_| self.has_unclaimed_lock());
+        self.heir = Some(heir);
     }
 
     /// Makes room for another handover, if the last one seems to have been completed: its guest may run
@@ -339,11 +357,15 @@ impl Seats {
 
     /// The last write of the shared volume counts as a takeover, unless that would break a lock.
     pub(super) fn end_sharing(&mut self) {
-        let Seat { holder: Some(holder), last_write: Some(write), .. } = &self.plain else {
-            return;
-        };
-        if let Some(grant) = write.grant.filter(|it| *it > holder.number() && !holder.has_lock()) {
-            self.plain.fence_older_than(grant);
+        let seat = &mut self.plain;
+        let is_locked = seat.occupants().any(Occupant::has_lock) || seat.awaits_locking_guest();
+        if let Some(grant) = seat.last_write.and_then(|it| it.grant).filter(|_| !is_locked)
+            && let Some(mut holder) = seat.holder.take_if(|it| it.number() < grant)
+        {
+            seat.fence_older_than(grant);
+            // It stays until the writer asks for the seat, to keep anonymous clients off the disk.
+            (holder.locks, holder.tenant.is_connected) = (false, false);
+            seat.holder = Some(holder);
         }
     }
 

@@ -44,7 +44,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let operation: fn(&Guest) -> _ = match args.operation.as_str() {
         "prepare" => |guest| guest.prepare(),
         "migrate" => |guest| guest.migrate(),
-        "restore" => |guest| guest.mention(GuestStep::Restore),
+        "restore" => |guest| guest.restore(),
         // Claims also expire, and a guest must be able to stop without its gateway.
         "release" => |guest| guest.mention(GuestStep::Release).or(Ok(())),
         _ => return Ok(()),
@@ -65,6 +65,10 @@ struct Guest<'a> {
 /// /var/run is /run, for example.
 fn resolved(socket: &str) -> PathBuf {
     Path::new(socket).canonicalize().unwrap_or_else(|_| socket.into())
+}
+
+fn plain_name(disk: &Disk) -> ExportName {
+    ExportName { grant: None, ..disk.export.clone() }
 }
 
 impl<'a> Guest<'a> {
@@ -93,23 +97,43 @@ impl<'a> Guest<'a> {
             let answer = self.announce(socket, GuestStep::Expect)?;
             keep_claims.extend(answer.filter(|it| !it.needs_names).map(|_| path));
         }
+        self.print_renamed(|disk| {
+            let has_identity = self.is_local(disk) || disk.export.grant.is_some();
+            if disk.is_written && has_identity && !keep_claims.contains(&&resolved(&disk.address)) {
+                Ok(self.claim(disk, true)?.or(Some(plain_name(disk))))
+            } else {
+                Ok(self.is_local(disk).then(|| plain_name(disk)))
+            }
+        })
+    }
+
+    /// The gateway ignores a grant that is left in a name, but a release that it may go back to does not.
+    fn restore(&self) -> anyhow::Result<()> {
+        self.mention(GuestStep::Restore)?;
+        let is_stale = |disk: &Disk| self.is_local(disk) && disk.export.grant.is_some();
+        if self.disks.iter().any(is_stale) {
+            self.print_renamed(|disk| Ok(is_stale(disk).then(|| plain_name(disk))))?;
+        }
+        Ok(())
+    }
+
+    /// Gives libvirt the XML with the new names of those disks that have one.
+    fn print_renamed(
+        &self,
+        new_name: impl Fn(&Disk) -> anyhow::Result<Option<ExportName>>,
+    ) -> anyhow::Result<()> {
         let mut xml = self.xml.to_owned();
         // From the end, so that the places of the other names stay right.
         for disk in self.disks.iter().rev() {
-            let path = resolved(&disk.address);
-            let is_local = self.sockets.contains_key(&path);
-            let has_identity = is_local || disk.export.grant.is_some();
-            let plain = ExportName { grant: None, ..disk.export.clone() };
-            let export = if disk.is_written && has_identity && !keep_claims.contains(&&path) {
-                self.claim(disk, true)?.unwrap_or(plain)
-            } else if is_local {
-                plain
-            } else {
-                continue;
-            };
-            xml.replace_range(disk.place_of_name.clone(), &export.to_string());
+            if let Some(export) = new_name(disk)? {
+                xml.replace_range(disk.place_of_name.clone(), &export.to_string());
+            }
         }
         Ok(io::stdout().write_all(xml.as_bytes())?)
+    }
+
+    fn is_local(&self, disk: &Disk) -> bool {
+        self.sockets.contains_key(&resolved(&disk.address))
     }
 
     fn mention(&self, step: GuestStep) -> anyhow::Result<()> {

@@ -162,3 +162,11 @@ fn claims_and_locks_outlast_restarts_of_the_gateway_and_end_with_their_guest() {
     drop(guest);
     eventually("the locks have ended", || tool() == [true; 4]);
 }
+
+#[test]
+fn a_restored_guest_has_plain_names() {
+    let lab = Lab::with_volume("8MiB");
+    let xml = |name: &str| guest_xml(&lab.socket("a"), &[name]);
+    let saved = xml("v~0000000000000007-0-1");
+    assert_eq!(hook(&lab, "a", "restore", &saved).succeeds(), xml("v"));
+}

@@ -164,3 +164,16 @@ fn the_lock_of_a_process_that_ends_while_its_site_does_not_serve_ends_too() {
     lab.control("heal").succeeds();
     eventually("a tool writes", || write(&mut reader(&lab, Way::Process, "a").1, 3).is_ok());
 }
+
+#[test]
+fn a_connection_that_its_process_has_passed_on_outlives_that() {
+    let lab = lab_with("auto");
+    let (first, mut passed_on) = writer(&lab, Way::Process, "a", 1);
+    drop(first);
+    // The gateway forgets a later process only after it has had time to see the first one end.
+    lab.admin("volume create later --group g --size 8MiB").succeeds();
+    Host::start(&lab, Way::Process, "a", "later").connect().read(0, BLOCK).unwrap();
+    let records = lab.socket("a") + ".grants";
+    eventually("it is forgotten", || !std::fs::read_to_string(&records).unwrap().contains("later"));
+    write(&mut passed_on, 2).unwrap();
+}

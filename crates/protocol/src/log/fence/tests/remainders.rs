@@ -199,3 +199,25 @@ fn known_issue_a_replaced_guest_with_nothing_to_flush_can_be_migrated() {
     shard.change(leave(replaced, replaced, true)).unwrap();
     assert!(take_by_claim(&mut shard, destination).is_err(), "the replaced guest has taken over");
 }
+
+#[test]
+fn the_lock_of_a_disk_that_was_plugged_in_yields_only_to_the_next_guest_that_is_given_it() {
+    let mut shard = Shard::new(Access::Auto);
+    let plug = |shard: &mut Shard| {
+        let (token, first_use) = (shard.start(&local()).1, shard.now());
+        let taker =
+            Taker::Guest { host: None, seat: None, first_use, has_waited: true, born: None };
+        shard.change(FenceChange::Take { token, taker }).and_then(|_| shard.write(token, 0, 1))
+    };
+    for has_failed_to_migrate in [false, true, false] {
+        plug(&mut shard).unwrap();
+        assert_eq!(take_as_stray(&mut shard), Err(Fenced::Locked.into()));
+        if has_failed_to_migrate {
+            lock(&mut shard, true);
+        }
+    }
+    let heir = lock(&mut shard, true);
+    let migrated = shard.open(&local(), heir, true).unwrap();
+    take_by_claim(&mut shard, migrated).unwrap();
+    assert_eq!(plug(&mut shard), Err(Fenced::Locked.into()));
+}

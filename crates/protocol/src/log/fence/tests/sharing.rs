@@ -41,7 +41,8 @@ fn a_holder_that_has_idled_while_a_newer_guest_shared_its_volume_does_not_get_th
     let old = writer(&mut shard, &local());
     shard.set_access(Access::Shared);
     let new = writer(&mut shard, &local());
-    shard.set_access(Access::Exclusive);
+    shard.set_access(Access::Auto);
+    assert_eq!(shard.write(shard.anonymous(&local()), 0, 1), Err(Fenced::NeedsGrant.into()));
     assert_eq!([old, new].map(|it| writes(&mut shard, it)), [false, true]);
 }
 
@@ -58,4 +59,19 @@ fn a_release_fences_no_newer_grant_and_no_other_writer_of_a_shared_volume() {
         assert_eq!(shard.write(anonymous, 0, 1).is_ok(), access == Access::Shared);
         assert_eq!([holder, newer].map(|it| writes(&mut shard, it)), [false, true]);
     }
+}
+
+#[test]
+fn a_migrated_guest_keeps_its_lock_through_a_shared_spell() {
+    let mut shard = Shard::new(Access::Auto);
+    let source = writer(&mut shard, &local());
+    let claim = FenceChange::Claim { applicant: local(), is_handover: true, locks: true };
+    let heir = shard.change(claim).unwrap();
+    let token = shard.open(&local(), heir, true).unwrap();
+    shard.change(leave(source, source, true)).unwrap();
+    shard.set_access(Access::Shared);
+    let tool = writer(&mut shard, &local());
+    shard.set_access(Access::Auto);
+    assert!(!writes(&mut shard, tool));
+    shard.change(FenceChange::Take { token, taker: Taker::Claimed { has_waited: false } }).unwrap();
 }

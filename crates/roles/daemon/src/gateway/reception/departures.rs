@@ -1,7 +1,8 @@
 //! Tells the logs of processes that have ended, so that their locks end too.
 //!
 //! A connection says so when it closes. But an idle guest has none after a restart of its gateway, and
-//! the log may be out of reach at that moment.
+//! the log may be out of reach at that moment. A process has not gone while a connection that it has made
+//! is open, since a child or the kernel may have that.
 
 use std::collections::HashSet;
 use std::rc::Rc;
@@ -29,10 +30,11 @@ impl Reception {
         loop {
             let watched = records.watched();
             reporting.retain(|it| watched.contains(it));
-            let others = &watched - &reporting;
+            let others = &(&watched - &reporting) - &records.connected();
             if !others.is_empty() {
-                let look = || Vec::from_iter(others.into_iter().filter(|it| it.has_ended()));
-                for process in spawn_blocking(look).await.unwrap_or_default() {
+                let look = || HashSet::from_iter(others.into_iter().filter(|it| it.has_ended()));
+                let ended = spawn_blocking(look).await.unwrap_or_default();
+                for process in &ended - &records.connected() {
                     reporting.insert(process);
                     spawn_local(self.clone().report_departure(process));
                 }

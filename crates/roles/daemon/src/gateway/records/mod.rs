@@ -250,6 +250,11 @@ impl Records {
         self.watched.borrow().clone()
     }
 
+    /// The processes that have made a connection which is still open.
+    pub(super) fn connected(&self) -> HashSet<Process> {
+        self.connections.borrow().keys().map(|(process, _)| *process).collect()
+    }
+
     pub(super) fn of(&self, process: Process) -> HashMap<String, ProcessRecord> {
         self.table.borrow().processes.get(&process).cloned().unwrap_or_default()
     }

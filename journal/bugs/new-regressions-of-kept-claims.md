@@ -1,0 +1,14 @@
+# Seven regressions of the claims that the gateway keeps
+
+An independent review under real libvirt found six in [that change](../claims-at-the-gateway.md) and in [the one to sharing](new-change-of-access-revives-a-writer.md). The test of the package found the first. None was released.
+
+| What happened | Cause | Fix | Test |
+|---|---|---|---|
+| The kernel's client could not write. | `nbd-client` passes its socket on and ends, and the gateway then ended its paths. | A process has not gone while a connection of its is open. | `a_connection_that_its_process_has_passed_on_outlives_that` |
+| A guest that had been given another's disk by mistake overwrote it after that one's migration. | Any older guest passed for the migration's source. | It does not if the holder was there after it came. | The model of a guest's life, which now has such a guest |
+| An anonymous client could write once sharing had ended. | The old holder was removed, and nobody was seated. | It stays, fenced, until the writer asks for the seat. | `a_holder_that_has_idled_while_a_newer_guest_shared_its_volume_does_not_get_that_back` |
+| The end of sharing fenced a migrated guest. | Only the holder's lock counted. | So does the heir's. | `a_migrated_guest_keeps_its_lock_through_a_shared_spell` |
+| No guest could write a disk that had been plugged in, after its site was lost, or after an unplugging that the gateway missed. These are two. | It had a lock, but its successor makes no claim. | That lock yields to another guest of the hook. To drop it would have brought back G2's loss. | `the_lock_of_a_disk_that_was_plugged_in_yields_only_to_the_next_guest_that_is_given_it` |
+| A restored guest lost its disks when its gateway went back. | Only the new gateway ignores the grant in its names. | The hook removes it at `restore`. | `a_restored_guest_has_plain_names` |
+
+The last remains for a start from a definition with a grant, whose XML the hook cannot change. To leave that grant in force until the upgrade is finalised would keep G1's loss until then.
