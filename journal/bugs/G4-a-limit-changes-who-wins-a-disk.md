@@ -21,4 +21,7 @@ Delaying the replies in place of the writes cures only the second. Holding back 
 **Cost.** A write that does not wait costs a few comparisons more. A writer with a backlog adds three small entries a second to the log.
 Beside a backlog, a process's first use waits about 0.3 s and the time to write that, or 3 s once if that gateway has died. Each such process lets one queue of the holder's pass the limit free.
 
+**Review.** An independent review gave the guest three reads for each write. Only the queued read passed the limit, and the guest lost its disk. Its requests now pass up to its first write, for a second at most.
+A holder that only reads thus delays its successor by up to 2 s more.
+
 **What remains.** A backlog that the link itself cannot carry in 3 s still refuses the successor, which is safe. An anonymous writer is reported only under a limit, since reports would add to an overload.

@@ -39,11 +39,13 @@ pub(super) struct Backlog {
     hurry: Option<Hurry>,
 }
 
-/// A newcomer waits for the requests that had arrived when this `began`.
+/// A newcomer waits for the requests that had arrived when this `began`. If none is a write, it also
+/// waits for those that follow within [`QUIET`], up to the first write.
 struct Hurry {
     began: Instant,
     /// When the last request or write ended, if there has been none since.
     idle_since: Option<Instant>,
+    has_begun_a_write: bool,
     has_ended_a_write: bool,
 }
 
@@ -64,7 +66,9 @@ fn step(token: FencingToken, step: BacklogStep) -> Command {
 impl Backlog {
     /// Whether a newcomer waits for a request that has been here `since` that time.
     pub(super) fn hurries(&self, since: Instant) -> bool {
-        self.hurry.as_ref().is_some_and(|it| since <= it.began)
+        self.hurry.as_ref().is_some_and(|it| {
+            since <= it.began || !it.has_begun_a_write && since <= it.began + QUIET
+        })
     }
 
     pub(super) fn note_write_done(&mut self) {
@@ -75,7 +79,12 @@ impl Backlog {
         (self.is_asking, self.next_report) = (false, now + REPORT_AFTER);
         match failure {
             Some(Failure::Held) => {
-                self.hurry = Some(Hurry { began: now, idle_since: None, has_ended_a_write: false });
+                self.hurry = Some(Hurry {
+                    began: now,
+                    idle_since: None,
+                    has_begun_a_write: false,
+                    has_ended_a_write: false,
+                });
             }
             Some(Failure::Shared | Failure::Fenced(_)) => {
                 (self.reported, self.next_report) = (None, now + UNSEATED_REPORT_AFTER);
@@ -101,7 +110,9 @@ impl Backlog {
                 hurry.idle_since = is_idle.then(|| hurry.idle_since.unwrap_or(now));
                 // A host that has sent more is at work, and one write shows the log that.
                 let is_at_work = next_since > Some(hurry.began);
-                let has_shown_it = is_at_work && (hurry.has_ended_a_write || !has_writes);
+                hurry.has_begun_a_write |= has_writes;
+                let only_reads = !has_writes && next_since > Some(hurry.began + QUIET);
+                let has_shown_it = is_at_work && hurry.has_ended_a_write || only_reads;
                 has_shown_it.then_some(now).or(hurry.idle_since.map(|it| it + EMPTY_AFTER))
             }
             (None, Some(since)) => Some(self.next_report.max(since + REPORT_AFTER)),

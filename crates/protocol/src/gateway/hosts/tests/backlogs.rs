@@ -70,6 +70,28 @@ fn a_writer_that_waits_for_a_limit_keeps_its_disk_and_its_limit() {
 }
 
 #[test]
+fn a_holder_that_reads_between_its_writes_keeps_its_disk_and_one_that_only_reads_does_not() {
+    for (reads, expected) in [(3, refused(Fenced::Outrun)), (usize::MAX, DONE)] {
+        let (mut fixture, holder) = with_limited(NEW_PROCESS);
+        let mut requests = (0..reads).map(|_| read_of(1)).chain([write_of(SECTOR)]).cycle();
+        fixture.start(holder, requests.next().unwrap());
+        fixture.wait(QUIET);
+        let second = fixture.connect_elsewhere();
+        let (tag, end) = (fixture.start(second, write_of(SECTOR)), fixture.now + 2 * WAIT_MAX);
+        while !fixture.answers.contains_key(&tag) && fixture.now < end {
+            for sent in Vec::from_iter(fixture.sent.keys().copied()) {
+                fixture.deliver(sent);
+            }
+            if fixture.socket(holder).announced.is_none() {
+                fixture.start_since(holder, requests.next().unwrap(), fixture.now + TICK);
+            }
+            fixture.wait(TICK);
+        }
+        assert_eq!(fixture.answers.get(&tag).copied(), expected, "{reads} reads");
+    }
+}
+
+#[test]
 fn a_frozen_writers_backlog_lands_before_its_successor_reads() {
     for identity in [NEW_PROCESS, Identity::Anonymous] {
         let (mut fixture, holder) = with_limited(identity);
