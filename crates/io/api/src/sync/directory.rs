@@ -67,14 +67,15 @@ impl Listing {
 /// Brings attachments that may be old up to date with what has been revoked.
 ///
 /// A renaming ends every epoch, and gives its own to all the hosts that the volume has then. So a host
-/// that is no newer than the last renaming stays attached, unless its name has been detached since.
+/// that is no newer than the last renaming stays attached, unless its name has been detached or the
+/// volume deleted since.
 pub fn follow_revocations(hosts: &mut BTreeMap<Name, AttachmentEpoch>, revoked: &Revocations) {
     let renaming = AttachmentEpoch(revoked.last_renaming().0);
     hosts.retain(|host, epoch| {
         if *epoch <= renaming && epoch.0 < revoked.last_detachment(NameHash::of(host.as_str())).0 {
             return false;
         }
-        if revoked.contains(*epoch) {
+        if revoked.contains(*epoch) && *epoch >= revoked.oldest_kept_epoch() {
             *epoch = renaming.max(*epoch);
         }
         !revoked.contains(*epoch)

@@ -70,6 +70,9 @@ newtype! {
 impl NameHash {
     /// Stands for all clients without an attachment. A renaming counts as their detachment.
     const UNATTACHED: NameHash = NameHash(1);
+    /// The detachments of these two delimit the latest run of renamings that have kept every host.
+    const KEPT_FROM: NameHash = NameHash(2);
+    const KEPT_UNTIL: NameHash = NameHash(3);
 
     /// This is FNV-1a with 64 bits. Logs and catalogs store its results, so it must not change.
     pub fn of(name: &str) -> NameHash {
@@ -167,6 +170,21 @@ impl Revocations {
     pub fn add_renaming(&mut self, epoch: AttachmentEpoch) {
         self.merge(&Revocations::below(epoch, std::iter::empty()));
         self.add_detachment(NameHash::UNATTACHED);
+    }
+
+    /// The same, for a volume whose hosts all get the new epoch. An undeletion is no such renaming.
+    pub fn add_renaming_that_keeps_hosts(&mut self, epoch: AttachmentEpoch) {
+        let from = Detachment(self.oldest_kept_epoch().0);
+        self.add_renaming(epoch);
+        self.detachments.insert(NameHash::KEPT_FROM, from);
+        self.detachments.insert(NameHash::KEPT_UNTIL, self.last_renaming());
+    }
+
+    /// From this epoch on, no renaming has taken an attachment from its host.
+    pub fn oldest_kept_epoch(&self) -> AttachmentEpoch {
+        let has_kept = self.last_detachment(NameHash::KEPT_UNTIL) == self.last_renaming();
+        let name = if has_kept { NameHash::KEPT_FROM } else { NameHash::UNATTACHED };
+        AttachmentEpoch(self.last_detachment(name).0)
     }
 
     pub fn last_renaming(&self) -> Detachment {

@@ -96,11 +96,15 @@ impl Volume {
     /// This also undeletes it.
     pub(crate) fn rename(&mut self, name: Name) {
         self.fence.presence = self.next_presence(Some(NameHash::of(name.as_str())));
-        self.former_names.extend(self.deleted.is_none().then(|| self.name.clone()));
+        let was_live = self.deleted.is_none();
+        self.former_names.extend(was_live.then(|| self.name.clone()));
         (self.name, self.deleted, self.fence_pending) = (name, None, true);
         self.is_purge_deferred = false;
         let epoch = self.next_epoch();
-        self.fence.revoked.add_renaming(epoch);
+        match was_live {
+            true => self.fence.revoked.add_renaming_that_keeps_hosts(epoch),
+            false => self.fence.revoked.add_renaming(epoch),
+        }
         self.hosts.values_mut().for_each(|it| *it = epoch);
     }
 }

@@ -1,6 +1,6 @@
 //! An old catalog meets volumes that have been renamed or undeleted.
 
-use twinsite_api::admin::GroupOptions;
+use twinsite_api::admin::{DeleteVolume, GroupOptions};
 
 use crate::catalog::{back_up, restore};
 use crate::deployment::*;
@@ -41,6 +41,23 @@ fn an_old_catalog_keeps_just_the_hosts_that_have_not_been_detached() {
             restore(&mut lab, &backup);
             assert_eq!(hosts_at_the_gateway(&lab), ["kept", "last"]);
         }
+    }
+}
+
+#[test]
+fn an_old_catalog_revives_no_attachment_that_a_deletion_has_ended() {
+    for names in [&["w"][..], &["u", "w"]] {
+        let mut lab = with_two_hosts();
+        let backup = back_up(&mut lab);
+        lab.client
+            .delete_volume_with(&name("v"), DeleteVolume { force: true, purge: false })
+            .unwrap();
+        lab.client.undelete_volume(&name("v"), Some(name(names[0]))).unwrap();
+        if let [old, new] = names {
+            lab.client.rename_volume(&name(old), name(new)).unwrap();
+        }
+        restore(&mut lab, &backup);
+        assert_eq!(hosts_at_the_gateway(&lab), ["last"]);
     }
 }
 
