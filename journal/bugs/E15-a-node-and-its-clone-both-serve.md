@@ -29,3 +29,8 @@ The first two versions of the lab test wrote before site b was cut off. Its prog
 
 **Cost.** Nothing for a write. A witness keeps up to eight ids for each copy in memory. A node that is known to have had a clone cannot go on alone until it has heard a peer again.
 One of a975e638 cannot until it has restarted or has met a peer that heard the clone.
+
+**What remains.** Neither has been shown on a lab, and no fix has been tried yet.
+- A clone that the witness has confirmed may meet its peer for the first time only after the node has gone on alone, out of the hearing of both. The peer's list of runs is no news to it.
+  `known_issue_a_clone_that_has_lost_the_witness_serves_with_a_peer_that_it_meets_only_then` shows that. The fix to try is that a confirmation counts only if it is newer than the run's first meeting with each peer. That changes every restart, so it needs the model first.
+- By reading only: a peer opens a view with a new run without waiting out the lease that it gave to the last. Only a local read rests on that lease, and only if the end of the old connection does not arrive.

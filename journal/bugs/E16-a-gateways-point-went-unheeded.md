@@ -14,6 +14,8 @@
 1. A gateway's point is one of its own entries, and it names the point to a copy before it sends that copy anything. So the log keeps each gateway's last committed index (`log/authors.rs`), and a point beyond that is lost.
    The table is part of the log's state, so it outlasts restarts, resyncs and moves. The group then waits for a promotion, as it does if the log is short.
 2. A member that lacks such a write reports itself as damaged. `status` names its image, the promotion needs `--accept-older-image`, and it ends every grant and connection.
+   The gateway may have been lost with the other site, and return after the promotion. So the log also keeps the timeline since which no promotion was meant to lose a write. A lost write of those timelines gives an event, and a warning in `status` for an hour.
+   It does not stop the group: the operator has chosen that image, and could only promote it again.
 
 | Option | Why not |
 |---|---|
@@ -21,8 +23,10 @@
 | Keep the table only in memory | A second restart or a resync would hide the loss again. The tests have both. |
 | Journal the damage at once | A member that was removed unawares lacks writes too, and its disk is sound. It would stay marked after it had learnt that. |
 
-**Test.** `a_gateway_that_returns_late_notices_a_lost_write_although_the_log_has_grown_past_it` and `a_promotion_says_that_a_site_lacks_a_write_that_only_a_gateway_knows_of` are the labs. The last tests of `histories/gateways_remember.rs` add the controls.
+**Test.** `a_gateway_that_returns_late_notices_a_lost_write_although_the_log_has_grown_past_it` and `a_promotion_says_that_a_site_lacks_a_write_that_only_a_gateway_knows_of` are the labs, and `a_gateway_that_returns_after_a_promotion_has_its_lost_write_reported` has the late gateway. The last tests of `histories/gateways_remember.rs` add the controls.
 Two older histories promoted an image whose loss nobody knew of, although a gateway did. Their gateways now lose their folders, and they assert what they did before.
 
 **Cost.** Each member stores one number for each write that it applies. That was not measured. A log's state has about 10 bytes more for each gateway, of at most 1,024.
 The first part needs version 19, so it covers the writes made since an upgrade was finalised.
+
+**What remains.** Other gateways serve without the write until the one that knows of it connects. [L24](L24-survivor-and-witness-both-old.md) shows why no group can wait for every gateway.

@@ -7,8 +7,9 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Entry, Log, LogVersion};
+use crate::types::config::Timeline;
 use crate::types::ids::GatewayId;
-use crate::types::position::Index;
+use crate::types::position::{Era, Index};
 use crate::types::validate::{Validate, Validity, at_most};
 use crate::util::tables::SmallMap;
 
@@ -21,11 +22,13 @@ pub struct Authors {
     last: SmallMap<GatewayId, Index>,
     /// No other gateway has a committed entry after this one.
     unlisted: Index,
+    /// No promotion since this timeline was meant to give up a write.
+    continues: Option<Timeline>,
 }
 
 impl Authors {
     pub(super) fn after(unlisted: Index) -> Authors {
-        Authors { last: SmallMap::default(), unlisted }
+        Authors { last: SmallMap::default(), unlisted, continues: None }
     }
 
     fn note(&mut self, gateway: GatewayId, index: Index) {
@@ -69,6 +72,19 @@ impl Log {
         {
             authors.note(gateway, self.tail.base.index);
         }
+    }
+
+    /// Called when a promotion into `era` has ended the log's timeline.
+    pub(crate) fn note_promotion(&mut self, ended: Timeline, era: Era) {
+        if let LogVersion::WithAuthors(_, authors) = &mut self.version {
+            authors.continues = authors.continues.or(Some(ended)).filter(|_| era == self.view.era);
+        }
+    }
+
+    /// Whether the log is believed to have every write of an `earlier` timeline.
+    pub(crate) fn continues(&self, earlier: Timeline) -> bool {
+        let LogVersion::WithAuthors(_, authors) = &self.version else { return false };
+        authors.continues.is_some_and(|first| first <= earlier)
     }
 
     /// Whether the log has committed an entry at `index` that is known not to be from `gateway`.

@@ -76,7 +76,8 @@ pub struct Report {
     /// Whether the copy [joined without an image](Acceptor::joined_blank), and has not lost its disk.
     pub joined_blank: bool,
     pub omissions: Omissions,
-    /// Whether the copy is known to have lost journal records that had been durable.
+    /// Whether the copy is known to have lost journal records that had been durable, or as a member to lack
+    /// a write that a gateway has acknowledged.
     pub damaged: bool,
     /// Whether the copy knows that it lacks blocks. It only orders choices that are all safe.
     pub completeness: Completeness,

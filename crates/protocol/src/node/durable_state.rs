@@ -627,6 +627,9 @@ impl DurableReplica {
         if self.acceptor.accepted.as_ref() == Some(config) && self.acceptor.is_founded_by(config) {
             self.damage.start_afresh();
         }
+        if self.acceptor.is_promotion(config) && config.has(self.placement.node) {
+            self.log.note_promotion(self.timeline, config.era);
+        }
         self.acceptor.apply(&AcceptorStep::Active(config.clone()));
         let current = self.acceptor.image == Image::Current;
         self.deposed = !current

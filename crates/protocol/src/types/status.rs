@@ -69,7 +69,8 @@ pub struct ReplicaStatus {
     /// The absent copies that this member is connected to, or has had too little time to reach.
     pub within_reach: Vec<NodeId>,
     /// Whether the copy went on alone after a restart, with no watermark at the witness to check
-    /// its disk against. If that disk was old, writes have been lost.
+    /// its disk against. If that disk was old, writes have been lost. It is also set when a gateway has
+    /// shown that a promoted disk was old.
     pub unvouched: bool,
     /// Bytes that failed their checksum and were fetched from another copy, since the node started.
     pub repaired_bytes: u64,

@@ -263,3 +263,37 @@ fn an_image_that_lacks_a_gateways_write_is_promoted_only_as_an_older_one() {
         assert_eq!(age, if is_write_lost { ImageAge::Unknown } else { ImageAge::Current });
     }
 }
+
+#[test]
+fn a_gateway_that_returns_after_a_promotion_reports_only_a_loss_that_nobody_knew_of() {
+    for (is_write_lost, was_split) in [(true, false), (false, false), (true, true)] {
+        let mut cluster = Cluster::in_sync();
+        [A, B].into_iter().for_each(|node| cluster.tell(node, NodeInput::InForce(Version::NEWEST)));
+        cluster.run_for(100);
+        let (before, nodes) = (cluster.journal_len(B), [A, B].map(Peer::Node));
+        if was_split {
+            cluster.stop(B);
+            cluster.await_members(&[A]);
+        } else {
+            cluster.cut(&[WITNESS], &nodes);
+        }
+        cluster.write(Site::A, 0..8, 2);
+        let gateway = [Peer::Gateway(GatewayId(0))];
+        cluster.cut(&gateway, &nodes);
+        nodes.into_iter().for_each(|node| cluster.stop(node));
+        if is_write_lost {
+            cluster.roll_back(B, before);
+        }
+        cluster.heal(&[WITNESS], &nodes);
+        cluster.restart(B);
+        cluster.run_for(5000);
+        cluster.promote(Site::B);
+        cluster.await_members(&[B]);
+        (0..20).for_each(|value| cluster.write(Site::B, 8..16, value));
+        assert!(!cluster.status(B).unwrap().unvouched);
+        cluster.heal(&gateway, &nodes);
+        cluster.run_for(500);
+        cluster.write(Site::A, 8..16, 3);
+        assert_eq!(cluster.status(B).unwrap().unvouched, is_write_lost && !was_split);
+    }
+}

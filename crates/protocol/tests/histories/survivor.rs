@@ -397,6 +397,26 @@ fn a_replaced_process_does_not_go_on_alone_through_a_witness_that_has_heard_its_
     }
 }
 
+/// The witness's word to the clone is from before the node went on alone, and site b never hears of that.
+#[test]
+#[should_panic = "it lacks what its clone acknowledged"]
+fn known_issue_a_clone_that_has_lost_the_witness_serves_with_a_peer_that_it_meets_only_then() {
+    let mut cluster = Cluster::new(&layout(), 1);
+    cluster.run_until("both serve", |it| it.serving_nodes() == [A, B]);
+    cluster.cut(&[A], &[B]);
+    let first = cluster.replace_by_clone(A);
+    cluster.run_for(300);
+    let clone = cluster.wake(A, first);
+    cluster.heal(&[A], &[B]);
+    cluster.run_for(1000);
+    cluster.cut(&[B], &[A, WITNESS]);
+    commit(&mut cluster);
+    cluster.cut(&[A], &[WITNESS]);
+    cluster.wake(A, clone);
+    cluster.heal(&[A], &[B]);
+    assert_never_serves(&mut cluster, A);
+}
+
 #[test]
 fn a_process_whose_clone_reached_only_the_witness_can_still_win_a_split() {
     let mut cluster = Cluster::new(&layout(), 1);

@@ -153,6 +153,28 @@ fn a_promotion_says_that_a_site_lacks_a_write_that_only_a_gateway_knows_of() {
     lab.expect_contents("b", "v", &lab.fill("b", "v", 0, BLOCK));
 }
 
+#[test]
+fn a_gateway_that_returns_after_a_promotion_has_its_lost_write_reported() {
+    let lab = lab();
+    control(&lab, "pause", &["witness-0"]);
+    back_up(&lab, &["b-node-0"]);
+    lab.fill("a", "v", 0, BLOCK);
+    control(&lab, "pause", &["a-gateway-0"]);
+    control(&lab, "kill", &["witness-0", "a-node-0"]);
+    restore(&lab, &["b-node-0"]);
+    control(&lab, "start", &["witness-0"]);
+    eventually("site b is promoted", || {
+        lab.admin("group promote g --site b --accept-data-loss").output().unwrap().status.success()
+    });
+    (0..20).for_each(|_| drop(lab.fill("b", "v", BLOCK, BLOCK)));
+    control(&lab, "resume", &["a-gateway-0"]);
+    lab.expect_status_says(&["possible loss"]);
+    eventually("the loss is on record", || {
+        lab.admin("events").succeeds().contains("possible loss")
+    });
+    assert!(serves(&lab, "b"));
+}
+
 fn witness(lab: &Lab, args: &str) -> Command {
     lab.admin(&format!("witness {args} --config lab/config/witness-0.toml"))
 }

@@ -220,7 +220,7 @@ impl Replica {
             slowness: self.slowness(durable, shared),
             within_reach: (durable.acceptor.membership())
                 .map_or(Vec::new(), |config| self.peers.within_reach(now, shared, config)),
-            unvouched: self.self_vouched,
+            unvouched: self.self_vouched || now < self.reports_loss_until,
             repaired_bytes: self.repaired_bytes,
             completeness: self.completeness(durable),
             version: durable.log.version(),

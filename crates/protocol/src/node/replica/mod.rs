@@ -90,6 +90,8 @@ pub(super) struct Replica {
     cleared_by: SmallVec<WitnessId>,
     /// The furthest write that each gateway has said was acknowledged.
     acknowledged: SmallMap<GatewayId, LogPoint, 1>,
+    /// Until then the status says that a promotion has given up one of those unawares.
+    reports_loss_until: Instant,
     omission: Omission,
     /// As a member: [`Fitness::Unvouched`], [`Fitness::Doubtful`] or [`Fitness::Trusted`].
     trust: Fitness,
@@ -146,6 +148,7 @@ impl Replica {
             recording: Recording::default(),
             cleared_by: SmallVec::new(),
             acknowledged: SmallMap::default(),
+            reports_loss_until: Instant::default(),
             omission: Omission::default(),
             trust: Fitness::Unvouched,
             self_vouched: false,
@@ -482,9 +485,7 @@ impl Replica {
             (Peer::Gateway(gateway), GroupMessage::Acknowledged(shard, point))
                 if shard == cx.durable.placement.shard =>
             {
-                let known = self.acknowledged.get_or_insert_with(gateway.process(), || point);
-                *known = point.max(*known);
-                self.needs_reconcile |= self.lacks_an_acknowledged_write(cx);
+                self.hear_point(cx, gateway, point);
             }
             (Peer::Witness(witness), GroupMessage::Repeat) => {
                 self.proposer_client.repeat_report(cx, witness);

@@ -39,18 +39,23 @@
 //! A disk that has gone back may show it in one lane only. So a lane that has come to be trusted serves
 //! only once the witness says that all the members on its disk are, or a peer is known to have got that far.
 
+use std::time::Duration;
+
 use super::Replica;
 use crate::membership::{DiskTrust, Fitness};
 use crate::mutants::{self, Mutant};
 use crate::node::Step;
 use crate::node::peers::PeerReplica;
 use crate::node::shared::Cx;
-use crate::types::config::Config;
-use crate::types::ids::count_disks;
+use crate::types::config::{Config, LogPoint};
+use crate::types::ids::{GatewayId, count_disks};
 use crate::types::layout::Placement;
 use crate::types::position::{Index, Position};
 use crate::util::tables::SmallVec;
 use crate::wire::message::{Credit, MemberState, QuorumState};
+
+/// How long a loss that has come to light after a promotion is shown. The manager's event stays.
+const LOSS_REPORTED_FOR: Duration = Duration::from_secs(3600);
 
 /// What the other members' logs say about the log of a node that has restarted.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -79,6 +84,21 @@ impl Replica {
     /// Nobody can know better than a copy that this very run has had promoted.
     pub(super) fn has_heard_recorders(&self, cx: &Cx) -> bool {
         self.is_promoted(cx) || self.unheard_recorders(cx.durable, cx.shared).is_empty()
+    }
+
+    /// A write that a promotion has lost does not stop the group, since the operator has chosen that image.
+    /// It is reported, unless the promotion was known to lose writes.
+    pub(super) fn hear_point(&mut self, cx: &Cx, gateway: GatewayId, point: LogPoint) {
+        let known = self.acknowledged.get_or_insert_with(gateway.process(), || point);
+        *known = point.max(*known);
+        self.needs_reconcile |= self.lacks_an_acknowledged_write(cx);
+        let log = &cx.durable.log;
+        if point.timeline < cx.durable.timeline
+            && log.continues(point.timeline)
+            && log.lacks(gateway, point.index)
+        {
+            self.reports_loss_until = cx.now + LOSS_REPORTED_FOR;
+        }
     }
 
     /// Whether a gateway knows of a write that followed a promotion of which this member has not heard.

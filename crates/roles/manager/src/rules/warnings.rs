@@ -7,8 +7,10 @@ use crate::catalog::Finding;
 pub(crate) fn describe(group: &Name, node: &str, finding: Finding) -> String {
     match finding {
         Finding::Unvouched => format!(
-            "possible loss: {node} restarted while its site ran alone, and the witness had no \
-             position to check its disk against; if that disk was rolled back, writes are missing"
+            "possible loss: {node} went on from a disk that the witness could not check; if it \
+             was promoted, a gateway has since shown that the last writes before that are \
+             missing; if it restarted while its site ran alone, writes are missing only if that \
+             disk was rolled back"
         ),
         Finding::Lost(blocks) => format!(
             "{node} found {blocks} block(s) with no good copy; restore them from a backup, or \
