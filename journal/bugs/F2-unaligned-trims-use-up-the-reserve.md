@@ -10,7 +10,8 @@ Either can take far more than the reserve.
 **Fix.** A partly trimmed block leaves its page in the same checkpoint, like a wholly trimmed one. While a node has no free space beyond its reserves, it keeps no free block for reuse,
 and each checkpoint gives back as many blocks as it took before the next may begin.
 
-If another image shares the block, nothing can be freed. A leader that refuses data therefore asks its store about each unaligned trim, and gives `ENOSPC` only to those.
+If another image shares the block, nothing can be freed. A leader that refuses data therefore asks its store about each unaligned trim, and gives `ENOSPC` only if it splits more such blocks than it frees others.
+The first version refused a large trim for one shared edge, which an independent review found.
 Rounding the trim inwards was rejected, because trimmed sectors must read as zeros.
 
 A start on a full disk frees those blocks before it replays the journal, with checkpoints that add no record.

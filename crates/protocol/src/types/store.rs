@@ -175,7 +175,7 @@ pub enum Query<Volume = ImageId> {
     /// Like [`Query::Map`], but also says which blocks have been written. It reads no data.
     Written { volume: Volume, extent: Extent, bitmaps: Bitmaps },
     /// Finds the blocks of which `extent` covers only a part, and whose data another image shares.
-    /// [`Answer::Map`] has a run for each.
+    /// [`Answer::Map`] has a run for each, less one for each block that zeroing `extent` would free.
     SplitsShared { volume: Volume, extent: Extent },
 }
 

@@ -116,9 +116,11 @@ fn a_nearly_full_node_refuses_a_trim_only_for_part_of_a_block_that_a_snapshot_ho
         host.write(3 * MIB, &[1; 4096]) == Err(Failure::Refused(ENOSPC))
     });
     assert_eq!(host.call(TRIM, 512, 4096, &[]), Err(Failure::Refused(ENOSPC)));
-    for offset in [8192, MIB + 512, 2 * MIB + 512] {
-        host.call(TRIM, offset, 4096, &[]).unwrap();
-        expected[offset as usize..][..4096].fill(0);
+    // The last one splits a block of the snapshot too, but frees others.
+    for (offset, len) in [(8192, 4096), (MIB + 512, 4096), (2 * MIB + 512, 4096), (MIB - 512, MIB)]
+    {
+        host.call(TRIM, offset, len, &[]).unwrap();
+        expected[offset as usize..][..len as usize].fill(0);
     }
     lab.expect_contents("b", "v", &expected);
 }

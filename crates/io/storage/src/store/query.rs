@@ -60,7 +60,7 @@ enum QueryKind {
         extent: Extent,
         has_all_holes: bool,
     },
-    /// Whether any of the extents, which are single blocks, has its data in so many lowest layers.
+    /// So many lowest layers are shared. The extents are the split blocks, and then the whole ones.
     Shared {
         depth: usize,
     },
@@ -92,7 +92,9 @@ impl PendingRead {
                 let blocks = edges.filter(|it| !it.is_multiple_of(BLOCK)).map(|it| it / BLOCK);
                 let depth = store.stacks.shared_depth(&store.stacks.image(volume));
                 let extents = blocks.map(|block| Extent::of_blocks(block..block + 1));
-                (volume, extents.collect(), QueryKind::Shared { depth })
+                let first = extent.offset.div_ceil(BLOCK);
+                let whole = Extent::of_blocks(first..first.max(extent.end() / BLOCK));
+                (volume, extents.chain([whole]).collect(), QueryKind::Shared { depth })
             }
             Query::Digest { volume, from, limit } => {
                 (volume, rest(from), QueryKind::Digest { limit })
@@ -227,7 +229,8 @@ impl PendingRead {
             QueryKind::Map => holes(disk, lookup, self.extents[0]).map(Answer::Map),
             QueryKind::Shared { depth } => {
                 let (mut own, mut shared) = (self.lookup(depth), Vec::new());
-                for block in self.extents.iter().map(|it| it.offset..it.end()) {
+                let (whole, split) = self.extents.split_last().expect("one extent always stays");
+                for block in split.iter().map(|it| it.offset..it.end()) {
                     let mut unwritten = block.clone();
                     if own.find(disk, &mut unwritten)?.is_none()
                         && unwritten == block
@@ -235,6 +238,12 @@ impl PendingRead {
                     {
                         shared.push(Run { len: BLOCK, hole: false, written: 0 });
                     }
+                }
+                if !shared.is_empty() {
+                    let runs = holes(disk, &mut own, *whole)?;
+                    let freed: u64 =
+                        runs.iter().filter(|run| !run.hole).map(|run| run.len / BLOCK).sum();
+                    shared.truncate(shared.len().saturating_sub(freed as usize));
                 }
                 Ok(Answer::Map(shared))
             }

@@ -486,7 +486,10 @@ impl OpenView {
             (ViewQuery::Compare(index, volume, from), Answer::Digest(digests)) => {
                 cx.note_scrubbed(volume, from, &digests);
                 self.repair_blocks(cx, volume, &digests, written);
-                self.unsent_digests = Some((index, digests));
+                // The answer to a step that has been abandoned may come after that to a later one.
+                if self.unsent_digests.as_ref().is_none_or(|(other, _)| *other < index) {
+                    self.unsent_digests = Some((index, digests));
+                }
             }
             (ViewQuery::Trim(ticket), Answer::Map(shared)) => {
                 self.service.requeue_trim(ticket, !shared.is_empty())
