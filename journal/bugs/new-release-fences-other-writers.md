@@ -1,9 +1,11 @@
-# A release fenced writers that were no holders
+# A release fenced every writer of a shared volume
 
-**How it showed.** An independent test of grants found it. `volume release` stopped every writer of a shared volume that had once had a holder, and a newer guest of an `auto` volume that had only read.
+**How it showed.** An independent test of grants found it, on a volume that had had a holder before it was shared.
 
-**Cause.** It raised the seat's floor to the present.
+**Cause.** The release raised the plain seat's floor to the present, and writers without a seat are checked against that.
 
-**Fix.** From version 19 the floor rises only above the seat's own grants, and the anonymous writers of a shared volume go on. A locking claim that nobody has shown is released as before, since its guest has a newer grant.
+**Fix.** From version 19, on a shared volume that floor only passes the seat's own grants, and anonymous writers go on.
 
-**Test.** `a_release_fences_no_newer_grant_and_no_other_writer_of_a_shared_volume`. The model of grants had expected the old rule, and now requires that newer hosts are served.
+**Test.** `a_release_spares_the_other_writers_only_of_a_shared_volume`.
+
+**What failed.** The first fix spared newer grants on every volume, and changed the model to match. An independent review showed that a release then no longer stopped a migrated guest that had yet to write. Both were undone.

@@ -136,9 +136,10 @@ impl Fences {
             self.end_all(now);
         }
         if self.policy.release != before.release {
+            let spares_seatless = has_safeguards && self.is_shared();
             let was_held = self.seats.plain.has_holder();
-            self.seats.release(&self.policy.release.grants, now, has_safeguards);
-            if was_held && !self.seats.plain.has_holder() && !(has_safeguards && self.is_shared()) {
+            self.seats.release(&self.policy.release.grants, now, spares_seatless);
+            if was_held && !self.seats.plain.has_holder() && !spares_seatless {
                 self.anonymous_floor = now;
             }
         }

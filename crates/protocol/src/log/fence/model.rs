@@ -380,11 +380,7 @@ impl World {
                 self.shard.follow(self.policy.clone());
                 if let Some(at) = self.holder.take_if(|at| Some(*at) == self.unwanted) {
                     self.hosts[at].is_replaced = true;
-                    let born = self.hosts[at].born;
-                    for it in scenario.rivals(&mut self.hosts, at) {
-                        it.is_replaced |=
-                            it.born < born || it.grant.is_none() || it.arrival.is_some();
-                    }
+                    scenario.rivals(&mut self.hosts, at).for_each(|it| it.is_replaced = true);
                 }
             }
             Split => self.stale = Some(self.shard.log.clone()),
@@ -493,6 +489,11 @@ fn no_order_lets_a_wrong_host_in_or_keeps_a_rightful_one_out() {
             scenario.explore().unwrap_or_else(|history| panic!("scenario {at}: {history}"));
         println!("scenario {at}: {states} states");
     }
+}
+
+#[test]
+fn nor_does_any_order_before_an_upgrade_is_finalised() {
+    super::tests::at_version_18(&[no_order_lets_a_wrong_host_in_or_keeps_a_rightful_one_out]);
 }
 
 #[test]

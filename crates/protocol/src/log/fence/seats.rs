@@ -369,15 +369,15 @@ impl Seats {
         }
     }
 
-    /// Empties the seats of these `grants`, and ends the writes there of all grants before `now`. One that
-    /// `spares_newer` grants than the seat's own does so unless one of those may be the guest of its claim.
-    pub(super) fn release(&mut self, grants: &[GrantId], now: Index, spares_newer: bool) {
+    /// Empties the seats of these `grants`, and ends the writes there of all grants before `now`. If it
+    /// `spares_seatless` writers, as on a shared volume, the plain seat's floor only passes its own grants.
+    pub(super) fn release(&mut self, grants: &[GrantId], now: Index, spares_seatless: bool) {
         let is_named = |it: &Occupant| {
             grants.contains(&it.tenant.grant) || mutants::active(Mutant::ReleaseAnyHolder)
         };
         for seat in self.all_mut().filter(|seat| seat.occupants().any(is_named)) {
             let newest = seat.occupants().map(Occupant::number).max();
-            let newest = newest.filter(|_| spares_newer && !seat.awaits_locking_guest());
+            let newest = newest.filter(|_| spares_seatless && seat.name.is_none());
             seat.fence_older_than(newest.map_or(now, Index::next));
         }
     }

@@ -5,6 +5,8 @@ mod remainders;
 mod sharing;
 mod stamps;
 
+use std::cell::Cell;
+
 use serde::Serialize;
 
 use super::*;
@@ -15,6 +17,18 @@ use crate::types::ids::{Incarnation, VolumeId};
 use crate::types::position::{Origin, RequestId, View};
 
 pub(in crate::log) const VOLUME: VolumeId = VolumeId(1);
+
+thread_local! {
+    /// That of the logs which this test makes.
+    static VERSION: Cell<Version> = const { Cell::new(Version::NEWEST) };
+}
+
+/// Runs tests again under the rules that hold until an upgrade is finalised.
+pub(super) fn at_version_18(tests: &[fn()]) {
+    let newest = VERSION.replace(Version::SNAPSHOTS);
+    tests.iter().for_each(|test| test());
+    VERSION.set(newest);
+}
 
 #[derive(Clone, Default, Serialize)]
 pub(in crate::log) struct Shard {
@@ -55,7 +69,7 @@ impl Shard {
 
     pub(super) fn new(access: Access) -> Shard {
         let mut shard = Shard::without_fences();
-        shard.commit(Entry::Version(Version::NEWEST)).unwrap();
+        shard.commit(Entry::Version(VERSION.get())).unwrap();
         shard.set_access(access);
         shard
     }
@@ -411,4 +425,27 @@ fn a_process_from_before_the_upgrade_that_returns_after_a_detachment_cannot_writ
         };
         assert_eq!(shard.change(FenceChange::Take { token, taker }), Err(verdict));
     }
+}
+
+#[test]
+fn these_also_hold_before_an_upgrade_is_finalised() {
+    at_version_18(&[
+        a_claim_that_is_logged_twice_issues_one_grant,
+        a_write_is_applied_once_although_dead_runs_of_its_gateway_come_in_between,
+        a_change_never_gets_the_verdict_of_another_kind_that_has_taken_its_id,
+        the_first_write_of_a_new_holder_never_has_a_place_before_the_last_of_the_former,
+        a_guest_goes_on_when_its_volume_ceases_to_be_shared_and_shuts_the_others_out,
+        sharing_a_volume_revives_no_writer_that_had_been_replaced,
+        only_the_holder_of_a_volume_that_is_not_shared_writes_without_the_stamp,
+        seats_are_bounded_and_one_that_is_dropped_revives_no_grant,
+        a_second_handover_or_a_claim_ends_the_first,
+        a_process_waits_for_the_holder_only_until_that_leaves,
+        the_status_names_a_fenced_writer_and_says_when_it_has_left,
+        a_detached_host_cannot_come_back_without_its_certificate,
+        an_attachment_counts_only_once_the_log_has_the_detachment_before_it,
+        reads_wait_for_a_detachment_and_descriptions_for_all_that_another_member_may_have_answered,
+        a_guest_that_was_replaced_while_its_volume_was_shared_cannot_take_it_afterwards,
+        a_process_gives_an_anonymous_writer_time_to_show_that_it_is_at_work,
+        a_process_from_before_the_upgrade_that_returns_after_a_detachment_cannot_write,
+    ]);
 }

@@ -221,3 +221,14 @@ fn the_lock_of_a_disk_that_was_plugged_in_yields_only_to_the_next_guest_that_is_
     take_by_claim(&mut shard, migrated).unwrap();
     assert_eq!(plug(&mut shard), Err(Fenced::Locked.into()));
 }
+
+#[test]
+fn these_also_hold_before_an_upgrade_is_finalised() {
+    at_version_18(&[
+        a_lock_keeps_processes_out_while_its_guest_is_connected_and_ends_with_that_guest,
+        a_lock_holds_for_a_migrated_guest_that_has_yet_to_write,
+        a_claimed_name_that_is_shown_again_has_its_lock_before_it_writes,
+        another_handover_ends_an_aborted_migration_and_leaves_its_source_alone,
+        a_repeat_is_noticed_behind_the_largest_requests_of_qemu_and_among_many_grants,
+    ]);
+}

@@ -47,7 +47,7 @@ fn a_holder_that_has_idled_while_a_newer_guest_shared_its_volume_does_not_get_th
 }
 
 #[test]
-fn a_release_fences_no_newer_grant_and_no_other_writer_of_a_shared_volume() {
+fn a_release_spares_the_other_writers_only_of_a_shared_volume() {
     for access in [Access::Auto, Access::Shared] {
         let mut shard = Shard::new(Access::Auto);
         let holder = writer(&mut shard, &local());
@@ -57,7 +57,10 @@ fn a_release_fences_no_newer_grant_and_no_other_writer_of_a_shared_volume() {
         policy.add_release(vec![shard.status().seats[0].holder.clone().unwrap().grant]);
         shard.follow(policy);
         assert_eq!(shard.write(anonymous, 0, 1).is_ok(), access == Access::Shared);
-        assert_eq!([holder, newer].map(|it| writes(&mut shard, it)), [false, true]);
+        assert_eq!(
+            [holder, newer].map(|it| writes(&mut shard, it)),
+            [false, access == Access::Shared]
+        );
     }
 }
 
