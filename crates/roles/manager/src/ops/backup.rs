@@ -17,12 +17,13 @@ use twinsite_protocol::types::fence::FencePolicy;
 use twinsite_protocol::types::ids::{GroupId, NodeId, ShardIndex};
 use twinsite_protocol::types::layout::Placement;
 use twinsite_protocol::types::status::ReplicaState;
+use twinsite_protocol::types::time::WallTime;
 use twox_hash::XxHash3_64;
 
 use super::record;
 use super::resync::CAP_MIN;
 use crate::catalog::{Edit, Fork, Group, LastKnown, Node, Record, Volume, upgrade};
-use crate::clock::Counted;
+use crate::clock::{Counted, Reading};
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::{fences, schedules, unlisted, versions};
@@ -344,7 +345,13 @@ fn plan(
     let (mut edits, mut restored) = (Vec::new(), Restored::default());
     let (mut restored_states, mut last_known_states) = (RestoredStates::new(), HashMap::new());
     let nodes = present_nodes(state, &records);
-    let (last_change, directories) = (last_change(&records), state.directories.by_volume());
+    // A date that a count has bounded needs no bound from this manager's clock, which may be behind.
+    let as_of =
+        match records.iter().any(|it| matches!(it, Record::Roster(it) if it.counted.is_some())) {
+            true => Reading { wall: WallTime(last_change(&records)), ..state.time() },
+            false => state.time_as_of(last_change(&records)),
+        };
+    let directories = state.directories.by_volume();
     for record in records {
         match record {
             Record::Group(saved) if !saved.founded || state.is_deleted(saved.id) => {}
@@ -374,7 +381,7 @@ fn plan(
                     }
                     None => {
                         restored.groups += 1;
-                        saved.count_from(state.time_as_of(last_change));
+                        saved.count_from(as_of);
                         edits.push(saved.into());
                     }
                 }

@@ -87,7 +87,7 @@ fn order(
     let mut group = revisions::next(state, state.wanted.founded_group(group)?)?;
     let id = group.id;
     let snapshot = add_order(state, &mut group, name)?;
-    lock.into_iter().for_each(|until| snapshot.lock_until(until, state.earliest_time()));
+    lock.into_iter().for_each(|until| snapshot.lock_until(until, state.steady_time()));
     let order = snapshot.order;
     Ok((vec![group.into()], (id, order)))
 }
@@ -206,7 +206,7 @@ pub(crate) async fn lock(
             }),
             _ => {
                 snapshot.lock_ends = lock.map(|end| end.counted);
-                snapshot.lock_until(until, state.earliest_time());
+                snapshot.lock_until(until, state.steady_time());
                 Ok(())
             }
         }

@@ -20,11 +20,14 @@ impl State {
         Reading { wall, counted }
     }
 
-    /// The same without the steps forward that this manager has seen, which would bring a date nearer.
-    pub(crate) fn earliest_time(&self) -> Reading {
+    /// The same with the middle one of three dates: the wall clock's, that without the steps which this
+    /// manager has seen, and the count. So one that is wrong neither shortens nor lengthens a lock.
+    pub(crate) fn steady_time(&self) -> Reading {
         let now = self.time();
-        let steady = clock::after(self.started_at, self.now).max(WallTime(now.counted.0));
-        Reading { wall: now.wall.min(steady), ..now }
+        let mut dates =
+            [now.wall, clock::after(self.started_at, self.now), WallTime(now.counted.0)];
+        dates.sort();
+        Reading { wall: dates[1], ..now }
     }
 
     /// The moment from which a group counts if it is recovered from a record of this revision. That is

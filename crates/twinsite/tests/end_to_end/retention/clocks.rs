@@ -88,3 +88,38 @@ fn a_lock_that_is_set_while_the_clock_is_ahead_has_its_whole_length() {
     set_clock(&lab, 10);
     lab.admin("snapshot delete s --group g").fails_saying("has yet to see 6days");
 }
+
+#[test]
+fn a_clock_that_is_behind_lengthens_no_lock_that_is_set_or_restored() {
+    let lab = lab_with_false_clock();
+    set_clock(&lab, -300);
+    lab.admin("snapshot create s --group g --lock-until 8s").succeeds();
+    let has_ended = || column(&lab, "snapshot list", "locked_until") == ["-"];
+    lab.admin("catalog backup saved").succeeds();
+    set_clock(&lab, 0);
+    eventually("the lock has ended", has_ended);
+
+    set_clock(&lab, -300);
+    restart_manager(&lab, &["kill", "wipe"]);
+    lab.admin("catalog restore saved").succeeds();
+    set_clock(&lab, 0);
+    eventually("it has ended again", has_ended);
+}
+
+#[test]
+#[should_panic(expected = "it is locked until")]
+fn known_issue_a_schedule_dates_its_lock_by_a_clock_that_is_ahead() {
+    let lab = lab_with_false_clock();
+    lab.admin("snapshot schedule set nightly --group g --every 1d --keep 2 --lock-for 1d")
+        .succeeds();
+    set_clock(&lab, 1000);
+    let soon = std::time::SystemTime::now() + std::time::Duration::from_secs(9 * 86_400);
+    let soon = humantime::format_rfc3339(soon).to_string();
+    let latest = |field| column(&lab, "snapshot list", field).into_iter().max().unwrap_or_default();
+    eventually("it has had a turn", || {
+        latest("created") > soon
+            && column(&lab, "snapshot list", "state").iter().all(|it| it == "ready")
+    });
+    let until = latest("locked_until");
+    assert!(until < soon, "it is locked until {until}");
+}
