@@ -55,6 +55,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [io-uring-or-epoll](io-uring-or-epoll.md): **An attempt that did not ship.** A gateway's sockets on io_uring.
 
 ## Who may write
+- [claims-at-the-gateway](claims-at-the-gateway.md): the gateway keeps a guest's claims, and its XML has plain names.
 - [fencing-writers](fencing-writers.md): how the log refuses the writes of a host that was detached or replaced. Grants have replaced this design.
 - [grants](grants.md): the log knows a writer by a name that outlives its connections.
 - [grants-remainders](grants-remainders.md): locks, a fenced guest's flush, and the losses that stay.
@@ -150,6 +151,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [spreading-an-upgraded-node](spreading-an-upgraded-node.md): How the groups of 0.3 come to use all lanes.
 
 ## Being sure
+- [what-erases-data](what-erases-data.md): every place that erases stored data, with the evidence that it acts on.
 - [simulator-checks](simulator-checks.md): judging a run in milliseconds, and what a million seeds found.
 - [a-million-seeds](a-million-seeds.md): the campaign for 0.4, a faster simulator, and two stricter checks.
 - [checking-membership](checking-membership.md): every interleaving of the real code, within bounds.
@@ -166,6 +168,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [known-issues-ended-in-0.4](known-issues-ended-in-0.4.md): which known issues of 0.3 are gone, and why.
 
 ## Measuring
+- [what-the-fixes-of-0.4-cost](what-the-fixes-of-0.4-cost.md): `peak` and `survivor`, against the release.
 - [the-first-version](the-first-version.md): the figures that later ones are compared with.
 - [link-timing](link-timing.md): an emulated link that keeps time to 0.1 ms.
 - [a-lab-that-polls](a-lab-that-polls.md): the link on threads that hand nothing over, and a faster floor.
@@ -464,3 +467,105 @@ The [known issues](../docs/known-issues.md) say which are open.
 - [New](bugs/new-brief-omissions-part-lanes.md): Brief omissions part a disk's lanes.
 - [New](bugs/new-unsaved-admission-hides-when-a-copy-left.md): An admission that was never saved hides when a copy left.
 - [New](bugs/new-simulator-harms-the-last-image.md): The simulator emptied the only copy that its operator could promote.
+
+## Bugs of 0.4
+Those of the search on `a975e638`. E is lost data or a wrong answer, G concerns guests, F a disk that fills or a copy that never returns, W an error where a host should wait, and V security or a false answer to the operator.
+U comes from a review of the documents. The new ones were found while these were fixed.
+
+- [E1](bugs/E1-purged-origin-of-a-clone.md): A purge during a split outlived the clone that had made it safe.
+- [E2](bugs/E2-deleted-target-of-a-rollback.md): A promotion undid a rollback, and erased its snapshot.
+- [E2](bugs/E2-schedule-leaves-the-absent-site-nothing.md): A schedule left the absent site with no snapshot.
+- [E3](bugs/E3-all-snapshots-give-way.md): All of a group's snapshots gave way, where one or none was needed.
+- [E3](bugs/E3-deleted-snapshot-frees-nothing.md): Deleting a snapshot freed nothing, so more gave way.
+- [E4](bugs/E4-trim-in-a-cut-purges.md): A trim during a cut purged deleted volumes.
+- [E5](bugs/E5-clock-step-erases.md): A wrong wall clock erased data.
+- [E6](bugs/E6-point-on-a-damaged-file.md): `backup update` confirmed a point that could not be restored.
+- [E7](bugs/E7-verify-passes-a-damaged-header.md): `backup verify` passed an image with a damaged header.
+- [E8](bugs/E8-delete-purges-while-a-site-is-down.md): A plain `volume delete` erased for good.
+- [E9](bugs/E9-api-ignores-options.md): The API ignored options that it did not know.
+- [E10](bugs/E10-restored-schedule-deletes.md): A restored catalog revived a schedule that deleted what had been kept.
+- [E11](bugs/E11-verify-passes-on-lost-data.md): `group verify` passed although a copy could not have given the data back.
+- [E12](bugs/E12-resync-replaces-the-good-block.md): After a rollback or a snapshot in a cut, the resync replaced the only good copy of a block.
+- [E13](bugs/E13-rollback-of-a-crossed-group.md): A group that refused writes carried out a rollback.
+- [E14](bugs/E14-an-abandoned-write-ends-up-on-top.md): An abandoned write that was logged first ends up on top.
+- [E15](bugs/E15-a-node-and-its-clone-both-serve.md): A node went on alone while its clone served with the other site.
+- [E16](bugs/E16-a-gateways-point-went-unheeded.md): A gateway knew of a lost write, and nothing came of it.
+- [G1](bugs/G1-offline-migration-saves-a-grant.md): An offline migration saved a grant in a definition.
+- [G2](bugs/G2-locks-that-were-missing.md): Three kinds of disk had no lock.
+- [G3](bugs/G3-two-starts-each-win-a-disk.md): Two starts at once each won a disk.
+- [G4](bugs/G4-a-limit-changes-who-wins-a-disk.md): A limit changes who wins a disk.
+- [G5](bugs/G5-a-fenced-guest-can-flush.md): A fenced guest can still flush, and so be migrated.
+- [G6](bugs/G6-second-migration-fences-the-guest.md): Beginning a second migration fenced the running guest.
+- [G7](bugs/G7-migrated-guest-cannot-be-restored.md): A migrated guest could not be restored, reverted or moved with an overlay.
+- [G8](bugs/G8-a-claim-outlives-its-caller.md): A claim is carried out after its caller has gone.
+- [G9](bugs/G9-dead-destination-keeps-its-lock.md): A dead destination shut its source out.
+- [G10](bugs/G10-luks-guest-is-fenced-by-its-migration.md): Without the hook, a migration fences a guest that uses LUKS.
+- [G11](bugs/G11-replugged-disk-is-fenced.md): A disk that was plugged in again was fenced.
+- [F1](bugs/F1-trims-fill-both-disks.md): One guest's trims filled the disks of both sites.
+- [F2](bugs/F2-unaligned-trims-use-up-the-reserve.md): Unaligned trims used up a full node's reserve.
+- [F3](bugs/F3-resyncs-block-each-other.md): Two resyncs that each fit block each other.
+- [F4](bugs/F4-capped-resync-never-ends.md): Under a cap well above a group's writes, its resync or drain never ends.
+- [F5](bugs/F5-cap-starves-groups-at-risk.md): Under a cap, a busy group or a move starves groups at risk.
+- [F6](bugs/F6-lost-machine-is-never-rebuilt.md): A lost machine with most of its site's nodes was never rebuilt.
+- [F7](bugs/F7-seal-is-too-long.md): A shard with 600 well-used shared volumes cannot be admitted.
+- [F8](bugs/F8-attachments-fill-etcd.md): Attaching the volumes of a large group fills etcd.
+- [F9](bugs/F9-node-outgrows-its-memory.md): A node outgrows the 1.5 GiB that the manual allows.
+- [F10](bugs/F10-too-large-a-journal.md): A `journal_bytes` that did not fit could not be undone.
+- [F11](bugs/F11-freed-space-does-not-return.md): Space that had been freed did not return.
+- [F12](bugs/F12-trims-inflate-backups.md): Trimming empty space cost each backup point 2 GiB for each TiB.
+- [F13](bugs/F13-room-to-free-is-understated.md): `status` names too little room to free.
+- [F14](bugs/F14-unmounted-disk-is-filled-in-silence.md): A node whose disk was not mounted filled the bare mount point, and nobody was told.
+- [F15](bugs/F15-no-hole-is-ignored.md): `NBD_CMD_FLAG_NO_HOLE` is accepted and ignored.
+- [F16](bugs/F16-tombstones-grow.md): Tombstones grow for ever.
+- [W1](bugs/W1-slow-folder-in-memory.md): One slow copy of four fails hosts' requests, if its folder is in memory.
+- [W2](bugs/W2-queue-times-out-before-the-copy-leaves.md): Queued writes fail just before a slow disk or link is left behind.
+- [W3](bugs/W3-handshakes-refused-after-a-power-loss.md): Handshakes are refused after a loss of power, on etcd.
+- [W4](bugs/W4-two-tests-that-failed-once.md): Two tests that had failed, with no cause on record.
+- [W5](bugs/W5-small-writes-starve-large-ones.md): Small writes starve large ones, which get `EIO`.
+- [W6](bugs/W6-load-splits-a-slow-link.md): Load alone splits a group on a link above the minimum rate.
+- [W7](bugs/W7-one-cut-pair-keeps-a-site-out.md): A cut between one pair of nodes keeps a whole site out.
+- [W8](bugs/W8-hundreds-of-nodes-on-one-machine.md): Hundreds of nodes on one machine arbitrate with no fault.
+- [W9](bugs/W9-shard-fails-in-a-rollback-or-takeover.md): A shard that fails during a rollback, or just after a takeover, stops sound guests.
+- [V1](bugs/V1-detached-host-inherits-again.md): A detached host got new volumes once its old ones were deleted.
+- [V2](bugs/V2-long-node-id.md): A node with a long id made the manager abort at every start.
+- [V3](bugs/V3-old-token-crosses-a-rotation.md): An old token carried an untrusted machine across a change of authority.
+- [V4](bugs/V4-two-parties-one-name.md): `join` gave two parties one name.
+- [V5](bugs/V5-edited-backup-purges-a-locked-snapshot.md): An edited backup let an admin erase a locked snapshot's data.
+- [V6](bugs/V6-gateways-are-trusted.md): Every hypervisor's credential reaches every volume.
+- [V7](bugs/V7-maintenance-approves-a-harmful-stop.md): `maintenance begin` approved a stop that took a group down, or failed its hosts.
+- [V8](bugs/V8-switchover-to-a-held-site.md): `group switchover` accepted a held site.
+- [V9](bugs/V9-alerts-that-miss.md): Five alerts missed what they are for.
+- [V10](bugs/V10-good-snapshot-listed-as-given-up.md): A good snapshot was listed as given up.
+- [V11](bugs/V11-hangup-stops-a-role.md): SIGHUP stopped each role for good.
+- [V12](bugs/V12-restore-stops-a-schedule.md): After a restore, a schedule stopped for good.
+- [V13](bugs/V13-restore-cannot-be-repeated.md): A restore that died while it named its volumes could not be repeated.
+- [V14](bugs/V14-prune-condemns-a-sound-backup.md): Beside a prune, `verify` and `restore` called a sound backup damaged.
+- [V15](bugs/V15-long-chain.md): QEMU could not open a backup's points after the 598th.
+- [V16](bugs/V16-snapshots-pass-limits.md): Reads of a snapshot pass every limit.
+- [V17](bugs/V17-upgrade-waits-for-lane-moves.md): The upgrade from 0.3 keeps guests stopped while groups move between lanes.
+- [V18](bugs/V18-import-drops-a-row.md): `volume import` dropped an incomplete row above the header.
+- [V19](bugs/V19-lost-volume-takes-snapshots.md): Giving up lost volumes gives up the group's snapshots whole.
+- [U14](bugs/U14-restore-loses-attachments.md): A restore lost the attachments since its backup.
+- [New](bugs/new-abandoned-command-runs-later.md): A rollback that had failed was carried out minutes later.
+- [New](bugs/new-adopted-clone-reads-zeros.md): A promotion made an adopted clone again as zeros.
+- [New](bugs/new-catalog-backup-overwrites-a-marked-file.md): An empty catalog's backup replaced a good one that had a byte order mark.
+- [New](bugs/new-change-of-access-revives-a-writer.md): A change of access revived a replaced writer.
+- [New](bugs/new-deleted-snapshot-is-served.md): A deleted snapshot was served under the name of a new one.
+- [New](bugs/new-erasure-hits-a-namesake.md): The command that erases a deleted snapshot could erase its namesake.
+- [New](bugs/new-flushes-fail-after-a-refused-read.md): Flushes kept failing after a host was attached again.
+- [New](bugs/new-half-a-snapshot-is-ready.md): Half a snapshot was listed as ready, and a rollback returned half the group.
+- [New](bugs/new-killed-update-leaks-its-snapshot.md): A killed update left its snapshot for good.
+- [New](bugs/new-old-catalog-detaches-a-renamed-volume.md): A catalog from before a rename took every attachment from the volume.
+- [New](bugs/new-old-catalog-withdraws-an-undeleted-volume.md): An old catalog took an undeleted volume from every gateway.
+- [New](bugs/new-open-volume-is-purged-without-force.md): A volume that a guest was writing was purged without `--force`.
+- [New](bugs/new-prune-drops-the-only-sound-point.md): A prune erased the only point that could be restored.
+- [New](bugs/new-regressions-of-kept-claims.md): Seven regressions of the claims that the gateway keeps.
+- [New](bugs/new-release-fences-other-writers.md): A release fenced every writer of a shared volume.
+- [New](bugs/new-rename-hides-a-detachment.md): An old catalog attached a detached host again, if the volume had been renamed.
+- [New](bugs/new-replaced-copy-drops-a-snapshots-block.md): A replaced copy was dropped with the last good copy of a snapshot's block.
+- [New](bugs/new-restore-names-an-empty-volume.md): `backup restore` succeeded with a volume that was all zeros.
+- [New](bugs/new-restored-volume-is-never-served.md): No gateway served a volume that was restored after the loss of its group's disks.
+- [New](bugs/new-snapshot-reader-reconnects-to-other-data.md): A reader of a snapshot reconnected to other data.
+- [New](bugs/new-two-gaps-in-grants.md): A lock outlived its process, and a detached host could use a claim.
+- [New](bugs/new-undelete-gives-another-volume.md): After a restore of the catalog, `volume undelete` brought back an earlier holder of the name.
+- [New](bugs/new-update-is-stuck-on-a-lost-block.md): One lost block stopped a group's backups for good.

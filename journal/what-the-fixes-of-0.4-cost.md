@@ -1,0 +1,21 @@
+# What the fixes of 0.4 cost a write
+
+Three fixes touch every write. The gateway looks for a backlog (G4), the log notes each gateway's last entry (E16), and the store keeps closer count of its space (F1, F2).
+These loads send no flush and use the Unix socket, so the costs of [G5](bugs/G5-a-fenced-guest-can-flush.md) and [E14](bugs/E14-an-abandoned-write-ends-up-on-top.md) are in those files.
+
+Each commit ran `scripts/bench-series SEED peak-200000 peak-400000 survivor` in turn, on an otherwise idle virtual machine of 32 cores. No request failed in any run.
+
+## `a975e638` against the fixes up to `d0bfb49f`
+The seeds were 9200 to 9203. The first run of each was a warm-up, and the release's paid for memory that had not been touched.
+
+| Case | `a975e638` | With the fixes |
+|---|---|---|
+| `peak` at 200,000: p99, ms | 4,454, 6.39, 5.19, 5.99 | 4.08, 18.96, 21.68, 5.55 |
+| The floor's p99, ms | 2.24, 2.17, 1.95, 2.07 | 2.53, 4.12, 5.82, 3.59 |
+| CPU time a write, µs | 125.6, 95.9, 96.3, 95.8 | 96.3, 94.4, 96.2, 96.2 |
+| Cores that the hypervisor took | 0.05, 0.64, 0.02, 0.24 | 0.11, 2.81, 1.82, 0.81 |
+| `peak` at 400,000: thousands carried | 299, 279, 282, 290 | 310, 246, 244, 281 |
+| Cores that the hypervisor took | 0.06, 0.69, 0.18, 0.16 | 0.04, 2.33, 1.51, 1.39 |
+| `survivor`: thousands carried | 201, 202, 193, 210 | 202, 207, 197, 202 |
+
+`survivor` is unchanged. `peak` is worse, but only in the runs from which the hypervisor took over a core, so this series cannot say why.
