@@ -149,6 +149,10 @@ async fn one_process_cannot_fill_the_table_and_leaves_nothing_once_it_has_ended(
     records.clone().save(living.clone(), record(3, None)).await.unwrap();
     records.clone().save(old("v/0"), record(1, Some(4))).await.unwrap();
 
+    // It has used a volume, so its records stay until the log has been told of its end.
+    records.sweep().await.unwrap();
+    assert_eq!(records.table.borrow().len, PROCESS_RECORDS_MAX + 1);
+    records.unwatch(old("v").0);
     records.sweep().await.unwrap();
     assert_eq!(records.table.borrow().len, 1);
     assert_eq!(fs::read_to_string(machine.file()).unwrap().lines().count(), 2);
