@@ -12,3 +12,5 @@ An independent review under real libvirt found six in [that change](../claims-at
 | A restored guest lost its disks when its gateway went back. | Only the new gateway ignores the grant in its names. | The hook removes it at `restore`. | `a_restored_guest_has_plain_names` |
 
 The last remains for a start from a definition with a grant, whose XML the hook cannot change. To leave that grant in force until the upgrade is finalised would keep G1's loss until then.
+
+The mark of a lock that yields shares a field with the heir's wait, so that no format changes. A second review found that it outlived its holder and then refused a later handover. It now ends with the holder: `a_guest_that_was_once_given_the_disk_does_not_hinder_a_later_handover`.

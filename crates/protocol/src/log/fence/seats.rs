@@ -212,6 +212,9 @@ impl Seat {
 
     fn fence_older_than(&mut self, grant: Index) {
         self.floor = self.floor.max(grant);
+        if self.has_unclaimed_lock() {
+            self.heir_waits_since.take_if(|holder| *holder < grant);
+        }
         for place in [&mut self.holder, &mut self.heir] {
             place.take_if(|it| it.number() < grant);
         }

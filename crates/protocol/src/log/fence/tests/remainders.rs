@@ -232,3 +232,16 @@ fn these_also_hold_before_an_upgrade_is_finalised() {
         a_repeat_is_noticed_behind_the_largest_requests_of_qemu_and_among_many_grants,
     ]);
 }
+
+#[test]
+fn a_guest_that_was_once_given_the_disk_does_not_hinder_a_later_handover() {
+    let mut shard = Shard::new(Access::Auto);
+    let (token, first_use) = (shard.start(&local()).1, shard.now());
+    let taker = Taker::Guest { host: None, seat: None, first_use, has_waited: true, born: None };
+    shard.change(FenceChange::Take { token, taker }).unwrap();
+    shard.change(leave(token, token, true)).unwrap();
+    let (source, heir) = (shard.start(&local()).1, shard.claim(&local(), true).unwrap());
+    shard.take(source).and_then(|()| shard.write(source, 0, 1)).unwrap();
+    let destination = shard.open(&local(), heir, false).unwrap();
+    take_by_claim(&mut shard, destination).unwrap();
+}
