@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use twinsite_api::Name;
 use twinsite_api::admin::ScheduleView;
-use twinsite_protocol::types::snapshot::SnapshotOrder;
+use twinsite_protocol::types::snapshot::{SNAPSHOTS_MAX, SnapshotOrder};
 use twinsite_protocol::types::status::ResyncState;
 use twinsite_protocol::types::time::WallTime;
 
@@ -12,6 +12,9 @@ use super::{erasure, snapshots};
 use crate::catalog::{Group, Schedule, Snapshot};
 use crate::clock;
 use crate::state::State;
+
+/// A schedule needs one place for its next snapshot, and `backup update` two.
+const SPARE_PLACES: usize = 3;
 
 /// A schedule is late once its turn is this long past.
 const GRACE: Duration = Duration::from_secs(300);
@@ -55,6 +58,15 @@ fn last_mirrored(group: &Group, name: &Name) -> Option<SnapshotOrder> {
     Some(known.or_else(|| sound().find(|it| it.turn.is_none()))?.order)
 }
 
+/// Those of all the schedules, or only the newest of them if the group has no places for more.
+fn kept_for_promotion(group: &Group) -> Vec<SnapshotOrder> {
+    let all = Vec::from_iter(group.schedules.keys().filter_map(|name| last_mirrored(group, name)));
+    let kept: usize = group.schedules.values().map(|it| usize::from(it.rule.keep)).sum();
+    let newest_first =
+        group.snapshots.iter().rev().map(|it| it.order).filter(|it| all.contains(it));
+    newest_first.take((SNAPSHOTS_MAX - SPARE_PLACES).saturating_sub(kept).max(1)).collect()
+}
+
 /// The snapshots that are older than all those that their schedule keeps. One that a promotion has given
 /// up takes no good one's place.
 pub(crate) fn surplus(state: &State, group: &Group) -> Vec<SnapshotOrder> {
@@ -64,12 +76,12 @@ pub(crate) fn surplus(state: &State, group: &Group) -> Vec<SnapshotOrder> {
         if taken_by(group, name).count() <= wanted {
             continue;
         }
-        let last_mirrored = last_mirrored(group, name);
+        let for_promotion = kept_for_promotion(group);
         for snapshot in taken_by(group, name).rev() {
             if wanted > 0 {
                 wanted -= usize::from(!snapshots::is_given_up(state, group, snapshot));
             } else if !snapshot.is_spared
-                && Some(snapshot.order) != last_mirrored
+                && !for_promotion.contains(&snapshot.order)
                 && schedule.keeps_until(group, snapshot) <= state.time().counted
                 && erasure::may_delete_unasked(state, group, snapshot)
             {
@@ -109,6 +121,6 @@ pub(super) fn warnings(group: &Group) -> impl Iterator<Item = String> {
 pub(crate) fn describe_restored(name: &Name, Schedule { rule, .. }: &Schedule) -> String {
     format!(
         "schedule {name} ({rule}) comes from an old catalog, so it deletes none of its earlier \
-         snapshots; confirm it with `twinsite snapshot schedule set`, or remove it"
+         snapshots, and stops if the group reaches {SNAPSHOTS_MAX}; confirm it with `twinsite snapshot schedule set`, or remove it"
     )
 }

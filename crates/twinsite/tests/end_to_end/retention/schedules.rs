@@ -56,6 +56,7 @@ fn check_revived_schedule(save: impl Fn(&Lab), go_back: impl Fn(&Lab)) {
     lab.wait_in_sync();
     lab.admin("snapshot schedule remove often --group g").succeeds();
     let kept = Vec::from_iter(ready(&lab).into_iter().filter(|it| saved.contains(it)));
+    assert!(!kept.is_empty());
 
     go_back(&lab);
     await_turns(&lab, 6);
@@ -97,4 +98,43 @@ fn a_restore_lists_no_snapshot_that_has_been_deleted_since() {
     lab.admin("snapshot delete gone --group g").succeeds();
     restore_catalog(&lab, "saved");
     eventually("only one is listed", || column(&lab, "snapshot list", "name") == ["kept"]);
+}
+
+#[test]
+fn schedules_that_keep_the_most_go_on_during_a_split() {
+    let lab = lab_with_own_catalog();
+    let names = ["w", "x", "y", "z"];
+    for name in names {
+        lab.admin(&format!("snapshot schedule set {name} --group g --every 1s --keep 15"))
+            .succeeds();
+    }
+    eventually("each has taken one", || {
+        let ready = ready(&lab);
+        names.iter().all(|name| ready.iter().any(|it| it.starts_with(name)))
+    });
+    lab.split(&[("g", "a")]);
+    let mut seen = std::collections::BTreeSet::from_iter(ready(&lab));
+    let before = seen.len();
+    for taken in [20, 40, 60, 80] {
+        eventually("they go on", || {
+            seen.extend(ready(&lab));
+            seen.len() >= before + taken
+        });
+    }
+}
+
+#[test]
+#[should_panic = "the restored schedule has filled the group"]
+fn known_issue_a_restored_schedule_fills_its_group_and_stops() {
+    let lab = lab_with_own_catalog();
+    (0..58).for_each(|number| crate::snapshots::take(&lab, &format!("s{number}")));
+    lab.admin("snapshot schedule set often --group g --every 1s --keep 4").succeeds();
+    eventually("it has all that it keeps", || ready(&lab).len() >= 62);
+    lab.admin("catalog backup saved").succeeds();
+    let saved = ready(&lab);
+    restore_catalog(&lab, "saved");
+    let is_new = |it: &String| it.starts_with("often") && !saved.contains(it);
+    let goes_on = || ready(&lab).into_iter().filter(is_new).count() >= 4;
+    eventually("it goes on or stops", || goes_on() || ready(&lab).len() >= 64);
+    assert!(goes_on(), "the restored schedule has filled the group");
 }
