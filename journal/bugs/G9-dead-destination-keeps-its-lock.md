@@ -4,7 +4,7 @@
 
 **Cause.** The source had no seat until its first write, and the heir's lock counted against every process.
 
-**Fix.** [The gateway keeps the claims](../claims-at-the-gateway.md), so the source is the holder from its start. From version 19, an heir's lock also spares an older process that is due a lock of its own.
+**Fix.** [The gateway keeps the claims](../claims-at-the-gateway.md), so the source is the holder from its start. From version 19, an heir's lock also spares an older process that a locking claim awaits.
 
 **Test.** `only_the_running_guest_writes_and_nothing_routine_stops_it` and `a_source_may_begin_to_write_beside_its_locked_destination`.
 

@@ -452,7 +452,7 @@ impl Fences {
         let (is_awaited, is_guest) =
             (seat.awaits_locking_guest(), matches!(taker, Taker::Guest { .. }));
         let locks = is_awaited || is_guest;
-        seat.check_free(grant, *first_use, *has_waited, is_guest, locks && has_safeguards)?;
+        seat.check_free(grant, *first_use, *has_waited, is_guest, is_awaited && has_safeguards)?;
         let (grant, host) = (GrantId { era: token.era, number: grant }, host.clone());
         let holder = Occupant::new(grant, path, Some(Client { gateway, host }), locks);
         self.seat(now, id, name.as_deref(), holder, has_safeguards)?;

@@ -245,3 +245,25 @@ fn a_guest_that_was_once_given_the_disk_does_not_hinder_a_later_handover() {
     let destination = shard.open(&local(), heir, false).unwrap();
     take_by_claim(&mut shard, destination).unwrap();
 }
+
+/// A guest is given the disk, and first writes it after a destination has connected with a lock.
+fn write_plugged_disk_beside_an_heir() -> Result<GrantId, Failure> {
+    let mut shard = Shard::new(Access::Auto);
+    let (token, heir) = (shard.start(&local()).1, lock(&mut shard, true));
+    shard.open(&local(), heir, true).unwrap();
+    let first_use = shard.now();
+    let taker = Taker::Guest { host: None, seat: None, first_use, has_waited: true, born: None };
+    shard.change(FenceChange::Take { token, taker })
+}
+
+#[test]
+fn no_other_guest_writes_through_the_lock_that_a_migration_has_given_a_plugged_disk() {
+    assert_eq!(write_plugged_disk_beside_an_heir(), Err(Fenced::Locked.into()));
+}
+
+/// The log has the same entries if that guest is the migration's source.
+#[test]
+#[should_panic(expected = "the source is refused")]
+fn known_issue_a_source_cannot_begin_to_write_a_plugged_disk_beside_its_destination() {
+    write_plugged_disk_beside_an_heir().expect("the source is refused");
+}
