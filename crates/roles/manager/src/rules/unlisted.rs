@@ -140,25 +140,15 @@ fn volumes_under(state: &State, group: &Group, config: &Config) -> Vec<Volume> {
 }
 
 /// The shards that took a snapshot which the catalog has forgotten. Some may have deleted it since. One
-/// that lacks it took it all the same if it has an older snapshot, or a volume that the catalog remembers.
+/// that lacks it took it all the same if it has a volume that the catalog remembers.
 pub(super) fn shards_of_snapshot(
     group: &Group,
     serving: &[&ReplicaStatus],
     mark: SnapshotMark,
 ) -> BTreeSet<ShardIndex> {
     let holders = serving.iter().filter(|copy| copy.snapshots.contains(&mark));
-    let older =
-        holders.clone().flat_map(|copy| copy.snapshots.iter().take_while(|it| **it != mark));
-    let older = BTreeSet::from_iter(older);
-    let elders = serving.iter().filter(|copy| {
-        !copy.volumes.is_empty() && copy.snapshots.iter().any(|it| older.contains(it))
-    });
     let remembered = group.volumes.iter().filter(|it| it.created_in > 0 && it.committed.is_some());
-    holders
-        .chain(elders)
-        .map(|copy| copy.placement.shard)
-        .chain(remembered.map(|it| it.spec.shard))
-        .collect()
+    holders.map(|copy| copy.placement.shard).chain(remembered.map(|it| it.spec.shard)).collect()
 }
 
 /// Fails if the nodes hold anything that the catalog does not list. The catalog then does not know
