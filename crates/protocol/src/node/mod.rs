@@ -147,16 +147,6 @@ impl Node {
         self.shared.space.staging.reserved(now)
     }
 
-    /// Whether some shard may have data that no other node can give.
-    pub fn may_have_last_whole_copy(&self) -> bool {
-        self.durable_state.has_lone_copy()
-            || self.replicas.iter().any(|(group, replica)| {
-                self.durable_state
-                    .replica(*group)
-                    .is_some_and(|it| replica.may_be_last_whole_copy(it))
-            })
-    }
-
     /// After [`NodeInput::Shutdown`]: whether every group that can go on without this node does.
     /// The driver waits for that only briefly, since the other nodes may be shutting down too.
     pub fn has_handed_over(&self) -> bool {

@@ -26,6 +26,12 @@ fn ruin_the_index_at_site_b(lab: &Lab) {
     harm_site_b(lab, &["index.0", "index-copy.0"], overwrite);
 }
 
+fn await_report_of_lost_file(lab: &Lab, node: &str) {
+    let log = lab.path(lab.process(node)["log"].as_str().unwrap());
+    let has_noticed = || fs::read_to_string(&log).unwrap().contains("has been deleted or replaced");
+    eventually("the node has noticed", has_noticed);
+}
+
 fn overwrite(path: &Path) {
     let file = fs::File::options().write(true).open(path).unwrap();
     file.write_all_at(&vec![1; file.metadata().unwrap().len() as usize], 0).unwrap();
@@ -123,8 +129,9 @@ fn verify_passes_only_on_files_that_a_restart_would_find() {
         |name| lab.files("b-node-0", name).into_iter().for_each(|it| fs::remove_file(it).unwrap());
     delete("data.0");
     let mut verify = lab.admin("group verify g").spawn().unwrap();
-    eventually("the node has stopped", || lab.pid("b-node-0").is_none());
+    await_report_of_lost_file(&lab, "b-node-0");
     assert!(verify.try_wait().unwrap().is_none_or(|status| !status.success()));
+    lab.control("kill b-node-0").succeeds();
     lab.control("start b-node-0").succeeds();
     verify.wait().unwrap();
     lab.wait_in_sync();
@@ -139,24 +146,6 @@ fn verify_passes_only_on_files_that_a_restart_would_find() {
 }
 
 #[test]
-fn a_survivor_whose_data_file_is_deleted_runs_until_another_copy_has_the_data() {
-    let lab = Lab::with_volume("64MiB");
-    lab.split(&[("g", "a")]);
-    let data = lab.fill("a", "v", 0, MIB);
-    eventually("the data is in the store", || lab.stored_bytes("a-node-0") >= MIB);
-    lab.files("a-node-0", "data.0").into_iter().for_each(|it| fs::remove_file(it).unwrap());
-    lab.admin("group set g --scrub-period 2s").succeeds();
-    let log = lab.path(lab.process("a-node-0")["log"].as_str().unwrap());
-    let log = || fs::read_to_string(&log).unwrap();
-    eventually("the node has noticed", || log().contains("has been deleted or replaced"));
-    lab.expect_contents("a", "v", &data);
-    lab.control("heal").succeeds();
-    eventually("the node has stopped", || lab.pid("a-node-0").is_none());
-    lab.wait_alone_at("g", "b");
-    lab.expect_contents("b", "v", &data);
-}
-
-#[test]
 fn a_data_file_that_is_deleted_at_both_sites_is_refilled_at_one_after_the_other() {
     let (lab, nodes) = (Lab::with_volume("64MiB"), ["b-node-0", "a-node-0"]);
     let data = lab.fill("a", "v", 0, 32 * MIB);
@@ -165,14 +154,13 @@ fn a_data_file_that_is_deleted_at_both_sites_is_refilled_at_one_after_the_other(
     }
     nodes.iter().flat_map(|it| lab.files(it, "data.0")).for_each(|it| fs::remove_file(it).unwrap());
     lab.admin("group set g --scrub-period 2s").succeeds();
-    let mut restarted = Vec::new();
-    eventually("each node has stopped", || {
-        for node in nodes.into_iter().filter(|node| lab.pid(node).is_none()) {
-            lab.control(&format!("start {node}")).succeeds();
-            restarted.push(node);
-        }
-        restarted.len() == 2
-    });
+    for node in nodes {
+        await_report_of_lost_file(&lab, node);
+        lab.control(&format!("kill {node}")).succeeds();
+        lab.control(&format!("start {node}")).succeeds();
+        eventually("it is refilled", || lab.stored_bytes(node) >= 32 * MIB);
+        lab.wait_in_sync();
+    }
     lab.expect_mirrored("g", "v", &data);
 }
 
@@ -190,7 +178,8 @@ fn verify_has_files_mended_that_were_overwritten_in_place() {
     }
     fs::File::create(file("journal")).unwrap();
     lab.admin("group set g --scrub-period 2s").output().unwrap();
-    eventually("the node without a journal has stopped", || lab.pid("b-node-0").is_none());
+    await_report_of_lost_file(&lab, "b-node-0");
+    lab.control("kill b-node-0").succeeds();
     lab.control("start b-node-0").succeeds();
     lab.expect_mirrored("g", "v", &data);
 }

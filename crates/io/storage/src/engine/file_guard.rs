@@ -3,7 +3,7 @@
 //! A scrub reads through open descriptors, and through a map that is in memory. Both go on working after
 //! their files have been deleted, replaced or emptied. So its answers are held back until the files are seen to be
 //! in place. Those of the checkpoint are written anew from memory. Any other is **lost**, and only a
-//! restart can have it repaired.
+//! restart can have it repaired. The node does not stop by itself, since that file may have the last good copy of a block.
 
 use std::sync::{Mutex, OnceLock};
 use std::time::SystemTime;
@@ -41,7 +41,7 @@ impl FileGuard {
         !lock(&self.held).is_empty()
     }
 
-    pub(super) fn lost(&self) -> Option<FileId> {
+    fn lost(&self) -> Option<FileId> {
         self.lost.get().copied()
     }
 }
@@ -52,8 +52,13 @@ impl Context {
     pub(super) fn check_files(&mut self) -> Result<bool, DiskError> {
         let mut answers = std::mem::take(&mut *lock(&self.files.held));
         let is_cut = self.disk.size(FileId::Ring)? < self.files.ring_len.get().copied();
-        if let Some(file) = self.disk.find_displaced()?.or(is_cut.then_some(FileId::Ring)) {
-            self.files.lost.get_or_init(|| file);
+        if let Some(file) = self.disk.find_displaced()?.or(is_cut.then_some(FileId::Ring))
+            && self.files.lost.set(file).is_ok()
+        {
+            tracing::error!(
+                %file,
+                "an open file has been deleted or replaced, or cut short; restart the node to have it repaired, but only while its groups are in sync on other nodes"
+            );
         }
         if self.files.lost().is_some() {
             return Ok(false);

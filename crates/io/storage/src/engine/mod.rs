@@ -34,7 +34,6 @@ use twinsite_protocol::types::store::StoreOp;
 
 use self::ballast::Ballast;
 use self::checkpointer::Checkpointer;
-use self::file_guard::FileGuard;
 use self::journal_writer::{JournalHandle, JournalJob};
 use self::performer::Performer;
 use self::readers::Readers;
@@ -65,7 +64,6 @@ pub struct EngineOptions {
 pub struct Engine {
     journal: JournalHandle,
     performer: Arc<Performer>,
-    files: Arc<FileGuard>,
     /// Declared last, so that the channels are closed before its destructor waits for the threads.
     _threads: Threads,
 }
@@ -126,12 +124,6 @@ impl Engine {
         move |is_short| lock(&store).set_short(is_short)
     }
 
-    /// A file that has been deleted or replaced while it was open. The engine goes on using it, but
-    /// answers no step of a scrub.
-    pub fn lost_file(&self) -> Option<FileId> {
-        self.files.lost()
-    }
-
     fn start(
         options: EngineOptions,
         deliver: threads::Deliver,
@@ -180,7 +172,7 @@ impl Engine {
         let readers = Readers::start(&mut threads)?;
         let performer =
             Performer { store, readers, journal: journal.jobs.clone(), checkpointer: to_saver };
-        let engine = Engine { journal, performer: performer.into(), files, _threads: threads };
+        let engine = Engine { journal, performer: performer.into(), _threads: threads };
         Ok((engine, durable_state, last))
     }
 }

@@ -73,7 +73,8 @@ impl Usage {
     pub fn replaced_bytes(&self, snapshot: ImageId, volume: ImageId) -> u64 {
         let Root { stacks, layers, .. } = &*self.0;
         let (stack, live) = (stacks.stack(snapshot), stacks.image(volume));
-        let Some((_, beneath)) = stack.split_last().filter(|_| !stacks.has_branch_on(snapshot))
+        let Some((_, beneath)) =
+            stack.split_last().filter(|_| !stacks.has_clone_on(snapshot, volume))
         else {
             return 0;
         };

@@ -76,16 +76,6 @@ impl Replica {
         }
     }
 
-    /// Whether this copy is a member, and no other member that it hears is trusted and has all its blocks.
-    pub(in crate::node) fn may_be_last_whole_copy(&self, durable: &DurableReplica) -> bool {
-        durable.acceptor.membership().is_some_and(|config| {
-            let is_whole = |peer: &PeerReplica| {
-                peer.is_trusted_in(config) && peer.disk() == Some(DiskSpeed::Normal)
-            };
-            !self.peers.members(config).any(is_whole)
-        })
-    }
-
     /// Whether the other members, or those of the other site, all pass the test.
     fn has_members_that(
         &self,

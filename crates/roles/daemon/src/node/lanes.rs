@@ -18,7 +18,6 @@ use super::assistant::{Assistant, Delegation};
 use super::bids::{Bidder, Bids};
 use super::diverged::DivergedHandle;
 use super::engines::{Engines, Storage};
-use super::lost_file::{LostFile, LostFileWatch};
 use super::orders::LaneHandle;
 use super::shutdown::Handover;
 use super::space::SpaceWatcher;
@@ -43,7 +42,6 @@ pub(super) struct Lanes {
     pub space: SpaceWatcher,
     pub handover: Handover,
     pub bids: Arc<Bids>,
-    pub lost_file: Arc<LostFile>,
     pub assistant: Option<Assistant>,
     pub main_runtime: Handle,
     /// The first failure ends the process.
@@ -66,7 +64,6 @@ impl Lanes {
             diverged_data: diverged_data.clone(),
             usage: UsageMeter::new(engine.usage_reader()),
         });
-        let site = settings.site().expect("settings are checked as they are loaded");
         let set_short = engine.shortage_setter();
         let environment = NodeEnvironment {
             store: Delegation::new(self.assistant.clone(), engine.performer()),
@@ -82,11 +79,6 @@ impl Lanes {
             diverged_data,
             mailbox,
             shutdown: self.handover.add_lane(),
-            lost_file: LostFileWatch::new(
-                self.lost_file.clone(),
-                site,
-                settings.id.with_lane(lane),
-            ),
             version: LaneVersion::new(self.manager.in_force.clone()),
             bidder: Bidder::new(self.bids.clone(), lane),
             busy_poll: process::busy_poll(settings.poll),

@@ -19,7 +19,6 @@ mod disk_probe;
 mod diverged;
 mod engines;
 mod lanes;
-mod lost_file;
 mod orders;
 mod shutdown;
 mod space;
@@ -114,7 +113,6 @@ async fn serve(
         main_runtime: tokio::runtime::Handle::current(),
         running: Vec::new(),
         bids: Default::default(),
-        lost_file: Default::default(),
         assistant: process::polls(settings.poll).then(Assistant::start).transpose()?,
         settings,
         settings_file,
@@ -181,7 +179,6 @@ struct NodeEnvironment {
     written: SpaceUse,
     diverged_data: DivergedHandle,
     shutdown: Shutdown,
-    lost_file: lost_file::LostFileWatch,
     version: version::LaneVersion,
     bidder: bids::Bidder,
     busy_poll: BusyPoll,
@@ -212,7 +209,6 @@ impl Environment<Node> for NodeEnvironment {
             let Poll::Ready(Some(completion)) = self.completions.poll_recv(cx) else { break };
             self.complete(completion?, inputs);
         }
-        self.lost_file.poll(&self.engine, node)?;
         self.shutdown.poll(node, inputs);
         inputs.extend(self.bidder.poll(cx, node.resync_bid()));
         let first_order = inputs.len();

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use twinsite_protocol::node::NodeInput;
 use twinsite_protocol::types::extent::BLOCK;
-use twinsite_protocol::types::store::{Answer, Asker, QueryId};
+use twinsite_protocol::types::store::{Answer, Asker, Digests, QueryId};
 
 use super::lock;
 use super::threads::{Context, Threads};
@@ -116,8 +116,10 @@ impl Pool {
             let Pool { context, jobs, habits, .. } = self;
             let mut checker = context.clone();
             let deliver = |id, answer, asker| {
+                // No pass ends without such a step, and the others may lead to repairs.
+                let ends_image = matches!(&answer, Answer::Digest(it) if it.next == Digests::END);
                 let answer = NodeInput::Answer(id, answer);
-                if asker != Asker::Scrub {
+                if asker != Asker::Scrub || !ends_image {
                     return context.deliver(answer);
                 }
                 context.files.hold(answer);

@@ -8,6 +8,7 @@ use twinsite_protocol::types::layout::Placement;
 use twinsite_protocol::types::status::ResyncState;
 
 use super::AFTER_RESYNC;
+use super::snapshots::WORTHWHILE_BYTES;
 use crate::catalog::Group;
 use crate::rules::capacity::{self, sum};
 use crate::rules::health::GroupHealth;
@@ -66,11 +67,13 @@ impl<'a> Disk<'a> {
         self.space.free_bytes == 0 && self.may_fail_hosts() || self.lacking_for_resync() > 0
     }
 
-    /// Whether space is about to come back.
+    /// Whether space is about to come back. Schedules may always be deleting something that frees nothing.
     pub(super) fn is_freeing(&self) -> bool {
         let mut members = self.copies.iter().filter(|it| it.is_member);
         self.state.usage.is_freeing(self.id)
-            || members.any(|it| self.ordered(it).is_some() && takes_orders(self.state, it.group))
+            || members.any(|it| {
+                self.ordered(it) >= Some(WORTHWHILE_BYTES) && takes_orders(self.state, it.group)
+            })
     }
 
     /// Deleted volumes go a little before snapshots would, and for a resync too.

@@ -21,7 +21,7 @@ const WARNING_PARTS: u64 = 10;
 const TRIAL_PARTS: u64 = 4;
 
 /// A group whose snapshots would free less than this on a disk keeps them.
-const WORTHWHILE_BYTES: u64 = 1 << 20;
+pub(super) const WORTHWHILE_BYTES: u64 = 1 << 20;
 
 /// A group's last round on a disk. Nodes read no index for their estimates, and so take a write
 /// between two blocks for an overwrite. Only a deletion shows whether the estimates hold.
