@@ -183,3 +183,16 @@ fn verify_has_files_mended_that_were_overwritten_in_place() {
     lab.control("start b-node-0").succeeds();
     lab.expect_mirrored("g", "v", &data);
 }
+
+#[test]
+#[should_panic = "the copy counts as in sync"]
+fn known_issue_a_copy_whose_data_file_is_deleted_counts_as_in_sync() {
+    let lab = Lab::with_volume("64MiB");
+    lab.fill("a", "v", 0, MIB);
+    eventually("the data is in the store", || lab.stored_bytes("b-node-0") >= MIB);
+    lab.files("b-node-0", "data.0").into_iter().for_each(|it| fs::remove_file(it).unwrap());
+    lab.admin("group set g --scrub-period 2s").succeeds();
+    await_report_of_lost_file(&lab, "b-node-0");
+    let waited = lab.admin("wait in-sync --timeout 60s").output().unwrap();
+    assert!(!waited.status.success(), "the copy counts as in sync");
+}
