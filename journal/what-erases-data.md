@@ -49,4 +49,4 @@ Paths are in `crates/roles/cli/src/backup`.
 - A wrong estimate can cost one small round of snapshots. While another program takes all that is freed, snapshots keep giving way.
 - A lock is shorter if it is set under a clock that has been ahead since the manager started, and stays so.
 - A schedule that was changed while its group was unheard can come back unnoticed, if the catalog's disk loses that change.
-- An edited backup's tombstones are believed about a volume that is not in service at the restore.
+- An edited backup is believed about which volumes a locked snapshot has. Its tombstones are believed about a volume that is not in service at the restore.

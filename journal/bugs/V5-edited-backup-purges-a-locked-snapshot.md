@@ -6,11 +6,7 @@
 
 **Cause.** Only the catalog said which volumes a snapshot has. By the code, a backup that listed the snapshot as deleted would also have had the nodes delete it, since it named the lock.
 
-**Fix.** Nodes report the oldest snapshot that has each volume, and a purge heeds that too. A restored deletion names no lock, so nodes refuse it for a locked snapshot, which is listed again. `ordered_in` is cut back to the nodes' revision.
+**An attempt that was undone** (`a8abc14e`). Nodes reported the oldest snapshot that has each volume, a restored deletion named no lock, and `ordered_in` was cut back to the nodes' revision.
+An independent review broke it with unedited backups. A stale node's revision took volumes out of a locked snapshot, and a deleted snapshot whose lock had ended came back beside its namesake. Both are worse than this bug, which needs an admin who means harm.
 
-**Test.** `an_edited_backup_erases_nothing_that_is_locked`.
-
-**Cost.** One number for each volume in a node's report.
-
-**What remains.** That number comes from the last checkpoint, so it lacks a volume's first snapshot for up to a minute. A backup's tombstones are still believed about a volume that is not in service at the restore.
-Closing both needs the shards to refuse the purge, which needs a layout that says which locks have ended.
+**Open.** The shards must refuse the purge, which needs a layout that says which locks have ended. `known_issue_an_edited_backup_erases_what_is_locked` shows it.

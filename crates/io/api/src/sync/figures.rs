@@ -16,8 +16,6 @@ pub enum Figure {
     Unshared(VolumeId),
     /// How much of what the snapshot is said to hold may be later writes to its holes.
     Doubtful(SnapshotId),
-    /// Not bytes, but the id of the oldest snapshot that has the volume.
-    FirstSnapshot(VolumeId),
 }
 
 impl Figure {
@@ -29,7 +27,6 @@ impl Figure {
             Figure::Replaced(snapshot) => (3, snapshot.0),
             Figure::Unshared(volume) => (4, volume.0),
             Figure::Doubtful(snapshot) => (5, snapshot.0),
-            Figure::FirstSnapshot(volume) => (6, volume.0),
         };
         VolumeId(id ^ (kind << 60))
     }

@@ -1,6 +1,6 @@
 //! Estimates how much data volumes hold.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -118,17 +118,6 @@ impl Usage {
             let own = stack.iter().filter(|layer| !shared.contains(*layer));
             (volume, own.map(|layer| self.blocks_in(*layer) * BLOCK).sum())
         })
-    }
-
-    /// Each volume that has snapshots, with the oldest.
-    pub fn first_snapshots(&self) -> BTreeMap<ImageId, ImageId> {
-        let mut all = Vec::from_iter(self.0.stacks.snapshots());
-        all.sort_by_cached_key(|(snapshot, _)| self.0.stacks.stack(*snapshot).len());
-        let mut first = BTreeMap::new();
-        for (snapshot, volume) in all {
-            first.entry(volume).or_insert(snapshot);
-        }
-        first
     }
 
     /// An estimate of the bytes in each layer that a resync has staged, with its volume.

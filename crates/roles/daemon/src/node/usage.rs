@@ -49,10 +49,6 @@ fn measure(usage: &Usage, last_first: Option<GroupId>) -> Vec<CopyUsage> {
             copies.add(volume.group, Figure::Doubtful(id), usage.doubtful_bytes(snapshot, volume));
         }
     }
-    for (volume, snapshot) in usage.first_snapshots() {
-        let id = SnapshotId::of(snapshot.volume, volume.volume);
-        copies.add(volume.group, Figure::FirstSnapshot(volume.volume), id.0);
-    }
     for (volume, bytes) in usage.unshared() {
         if copies.of(volume.group).volumes.get(&volume.volume) != Some(&bytes) {
             copies.add(volume.group, Figure::Unshared(volume.volume), bytes);

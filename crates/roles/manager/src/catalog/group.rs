@@ -231,11 +231,6 @@ impl Group {
         self.revision = RESTORED;
         // If the nodes have carried that order out, the snapshot is listed again as they report it.
         self.snapshots.retain(|snapshot| snapshot.phase != Phase::Ordered);
-        // Nodes refuse a deletion that does not name the snapshot's lock, so a backup ends none.
-        self.snapshots
-            .iter_mut()
-            .filter(|it| it.is_deleted())
-            .for_each(|it| it.locked_until = None);
         for volume in &mut self.volumes {
             volume.mark_unconfirmed();
             // A restore lifts no fence, since a promotion may have given that up. If not, a log has it.

@@ -151,7 +151,6 @@ impl Group {
         for snapshot in &mut self.snapshots {
             snapshot.unconfirmed = snapshot.mark().is_some() && !snapshot.is_given_up;
             snapshot.is_spared = snapshot.schedule.is_some();
-            snapshot.ordered_in = snapshot.ordered_in.min(self.revision);
         }
     }
 

@@ -5,10 +5,8 @@
 
 use std::time::Duration;
 
-use twinsite_api::sync::Figure;
 use twinsite_api::words::some_of;
 use twinsite_protocol::types::ids::NodeId;
-use twinsite_protocol::types::snapshot::SnapshotOrder;
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 
 use crate::catalog::{Group, Snapshot, Volume};
@@ -55,19 +53,7 @@ pub(crate) fn require_purgeable(
     group: &Group,
     volume: &Volume,
 ) -> Result<(), Error> {
-    let stored = Vec::from_iter(stored_in(state, group, volume));
-    let has_volume =
-        |it: &&Snapshot| it.has(volume) || !it.is_newer_than(volume) && stored.contains(&it.order);
-    require_unlocked(state, group, group.snapshots.iter().filter(has_volume))
-}
-
-/// The snapshots in which a copy in service says that it has the volume, whatever the record says.
-fn stored_in(state: &State, group: &Group, volume: &Volume) -> impl Iterator<Item = SnapshotOrder> {
-    state.reports.serving_copies(group.id).flat_map(|copy| {
-        let figure = Figure::FirstSnapshot(volume.spec.id);
-        let first = state.usage.figure(copy.placement.node, group.id, figure);
-        copy.snapshots.iter().skip_while(move |it| Some(it.id.0) != first).map(|it| it.order)
-    })
+    require_unlocked(state, group, group.snapshots.iter().filter(|it| it.has(volume)))
 }
 
 pub(crate) fn require_no_lock(state: &State, group: &Group) -> Result<(), Error> {

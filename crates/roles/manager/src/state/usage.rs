@@ -67,11 +67,10 @@ impl State {
         for CopyUsage { group, volumes: reported, snapshots, is_freeing } in changes.changed {
             let Some(copy) = self.reports.copy_at(node, group) else { continue };
             let snapshots = BTreeMap::from_iter(snapshots.into_iter().take(SNAPSHOTS_MAX));
-            let of_volume = |id| [Figure::Unshared(id), Figure::FirstSnapshot(id)];
             let figures = (snapshots
                 .keys()
                 .flat_map(|id| [Figure::UpTo(*id), Figure::Replaced(*id), Figure::Doubtful(*id)]))
-            .chain(copy.status.volumes.iter().flat_map(|(id, _)| of_volume(*id)))
+            .chain(copy.status.volumes.iter().map(|(id, _)| Figure::Unshared(*id)))
             .chain([Figure::Staged]);
             let figures = figures.filter_map(|it| Some((it, *reported.get(&it.key())?))).collect();
             let capped = |(id, size): &(VolumeId, u64)| Some((*id, *reported.get(id)?.min(size)));
