@@ -18,4 +18,16 @@ The seeds were 9200 to 9203. The first run of each was a warm-up, and the releas
 | Cores that the hypervisor took | 0.06, 0.69, 0.18, 0.16 | 0.04, 2.33, 1.51, 1.39 |
 | `survivor`: thousands carried | 201, 202, 193, 210 | 202, 207, 197, 202 |
 
-`survivor` is unchanged. `peak` is worse, but only in the runs from which the hypervisor took over a core, so this series cannot say why.
+`survivor` is unchanged. `peak` is worse, but only in the runs from which the hypervisor took over a core, so it was run again.
+
+## `peak` again, against `9632e810`
+The seeds were 9210 to 9213.
+
+| Case | `a975e638` | With the fixes |
+|---|---|---|
+| At 200,000: p99, ms | 4,664, 5.19, 4.29, 4.12 | 4.12, 4.67, 3.65, 5.11 |
+| The floor's p99, ms | 2.61, 1.96, 2.12, 2.01 | 1.95, 2.02, 2.00, 2.11 |
+| At 400,000: thousands carried | 322, 300, 302, 304 | 308, 300, 323, 303 |
+| CPU time a write there, µs | 62.1, 65.8, 65.9, 65.7 | 64.7, 65.5, 62.0, 65.8 |
+
+The hypervisor took at most 0.8 cores. No cost shows beyond the spread of the runs.
