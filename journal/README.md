@@ -565,7 +565,9 @@ U comes from a review of the documents. The new ones were found while these were
 - [New](bugs/new-replaced-copy-drops-a-snapshots-block.md): A replaced copy was dropped with the last good copy of a snapshot's block.
 - [New](bugs/new-restore-names-an-empty-volume.md): `backup restore` succeeded with a volume that was all zeros.
 - [New](bugs/new-restored-volume-is-never-served.md): No gateway served a volume that was restored after the loss of its group's disks.
+- [New](bugs/new-schedules-fill-their-group.md): Schedules filled their group with the snapshots that they spared.
 - [New](bugs/new-snapshot-reader-reconnects-to-other-data.md): A reader of a snapshot reconnected to other data.
+- [New](bugs/new-snapshots-do-not-give-way.md): Writes failed while an unlocked snapshot held a quarter of the disk.
 - [New](bugs/new-two-gaps-in-grants.md): A lock outlived its process, and a detached host could use a claim.
 - [New](bugs/new-undelete-gives-another-volume.md): After a restore of the catalog, `volume undelete` brought back an earlier holder of the name.
 - [New](bugs/new-update-is-stuck-on-a-lost-block.md): One lost block stopped a group's backups for good.
