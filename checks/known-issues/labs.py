@@ -61,6 +61,19 @@ class SmallLab(Lab):
         copied, left = resync["copied_bytes"] // M, resync["remaining_bytes"] // M
         return f"the resync of {group} is {resync['state']}, with {copied} MiB copied and {left} left"
 
+    def snapshots(self):
+        """The names of those that are ready, oldest first."""
+        return [view["name"] for view in self.report("snapshot", "list")["snapshots"] if view["state"] == "ready"]
+
+    def restart(self, process):
+        self.lab("stop", process)
+        self.lab("start", process)
+
+    def lose_catalog(self):
+        """Leaves the manager stopped, with an empty folder."""
+        self.lab("kill", "manager-0")
+        self.lab("wipe", "manager-0")
+
     def reconfigure(self, process, old, new):
         """Stops a process, and replaces a text in its settings."""
         self.lab("stop", process)

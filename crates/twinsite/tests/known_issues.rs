@@ -101,6 +101,14 @@ expected_to_fail! {
     limit_does_not_hold_for_snapshots: ByTiming,
     upgrade_step_waits_for_lane_moves: ByTiming,
     lost_volume_takes_its_groups_snapshots_with_it: ByTiming,
+    snapshot_gives_way_for_nothing: ByTiming,
+    failed_command_is_carried_out: ByTiming,
+    snapshot_reader_reconnects_to_a_namesake: ByTiming,
+    clock_that_is_ahead_shortens_a_lock: ByTiming,
+    removed_schedule_comes_back: ByTiming,
+    replugged_disk_is_fenced: ByTiming,
+    lock_outlasts_a_guest_with_a_claimed_name: ByTiming,
+    half_a_snapshot_is_ready: ByTiming,
 }
 
 #[test]
