@@ -34,3 +34,6 @@ One of a975e638 cannot until it has restarted or has met a peer that heard the c
 - A clone that the witness has confirmed may meet its peer for the first time only after the node has gone on alone, out of the hearing of both. The peer's list of runs is no news to it.
   `known_issue_a_clone_that_has_lost_the_witness_serves_with_a_peer_that_it_meets_only_then` shows that. The fix to try is that a confirmation counts only if it is newer than the run's first meeting with each peer. That changes every restart, so it needs the model first.
 - By reading only: a peer opens a view with a new run without waiting out the lease that it gave to the last. Only a local read rests on that lease, and only if the end of the old connection does not arrive.
+
+**Review.** An independent review restarted the witness while the clone served, and got the stale read again in six runs of seven. The witness forgets the first process, and takes it for a new run. That is open.
+One fix was tried: to refuse a run that is unknown, follows another, has promised this witness and is trusted already. It ended the stale read in six runs of six, but 5 of 400 seeds of `aftershocks` failed with groups left waiting, and 2 with shards of two copies a site left out.
