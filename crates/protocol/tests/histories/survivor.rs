@@ -397,6 +397,28 @@ fn a_replaced_process_does_not_go_on_alone_through_a_witness_that_has_heard_its_
     }
 }
 
+/// The witness keeps the runs that it has heard only in memory.
+#[test]
+#[should_panic = "it serves without its peer's word"]
+fn known_issue_a_restarted_witness_lets_a_replaced_process_go_on_alone() {
+    let mut cluster = Cluster::new(&layout(), 1);
+    cluster.run_until("both serve", |it| it.serving_nodes() == [A, B]);
+    let sleeper = cluster.replace_by_clone(A);
+    cluster.run_until("the clone serves", |it| it.serving_nodes() == [A, B]);
+    cluster.restart_witness(WITNESS, cluster.witness_disk(WITNESS));
+    cluster.run_for(2000);
+    cluster.cut(&[WITNESS], &[A, B]);
+    commit(&mut cluster);
+    cluster.run_for(1000);
+    cluster.cut(&[A], &[B]);
+    cluster.wake(A, sleeper);
+    cluster.heal(&[A], &[WITNESS]);
+    for _ in 0..100 {
+        cluster.run_for(100);
+        assert!(!cluster.serving_nodes().contains(&A), "it serves without its peer's word");
+    }
+}
+
 /// The witness's word to the clone is from before the node went on alone, and site b never hears of that.
 #[test]
 #[should_panic = "it lacks what its clone acknowledged"]
