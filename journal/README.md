@@ -566,6 +566,7 @@ U comes from a review of the documents. The new ones were found while these were
 - [New](bugs/new-restore-names-an-empty-volume.md): `backup restore` succeeded with a volume that was all zeros.
 - [New](bugs/new-restored-volume-is-never-served.md): No gateway served a volume that was restored after the loss of its group's disks.
 - [New](bugs/new-schedules-fill-their-group.md): Schedules filled their group with the snapshots that they spared.
+- [New](bugs/new-seeds-that-still-fail.md): Four seeds of the simulator that fail.
 - [New](bugs/new-snapshot-reader-reconnects-to-other-data.md): A reader of a snapshot reconnected to other data.
 - [New](bugs/new-snapshots-do-not-give-way.md): Writes failed while an unlocked snapshot held a quarter of the disk.
 - [New](bugs/new-two-gaps-in-grants.md): A lock outlived its process, and a detached host could use a claim.

@@ -4,22 +4,12 @@ within seconds. CONTROL=1 starts it with the right time."""
 
 import time
 
+from clocks import FALSE_CLOCK
 from harness import main, until
 from labs import SmallLab
 from staging import CONTROL, start_with_shim
 
 HOUR = 3600
-FALSE_CLOCK = """
-#include <sys/syscall.h>
-#include <time.h>
-#include <unistd.h>
-
-int clock_gettime(clockid_t clock, struct timespec *time) {
-    int result = syscall(SYS_clock_gettime, clock, time);
-    if (clock == CLOCK_REALTIME) time->tv_sec += AHEAD;
-    return result;
-}
-"""
 
 
 def stage():

@@ -24,4 +24,5 @@ Beside a backlog, a process's first use waits about 0.3 s and the time to write 
 **Review.** An independent review gave the guest three reads for each write. Only the queued read passed the limit, and the guest lost its disk. Its requests now pass up to its first write, for a second at most.
 A holder that only reads thus delays its successor by up to 2 s more.
 
-**What remains.** A backlog that the link itself cannot carry in 3 s still refuses the successor, which is safe. An anonymous writer is reported only under a limit, since reports would add to an overload.
+**What remains.** A second review made 30 reads of 128 KiB for each write, under 1 MiB/s. No single request waits 0.3 s, so nothing is reported, and the guest loses its disk.
+A backlog that the link itself cannot carry in 3 s still refuses the successor, which is safe. An anonymous writer is reported only under a limit, since reports would add to an overload.
