@@ -8,5 +8,10 @@
 
 **Test.** `a_mistake_in_joining_is_named_and_a_token_can_do_nothing_else`.
 
-**Open.** Two machines can still join under one name before either has started, which `doctor` then reports. To record each name as it is signed would use it up when a join fails.
-`known_issue_two_machines_join_under_one_name_before_either_has_started` shows it.
+## Two machines
+**Fix.** The manager records each name as it signs it, in a file beside the authority, which outlasts the catalog. `twinsite certificates` goes by that too.
+`join` checks its address and its folders first, and keeps what has been signed if a later process fails, so that a mistake does not use up a name.
+
+**Cost.** A join whose answer is lost needs another name, or that file deleted, as its error says. Each manager has its own files, so a change of manager between two joins, before the first machine has started, still lets both in.
+
+**Test.** `a_machine_that_joins_again_keeps_its_place_and_leaves_out_its_removed_nodes`.

@@ -14,7 +14,7 @@ use x509_parser::prelude::GeneralName;
 use crate::credential::terms_of;
 use crate::rotation::Step;
 use crate::tls::SERVER_NAME;
-use crate::{Authority, Identity, Role, Terms, identity};
+use crate::{Authority, Identity, Role, Terms, identity, names};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -116,6 +116,10 @@ fn issue(
 /// No two holders may share a name or an id.
 fn check(args: &Args, issued: &[(Identity, Terms)]) -> anyhow::Result<()> {
     for (index, holder) in args.holders.iter().enumerate() {
+        ensure!(
+            !names::has_another_joined_as(&args.dir, holder),
+            "{holder} would share its name with a process that has joined"
+        );
         let id = holder.role().peer();
         let clashes = |other: &&Identity| {
             other.name() == holder.name() || id.is_some() && other.role().peer() == id

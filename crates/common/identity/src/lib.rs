@@ -12,6 +12,7 @@ mod error;
 mod group_key;
 mod identity;
 pub mod joining;
+pub mod names;
 mod renewal;
 mod rotation;
 pub mod secret;

@@ -7,8 +7,8 @@ use twinsite_api::admin::{Access, Client, Error};
 use twinsite_api::joining::{Enrol, Enrolled};
 use twinsite_identity::joining::{Parts, Token};
 use twinsite_identity::{Identity, Role, secret};
-use twinsite_protocol::types::ids::Site;
-use twinsite_settings::{GatewaySettings, NodeEntry, NodeSettings, Peers};
+use twinsite_protocol::types::ids::{NodeId, Site};
+use twinsite_settings::{Check, GatewaySettings, NodeEntry, NodeSettings, Peers};
 
 use crate::machine::{Machine, address, listener, make_folder_for, settings_text, write_secret};
 
@@ -59,7 +59,9 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let manager = Client::new(&manager, Access::Credential(credential));
     let nodes =
         (0..args.nodes.unwrap_or(0)).map(|it| (format!("node-{}", it + 1), Some(args.port + it)));
-    let wanted = Vec::from_iter(nodes.chain(args.gateway.then(|| ("gateway".to_owned(), None))));
+    // The gateway goes first, since its name is the likeliest to be refused.
+    let gateway = args.gateway.then(|| ("gateway".to_owned(), None));
+    let wanted = Vec::from_iter(gateway.into_iter().chain(nodes));
     let present = machine.joined();
     ensure!(
         wanted.len() + present.len() > 0,
@@ -87,10 +89,12 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     }
 
     let sibling = present.iter().find_map(|process| own_entry(machine, process));
-    let lacking = wanted.into_iter().filter(|(process, _)| !machine.settings(process).exists());
-    let newcomers =
-        lacking.map(|(process, port)| enrol(args, &manager, sibling.as_ref(), process, port));
-    let newcomers = newcomers.collect::<anyhow::Result<Vec<_>>>()?;
+    let mut lacking = wanted.into_iter().filter(|(process, _)| !machine.settings(process).exists());
+    // A name is given out once, so those that are certified are kept even if a later one fails.
+    let mut newcomers = Vec::new();
+    let enrolled = lacking.try_for_each(|(process, port)| {
+        enrol(args, &manager, sibling.as_ref(), process, port).map(|it| newcomers.push(it))
+    });
     // A node shares the machine's cores with the others that it knows of when it first starts.
     let peers = Peers { nodes: newcomers.iter().filter_map(|it| it.entry.clone()).collect() };
     for Newcomer { process, holder, credential, settings, .. } in newcomers {
@@ -99,6 +103,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         machine.write_settings(&process, &settings)?;
         println!("{} has joined.", holder.name());
     }
+    enrolled?;
     machine.start(&Vec::from_iter(machine.joined().into_iter().filter(|it| !removed.contains(&it))))
 }
 
@@ -129,7 +134,24 @@ fn enrol(
     let known_host = sibling.and_then(|it| it.host.clone());
     let host = args.name.clone().or_else(|| known_host.as_ref()?.parse().ok());
     let host = host.map_or_else(host_name, Ok)?;
-    let name = if port.is_some() { format!("{host}-{process}").parse()? } else { host.clone() };
+    let name: Name =
+        if port.is_some() { format!("{host}-{process}").parse()? } else { host.clone() };
+    let place = args.address.as_ref().zip(port).map(|(at, port)| {
+        let entry = NodeEntry {
+            id: NodeId(0),
+            name: name.to_string(),
+            site,
+            address: address(at, port),
+            rack: args.rack.as_ref().map(Name::to_string).or_else(|| sibling?.rack.clone()),
+            host: known_host.or(Some(host.to_string())),
+        };
+        (entry, listener(at, port))
+    });
+    // A mistake that shows only after enrolling would use up the name.
+    if let Some((entry, _)) = &place {
+        entry.check().context("--address takes a host name or an IP address")?;
+    }
+    machine.check_writable(&process)?;
     let (parts, public_key) = Parts::generate()?;
     let request =
         Enrol { name, site, is_node: port.is_some(), public_key, address: args.address.clone() };
@@ -144,20 +166,12 @@ fn enrol(
         "manager": manager,
         "nodes": [],
     });
-    let (settings, entry) = match (holder.role(), args.address.as_ref().zip(port)) {
-        (Role::Node(site, id), Some((at, port))) => {
-            let entry = NodeEntry {
-                id,
-                name: holder.name().into(),
-                site,
-                address: address(at, port),
-                rack: args.rack.as_ref().map(Name::to_string).or_else(|| sibling?.rack.clone()),
-                host: known_host.or(Some(host.to_string())),
-            };
-            (fields["id"], fields["listen"]) = (json!(id), json!(listener(at, port)));
+    let (settings, entry) = match (holder.role(), place) {
+        (Role::Node(_, id), Some((entry, listen))) => {
+            let entry = NodeEntry { id, ..entry };
+            (fields["id"], fields["listen"]) = (json!(id), json!(listen));
             (fields["nodes"], fields["witnesses"]) = (json!([entry]), json!(witnesses));
-            let text = settings_text::<NodeSettings>(fields);
-            (text.context("--address takes a host name or an IP address")?, Some(entry))
+            (settings_text::<NodeSettings>(fields)?, Some(entry))
         }
         (Role::Gateway(site, id), None) => {
             make_folder_for(&machine.socket(), 0o755)?;

@@ -52,6 +52,16 @@ impl Machine {
         joined
     }
 
+    /// Fails if this user could not write the process's files. It makes no folder.
+    pub(crate) fn check_writable(&self, process: &str) -> anyhow::Result<()> {
+        for file in [self.settings(process), self.credential(process)] {
+            let folder = file.ancestors().skip(1).find(|it| it.exists()).unwrap_or(&file);
+            tempfile::tempfile_in(folder)
+                .with_context(|| format!("cannot write in {}", folder.display()))?;
+        }
+        Ok(())
+    }
+
     /// It holds no secret, and the process's user must read it.
     pub(crate) fn write_settings(&self, process: &str, text: &str) -> anyhow::Result<()> {
         let path = self.settings(process);

@@ -300,23 +300,19 @@ fn a_machine_that_joins_again_keeps_its_place_and_leaves_out_its_removed_nodes()
     let settings = all.read("a2/etc/twinsite/node-2.toml");
     assert!(settings.contains(r#"host = "a2""#) && settings.contains(r#"rack = "r7""#));
 
-    // Neither has started, so the manager cannot know that the name is taken.
+    // A name is given out once, even before its holder has started. A mistake does not use it up.
+    let token = token.clone();
     let twin = |root| format!("join --root {root} --name twin --site a --gateway {token}");
-    for said in ["x", "y"].map(|root| all.twinsite(&twin(root)).succeeds()) {
+    all.twinsite(&twin("twinsite")).fails_saying("cannot write in");
+    all.twinsite(&format!("{} --nodes 1 --address a:1", twin("x"))).fails_saying("--address takes");
+    let first = all.twinsite(&twin("x")).succeeds();
+    all.twinsite(&twin("y")).fails_saying("has been used");
+    all.twinsite(&format!("certificates --dir {PKI} twin=host")).fails_saying("that has joined");
+    fs::remove_file(all.scratch.path(&format!("{PKI}/twin.joined"))).unwrap();
+    for said in [first, all.twinsite(&twin("y")).succeeds()] {
         all.follow(&said);
     }
     all.await_status("gateways a 3/3");
     let doctor = all.admin("doctor").output().unwrap();
     assert!(String::from_utf8_lossy(&doctor.stdout).contains("Several gateways are called twin"));
-}
-
-#[test]
-#[should_panic(expected = "both have joined")]
-fn known_issue_two_machines_join_under_one_name_before_either_has_started() {
-    let all = Machines::with_volume();
-    let joins = |root| {
-        let command = format!("join --root {root} --name twin --site a --gateway {}", all.token);
-        all.twinsite(&command).output().unwrap().status.success()
-    };
-    assert_eq!(["x", "y"].map(joins), [true, false], "both have joined");
 }

@@ -1,10 +1,12 @@
 //! Lets machines join with a token, renews their certificates, and tells each of the others.
 //!
-//! Enrolling only signs, so a join that fails leaves nothing behind. A node enters the catalog when it
+//! Enrolling signs, and records the name beside the authority. A node enters the catalog when it
 //! first announces itself, and again if the catalog is lost. Addresses are kept only in memory and in
 //! the processes' caches, so an old catalog brings back no old address.
 
 use std::collections::BTreeMap;
+use std::io::ErrorKind;
+use std::path::PathBuf;
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, SystemTime};
 
@@ -12,7 +14,7 @@ use twinsite_api::Name;
 use twinsite_api::admin::AdminState;
 use twinsite_api::joining::{AskPeers, Enrol, Enrolled, PeerNews, Renewal};
 use twinsite_identity::joining::{Issuers, Token};
-use twinsite_identity::{Authority, Identity, Role, Terms};
+use twinsite_identity::{Authority, Identity, Role, Terms, names};
 use twinsite_protocol::types::ids::{GatewayId, NodeId, Peer};
 use twinsite_settings::{Check, Joining, NodeEntry};
 
@@ -49,10 +51,7 @@ impl Registrar {
     pub(crate) async fn enrol(&self, caller: &Identity, request: Enrol) -> Result<Enrolled, Error> {
         require(caller, caller.role() == Role::Joiner, "add a machine")?;
         let Enrol { name, site, is_node, public_key, address } = request;
-        // `twinsite certificates` leaves a file or a folder for each holder beside the authority.
-        let files = [name.to_string(), format!("{name}.pem")];
-        let is_certified =
-            files.iter().any(|it| self.settings.authority.with_file_name(it).exists());
+        let is_certified = names::is_issued(&self.folder(), name.as_str());
         let id = free_id(&self.manager.state(), &name, is_certified)?;
         let role =
             if is_node { Role::Node(site, NodeId(id)) } else { Role::Gateway(site, GatewayId(id)) };
@@ -60,9 +59,34 @@ impl Registrar {
         let terms = Terms { expires: self.expiry(), addresses: Vec::from_iter(address) };
         let certificates =
             self.authority().await?.certify(&public_key, &holder, &terms).map_err(malformed)?;
+        self.take_name(&holder).await?;
         record(&self.manager, None, format!("a token was used to certify {holder}"));
         let Joining { manager, witnesses, .. } = self.settings.clone();
         Ok(Enrolled { certificates, manager, witnesses })
+    }
+
+    async fn take_name(&self, holder: &Identity) -> Result<(), Error> {
+        let (folder, taker, name) = (self.folder(), holder.clone(), holder.name());
+        let taking = tokio::task::spawn_blocking(move || names::take(&folder, &taker));
+        let Err(error) = joined(taking).await else { return Ok(()) };
+        let file = names::record(&self.folder(), name);
+        let file = file.display();
+        match error.kind() {
+            ErrorKind::AlreadyExists => Err(Error::Joining(format!(
+                "{}. If that join failed, delete {file} on the manager's machine instead",
+                is_used(name)
+            ))),
+            // A manager that was set up by hand may only be able to read its authority.
+            ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem => {
+                tracing::warn!(%error, "cannot write {file}, so the name is free until its holder starts");
+                Ok(())
+            }
+            _ => Err(Error::Joining(format!("the manager cannot write {file}: {error}"))),
+        }
+    }
+
+    fn folder(&self) -> PathBuf {
+        self.settings.authority.with_file_name(".").components().collect()
     }
 
     /// A process renews its own certificate. A token renews any process's, which is of use only to
@@ -174,9 +198,7 @@ fn free_id(state: &State, name: &Name, is_certified: bool) -> Result<u64, Error>
         || state.fleet.nodes().iter().any(|it| it.name == name.as_str())
         || gateways::sites(state).contains_key(name.as_str())
     {
-        return Err(Error::Joining(format!(
-            "the name {name} has been used in this deployment; give the machine another with --name"
-        )));
+        return Err(Error::Joining(is_used(name.as_str())));
     }
     let is_free = |id: &u64| {
         state.fleet.get(NodeId(*id)).is_none()
@@ -185,6 +207,12 @@ fn free_id(state: &State, name: &Name, is_certified: bool) -> Result<u64, Error>
     // Low ids are left to those who write their settings by hand.
     let mut ids = std::iter::repeat_with(|| rand::random_range(1 << 20..u64::from(u32::MAX)));
     Ok(ids.find(is_free).expect("the draws do not end"))
+}
+
+fn is_used(name: &str) -> String {
+    format!(
+        "the name {name} has been used in this deployment; give the machine another with --name"
+    )
 }
 
 /// Unlike `twinsite node add`, this never undoes a removal.
