@@ -99,7 +99,6 @@ expected_to_fail! {
     newer_guest_is_refused_after_an_outage: ByTiming,
     gateway_reaches_every_volume: ByTiming,
     limit_does_not_hold_for_snapshots: ByTiming,
-    upgrade_step_waits_for_lane_moves: ByTiming,
     lost_volume_takes_its_groups_snapshots_with_it: ByTiming,
     snapshot_gives_way_for_nothing: ByTiming,
     failed_command_is_carried_out: ByTiming,

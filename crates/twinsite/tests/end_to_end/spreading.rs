@@ -222,7 +222,9 @@ fn busy_groups_move_to_the_lanes_that_their_nodes_have_gained_even_if_one_dies_m
     for group in groups {
         assert_eq!(fields(&lab.group(group)["copies"], &["in_sync"]), json!([[true], [true]]));
     }
+    lab.wait_in_sync();
     lab.control("kill a-node-0").succeeds();
+    lab.admin("wait in-sync --timeout 1s").fails_saying("not in sync");
     hosts.iter().for_each(Load::wait_for_writes);
     assert_eq!(fields(&lab.report("node list")["nodes"], &["leaving_copies"]), json!([[1], [1]]));
     lab.control("start a-node-0").succeeds();

@@ -12,6 +12,7 @@ use twinsite_api::sync::Connectivity;
 use twinsite_identity::{Credential, Identity, Role};
 use twinsite_protocol::types::fence::{Client, FenceStatus, SeatStatus};
 use twinsite_protocol::types::ids::{Peer, Site, VolumeId};
+use twinsite_protocol::types::layout::Placement;
 use twinsite_protocol::types::time::{LEASE, with_drift};
 
 use crate::catalog::{Bundles, Group, Volume};
@@ -199,13 +200,13 @@ pub(crate) fn events(state: &State, group: Option<&Name>) -> Result<Vec<Event>, 
 pub(crate) async fn wait_in_sync(manager: Manager, timeout: Duration) -> Result<(), Error> {
     let lease = with_drift(LEASE);
     let after = manager.now() + lease;
-    let is_fully_in_sync = |state: &State, group: &Group| {
-        GroupHealth::gathered_after(state, group, after).is_fully_in_sync()
+    let is_done = |state: &State, group: &Group| {
+        needs_no_wait(group, &GroupHealth::gathered_after(state, group, after))
     };
     let all_in_sync = |state: &State| {
-        let is_in_sync = |it: &UnlistedGroup| it.health(state, after).is_fully_in_sync();
+        let is_in_sync = |it: &UnlistedGroup| needs_no_wait(&it.group, &it.health(state, after));
         (names::may_hide_a_group(state).is_none()
-            && state.wanted.groups().all(|it| is_fully_in_sync(state, it))
+            && state.wanted.groups().all(|it| is_done(state, it))
             && unlisted::groups(state).iter().all(is_in_sync))
         .then_some(())
     };
@@ -218,7 +219,7 @@ pub(crate) async fn wait_in_sync(manager: Manager, timeout: Duration) -> Result<
     let listed =
         state.wanted.groups().map(|it| (it, GroupHealth::gathered_after(&state, it, after)));
     let all = listed.chain(unlisted.iter().map(|it| (&it.group, it.health(&state, after))));
-    let mut behind = all.filter(|(_, health)| !health.is_fully_in_sync());
+    let mut behind = all.filter(|(group, health)| !needs_no_wait(group, health));
     let Some((group, health)) = behind.next() else {
         let unheard = names::may_hide_a_group(&state).map(|node| state.fleet.name(node));
         return unheard.map_or(Ok(()), |node| Err(Error::GroupsUnheard(node)));
@@ -229,6 +230,16 @@ pub(crate) async fn wait_in_sync(manager: Manager, timeout: Duration) -> Result<
         group: group.name.clone(),
         reason: health.reason(),
     })
+}
+
+/// Nobody asks for a move between the lanes of a node, and it leaves each copy on its disk.
+fn needs_no_wait(group: &Group, health: &GroupHealth) -> bool {
+    let stays = |old: &Placement| {
+        group.placements.iter().any(|it| (it.shard, it.node.disk()) == (old.shard, old.node.disk()))
+    };
+    let only_changes_lanes = group.is_moving() && group.vacating.iter().all(stays);
+    health.is_fully_in_sync()
+        || only_changes_lanes && health.has_all_copies() && health.has_wanted_preference()
 }
 
 fn volume_view(
