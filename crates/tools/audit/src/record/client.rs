@@ -82,14 +82,6 @@ impl<'r> Client<'r> {
         Ok(())
     }
 
-    /// A site that reaches neither a serving copy nor the manager refuses the handshake, which is no error here.
-    pub fn connect_if_served(&mut self) -> io::Result<bool> {
-        match self.connect() {
-            Err(refusal) if refusal.to_string().contains("no current copy serves") => Ok(false),
-            result => result.map(|()| true),
-        }
-    }
-
     /// Returns what a read saw (nothing, for a write), or `None` on any failure.
     pub fn ask(&mut self, request: Request, sectors: Range<u64>) -> Option<Values> {
         self.send(request, sectors).ok()?.collect()

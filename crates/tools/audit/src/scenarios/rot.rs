@@ -118,13 +118,8 @@ fn read_victims(stage: &Stage) -> Result<()> {
             Site::BOTH.map(|site| (Client::new(&stage.recorder, site, id), sector))
         })
         .collect();
-    let mut sent = Vec::new();
-    for (client, at) in &mut readers {
-        if client.connect_if_served()? {
-            sent.push(client.send(Request::Read, *at..*at + 1)?);
-        }
-    }
-    for request in sent {
+    let sent = readers.iter_mut().map(|(client, at)| client.send(Request::Read, *at..*at + 1));
+    for request in sent.collect::<Result<Vec<_>, _>>()? {
         request.collect();
     }
     Ok(())

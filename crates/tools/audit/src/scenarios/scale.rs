@@ -45,7 +45,6 @@ pub(super) fn stampede(stage: &mut Stage) -> Result<()> {
 
     let (first, rest) = winners.split_at(width.min(winners.len()));
     let mut clients = connect(stage, first)?;
-    // After the cut the losing site may refuse handshakes, but these can try its writes.
     let sample = losers.iter().copied().step_by(losers.len().div_ceil(width.min(2400) / 4));
     let mut stranded = connect(stage, &Vec::from_iter(sample))?;
     let cut = stage.inject(LINK)?;
@@ -72,10 +71,7 @@ pub(super) fn stampede(stage: &mut Stage) -> Result<()> {
     }
     write_once(stranded.iter_mut().collect());
     for wave in losers.chunks(width) {
-        let mut accepted = connect_with(&stage.recorder, wave, |client| {
-            eventually("an answer to a handshake", || Ok(client.connect_if_served()?))
-        })?;
-        write_once(accepted.iter_mut().collect());
+        write_once(connect(stage, wave)?.iter_mut().collect());
     }
     for group in stage.recorder.group_ids() {
         stage.owed_by(group, Rule::OneWinner, cut.after);
@@ -89,25 +85,16 @@ fn connections_allowed() -> Result<usize> {
     Ok(maximum.unwrap_or(1 << 20) as usize * 2 / 3)
 }
 
+/// Returns the clients in the order of their targets.
 fn connect<'s>(stage: &'s Stage, targets: &[(VolumeId, Site)]) -> Result<Vec<Client<'s>>> {
-    connect_with(&stage.recorder, targets, |client| {
-        eventually("a connection", || Ok(client.connect()?)).map(|()| true)
-    })
-}
-
-/// Returns the clients that `open` says were accepted, in the order of their targets.
-fn connect_with<'r>(
-    recorder: &'r Recorder,
-    targets: &[(VolumeId, Site)],
-    open: impl Fn(&mut Client) -> Result<bool> + Sync,
-) -> Result<Vec<Client<'r>>> {
+    let recorder = &stage.recorder;
     let open = &|&(volume, site): &(VolumeId, Site)| {
         let mut client = Client::new(recorder, site, volume);
-        open(&mut client).map(|is_accepted| is_accepted.then_some(client)).transpose()
+        eventually("a connection", || Ok(client.connect()?)).map(|()| client)
     };
     let parts = targets.chunks(targets.len().div_ceil(HANDSHAKES_AT_ONCE).max(1));
     let clients = std::thread::scope(|scope| {
-        let open_all = |part: &[_]| part.iter().filter_map(open).collect::<Result<Vec<_>>>();
+        let open_all = |part: &[_]| part.iter().map(open).collect::<Result<Vec<_>>>();
         let threads = Vec::from_iter(parts.map(|part| scope.spawn(move || open_all(part))));
         threads.into_iter().map(|it| it.join().expect("no panic")).collect::<Result<Vec<_>>>()
     })?;
