@@ -100,7 +100,6 @@ expected_to_fail! {
     gateway_reaches_every_volume: ByTiming,
     limit_does_not_hold_for_snapshots: ByTiming,
     lost_volume_takes_its_groups_snapshots_with_it: ByTiming,
-    snapshot_gives_way_for_nothing: ByTiming,
     failed_command_is_carried_out: ByTiming,
     snapshot_reader_reconnects_to_a_namesake: ByTiming,
     clock_that_is_ahead_shortens_a_lock: ByTiming,

@@ -26,7 +26,7 @@ fn a_node_that_fills_up_leaves_with_room_to_restart_and_returns_after_a_deletion
         host.write(index * MIB, part).unwrap();
     }
     lab.wait_for_resync_state("g", "no-room");
-    assert_eq!(lab.group("g")["serving_sites"], json!(["a"]));
+    eventually("site a serves alone", || lab.group("g")["serving_sites"] == json!(["a"]));
     lab.expect_status_says(&["Free space on b-node-0: no copy there is in sync"]);
     assert!(!lab.admin("status").succeeds().contains("trim"));
     let ready = format!("http://{}/readyz", lab.process("b-node-0")["metrics"].as_str().unwrap());
@@ -66,7 +66,7 @@ fn a_copy_that_is_out_frees_a_deleted_volume_and_keeps_its_old_image_of_the_othe
     lab.control("heal").succeeds();
     lab.wait_for_resync_state("g", "no-room");
 
-    lab.admin("volume delete junk").succeeds();
+    lab.admin("volume delete junk --purge").succeeds();
     eventually("the space is free", || lab.stored_bytes("b-node-0") < 8 * MIB);
     lab.control("kill a-node-0").succeeds();
     eventually("site b is promoted", || {

@@ -16,6 +16,11 @@ pub enum Figure {
     Unshared(VolumeId),
     /// How much of what the snapshot is said to hold may be later writes to its holes.
     Doubtful(SnapshotId),
+    /// What the lane has freed, and the file system has yet to get back. One copy says it for the lane.
+    Returning,
+    /// It is present while the figures of the snapshots have not been checked against the index, which a
+    /// node does once it has no space free.
+    Unchecked,
 }
 
 impl Figure {
@@ -27,6 +32,8 @@ impl Figure {
             Figure::Replaced(snapshot) => (3, snapshot.0),
             Figure::Unshared(volume) => (4, volume.0),
             Figure::Doubtful(snapshot) => (5, snapshot.0),
+            Figure::Returning => (14, 0),
+            Figure::Unchecked => (15, 0),
         };
         VolumeId(id ^ (kind << 60))
     }

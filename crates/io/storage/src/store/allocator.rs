@@ -19,6 +19,7 @@ use super::heap::{Address, Heap, HeapKind, Hole};
 use super::mask::Mask;
 use super::max_tree::MaxTree;
 use super::root::Root;
+use super::usage::FEW_HOLES;
 use crate::disk::{Disk, DiskError, FileId};
 
 /// A small heap may keep as many blocks free as it has in use, up to this many.
@@ -98,6 +99,14 @@ impl Space {
     /// How many segments have space to return to the file system.
     pub(super) fn holes(&self) -> usize {
         self.data.to_punch.len() + self.index.to_punch.len()
+    }
+
+    /// The free blocks in those segments, or in the first few of each heap.
+    pub(super) fn hole_blocks(&self) -> u64 {
+        let blocks = |it: &Allocator| -> u32 {
+            it.to_punch.iter().take(FEW_HOLES).map(|segment| it.free_in(*segment).count()).sum()
+        };
+        (blocks(&self.data) + blocks(&self.index)).into()
     }
 
     pub(super) fn has_spare_blocks(&self) -> bool {

@@ -39,6 +39,10 @@ pub struct Hole {
 }
 
 impl Hole {
+    pub(super) fn blocks(&self) -> u64 {
+        self.blocks.count().into()
+    }
+
     pub fn punch(&self, disk: &mut impl Disk) -> Result<(), DiskError> {
         for file in [self.file].into_iter().chain(self.file.copy()) {
             for run in self.blocks.runs() {

@@ -36,6 +36,7 @@ mod leak_search;
 mod lookup;
 mod mask;
 mod max_tree;
+mod overlap;
 mod overlay;
 mod page_cache;
 mod pages;
@@ -120,6 +121,8 @@ pub struct Store {
     space: Option<Space>,
     /// How many holes that had when the last checkpoint took it.
     frozen_holes: usize,
+    /// The blocks in those, or between checkpoints in the hole that is being punched.
+    taken_hole_blocks: u64,
     is_short: bool,
 }
 
@@ -158,6 +161,7 @@ impl Store {
             former: Weak::new(),
             space: Some(space),
             frozen_holes: 0,
+            taken_hole_blocks: 0,
             is_short: false,
             root: Arc::new(root),
             chain,
@@ -293,7 +297,10 @@ impl Store {
     /// Returns one segment's free space, to be given back to the file system. The hole must be
     /// punched before the next checkpoint is saved, or not at all.
     pub fn take_hole(&mut self) -> Option<Hole> {
-        self.has_holes().then(|| self.space.as_mut()?.take_hole(&self.root, self.is_short))?
+        let space = self.has_holes().then_some(&mut self.space).and_then(Option::as_mut);
+        let hole = space.and_then(|it| it.take_hole(&self.root, self.is_short));
+        self.taken_hole_blocks = hole.as_ref().map_or(0, Hole::blocks);
+        hole
     }
 
     /// Takes what remains of the last flushed generation, so that the caller can free it outside
@@ -306,6 +313,7 @@ impl Store {
         let generation = Arc::new(std::mem::take(&mut self.active));
         assert!(self.frozen.replace(generation.clone()).is_none(), "one checkpoint at a time");
         self.frozen_holes = self.holes();
+        self.taken_hole_blocks = self.space.as_ref().map_or(0, Space::hole_blocks);
         (self.unsaved, self.unsaved_drop, self.has_damaged_file) = (0, false, false);
         self.frozen_keeping = Arc::new(std::mem::take(&mut self.keeping));
         let (stacks, root) = (self.stacks.clone(), self.root.clone());
@@ -329,7 +337,7 @@ impl Store {
         new_root: &NewRoot,
         chain: Option<Chain>,
     ) {
-        (self.space, self.chain) = (saved.space.take(), chain);
+        (self.space, self.chain, self.taken_hole_blocks) = (saved.space.take(), chain, 0);
         self.flushed = FlushedGeneration::new(self.frozen.take());
         self.frozen_keeping = Arc::default();
         self.former = Arc::downgrade(&self.root);

@@ -1,5 +1,6 @@
 //! Estimates how much data volumes hold.
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
@@ -8,9 +9,11 @@ use twinsite_protocol::types::extent::BLOCK;
 use twinsite_protocol::types::store::ImageId;
 
 use super::layer::Layer;
+use super::overlap::Sampler;
 use super::stacks::{Difference, LayerId};
 use super::zone::{Tier, Zone};
-use super::{Root, Store};
+use super::{Root, Space, Store};
+use crate::disk::FileDisk;
 
 /// The number of paged entries is extrapolated from about this many leaves of as many zones, so that
 /// an estimate costs little for each layer.
@@ -19,36 +22,48 @@ const SAMPLE: usize = 16;
 /// A layer with at most this many leaves, or about 4 GiB, is counted in full.
 const COUNTED_LEAVES_MAX: usize = 4096;
 
-/// So many holes are punched in a moment, and a few trims always leave some.
-const FEW_HOLES: usize = 64;
+/// The bytes in so many holes are counted. A few trims always leave some.
+pub(super) const FEW_HOLES: usize = 64;
 
 /// The store's contents at its last checkpoint, and how many holes it has yet to punch. Like a pending
 /// read, it delays a later checkpoint for as long as it is kept.
-pub struct Usage(Arc<Root>, usize);
+pub struct Usage {
+    root: Arc<Root>,
+    holes: usize,
+    hole_blocks: u64,
+    sampler: Option<RefCell<Sampler>>,
+}
 
 impl Store {
     pub fn usage(&self) -> Usage {
-        Usage(self.root.clone(), self.holes())
+        let hole_blocks =
+            self.taken_hole_blocks + self.space.as_ref().map_or(0, Space::hole_blocks);
+        Usage { root: self.root.clone(), holes: self.holes(), hole_blocks, sampler: None }
     }
 }
 
 impl Usage {
+    /// Has the estimates of what snapshots hold checked against the index, so that they wait for the disk.
+    pub(crate) fn checked_on(self, disk: FileDisk) -> Usage {
+        Usage { sampler: Some(Sampler::new(disk).into()), ..self }
+    }
+
     /// An estimate of the volume's bytes of data, without the writes since the last checkpoint. It
     /// includes overwritten blocks that have not been freed yet, but not those that a clone shares with its origin.
     pub fn estimate_bytes(&self, volume: ImageId) -> u64 {
-        self.0.stacks.stack(volume).iter().map(|layer| self.blocks_in(*layer) * BLOCK).sum()
+        self.root.stacks.stack(volume).iter().map(|layer| self.blocks_in(*layer) * BLOCK).sum()
     }
 
     /// The volumes that have been written, in order.
     pub fn volumes(&self) -> impl Iterator<Item = ImageId> {
-        self.0.stacks.images().map(|(volume, _)| volume)
+        self.root.stacks.images().map(|(volume, _)| volume)
     }
 
     /// Each snapshot with its volume, and an estimate of the bytes that it is the last to have. The
     /// volume's [`estimate_bytes`](Usage::estimate_bytes) includes those. One that a rollback or a clone
     /// has put to use again counts as holding nothing.
     pub fn snapshots(&self) -> impl Iterator<Item = (ImageId, ImageId, u64)> {
-        let Root { stacks, layers, .. } = &*self.0;
+        let Root { stacks, layers, .. } = &*self.root;
         let saved =
             move |ids: &[LayerId]| Vec::from_iter(ids.iter().filter_map(|id| layers.get(id)));
         stacks.snapshots().map(move |(snapshot, volume)| {
@@ -71,7 +86,7 @@ impl Usage {
 
     /// An estimate of the bytes that the snapshot was the first to have, and that its volume has no longer.
     pub fn replaced_bytes(&self, snapshot: ImageId, volume: ImageId) -> u64 {
-        let Root { stacks, layers, .. } = &*self.0;
+        let Root { stacks, layers, .. } = &*self.root;
         let (stack, live) = (stacks.stack(snapshot), stacks.image(volume));
         let Some((_, beneath)) =
             stack.split_last().filter(|_| !stacks.has_clone_on(snapshot, volume))
@@ -94,7 +109,7 @@ impl Usage {
 
     /// How much of the estimate in [`snapshots`](Usage::snapshots) may be writes that only filled holes.
     pub fn doubtful_bytes(&self, snapshot: ImageId, volume: ImageId) -> u64 {
-        let Root { stacks, layers, .. } = &*self.0;
+        let Root { stacks, layers, .. } = &*self.root;
         let next = stacks.image_after(snapshot, volume);
         let (beneath, above) = next.split_at(stacks.difference(&next, snapshot).shared);
         let beneath = Vec::from_iter(beneath.iter().filter_map(|id| layers.get(id)));
@@ -109,7 +124,7 @@ impl Usage {
 
     /// Each volume, with an estimate of the bytes that it and its snapshots share with no clone.
     pub fn unshared(&self) -> impl Iterator<Item = (ImageId, u64)> {
-        let (stacks, mut shared) = (&self.0.stacks, BTreeSet::new());
+        let (stacks, mut shared) = (&self.root.stacks, BTreeSet::new());
         for (volume, stack) in stacks.images() {
             let lowest = stacks.beneath_last_of(volume.group, &stack[..stack.len().min(1)]);
             shared.extend(lowest.iter().rev().skip(1).copied());
@@ -122,34 +137,58 @@ impl Usage {
 
     /// An estimate of the bytes in each layer that a resync has staged, with its volume.
     pub fn staged(&self) -> impl Iterator<Item = (ImageId, u64)> {
-        self.0.stacks.all_staged().map(|(volume, layer)| (volume, self.blocks_in(layer) * BLOCK))
+        self.root.stacks.all_staged().map(|(volume, layer)| (volume, self.blocks_in(layer) * BLOCK))
     }
 
-    /// Whether some of what has been deleted or replaced has yet to return to the file system.
+    /// At most how many bytes are free in the store, and have yet to return to the file system.
+    pub fn returning_bytes(&self) -> u64 {
+        self.hole_blocks * BLOCK
+    }
+
+    /// Whether more than that has been deleted or replaced, and has yet to return.
     pub fn is_freeing(&self) -> bool {
-        self.0.is_freeing() || self.1 > FEW_HOLES
+        self.root.is_freeing() || self.holes > FEW_HOLES
     }
 
-    /// It reads no page, and takes a layer to have replaced whatever lay in the same ranges.
+    /// Unless it is checked, it takes a layer to have replaced whatever lay in the same ranges.
     fn hidden_by(&self, layer: &Layer, beneath: &[&Arc<Layer>]) -> u64 {
         self.overwritten_by(layer, beneath) + self.trimmed_by(layer, beneath)
     }
 
     fn overwritten_by(&self, layer: &Layer, beneath: &[&Arc<Layer>]) -> u64 {
-        extrapolate(layer, |span, entries| self.entries_of(beneath, span, entries))
+        let estimate = extrapolate(layer, |span, entries| self.entries_of(beneath, span, entries));
+        self.check(estimate, [layer], |sampler, block| {
+            sampler.has(&self.root, beneath.iter().map(|it| it.as_ref()), block)
+        })
     }
 
     fn trimmed_by(&self, layer: &Layer, beneath: &[&Arc<Layer>]) -> u64 {
         let trims = Vec::from_iter(layer.marks.zeros.iter());
         let hidden = |run: &Range<u64>| self.entries_of(beneath, run.clone(), run.end - run.start);
         let trimmed: u64 = sample(&trims).map(hidden).sum();
-        trimmed * trims.len() as u64 / sample(&trims).len().max(1) as u64
+        let estimate = trimmed * trims.len() as u64 / sample(&trims).len().max(1) as u64;
+        self.check(estimate, beneath.iter().map(|it| it.as_ref()), |_, block| {
+            let run = trims.get(trims.partition_point(|it| it.end <= block));
+            Some(run.is_some_and(|it| it.contains(&block)))
+        })
+    }
+
+    fn check<'a>(
+        &self,
+        estimate: u64,
+        layers: impl IntoIterator<Item = &'a Layer>,
+        is_hit: impl Fn(&mut Sampler, u64) -> Option<bool>,
+    ) -> u64 {
+        let sampler = self.sampler.as_ref().filter(|_| estimate > 0);
+        let checked =
+            sampler.and_then(|it| it.borrow_mut().check(&self.root, estimate, layers, is_hit));
+        checked.unwrap_or(estimate)
     }
 
     /// How many entries the layers have among `blocks`, up to `most`.
     fn entries_of(&self, layers: &[&Arc<Layer>], blocks: Range<u64>, most: u64) -> u64 {
         let zones = layers.iter().flat_map(|layer| {
-            let zones = layer.zones_from(self.0.shape().zone_of(blocks.start).start);
+            let zones = layer.zones_from(self.root.shape().zone_of(blocks.start).start);
             zones.iter().take_while(|zone| zone.start < blocks.end)
         });
         let mut within = zones.map(|zone| entries_within(zone, &blocks));
@@ -157,7 +196,7 @@ impl Usage {
     }
 
     fn blocks_in(&self, layer: LayerId) -> u64 {
-        self.0.layers.get(&layer).map_or(0, |layer| estimate_entries(&layer.zones))
+        self.root.layers.get(&layer).map_or(0, |layer| estimate_entries(&layer.zones))
     }
 }
 

@@ -62,7 +62,7 @@ impl Lanes {
         self.running.push(LaneHandle {
             sender,
             diverged_data: diverged_data.clone(),
-            usage: UsageMeter::new(engine.usage_reader()),
+            usage: UsageMeter::start(engine.usage_reader(), self.space.space())?,
         });
         let set_short = engine.shortage_setter();
         let environment = NodeEnvironment {

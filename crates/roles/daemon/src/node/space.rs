@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, mpsc};
 use std::thread::Thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use twinsite_api::sync::DiskUse;
 use twinsite_protocol::node::NodeInput;
@@ -48,10 +48,14 @@ pub(super) struct SpaceWatcher {
     thread: Thread,
     limit: u64,
     join: mpsc::Sender<Listener>,
-    faults: FaultFile<DiskFaults>,
+    space: Space,
 }
 
 impl SpaceWatcher {
+    pub(super) fn space(&self) -> Space {
+        self.space.clone()
+    }
+
     /// `set_short` tells the lane's store whether the node has no free space beyond its reserves.
     pub(super) fn add_lane(
         &self,
@@ -68,7 +72,7 @@ impl SpaceWatcher {
             limit: self.limit,
             reserved,
             has_written: false,
-            faults: self.faults.clone(),
+            faults: self.space.faults.clone(),
             last_faults: DiskFaults::default(),
         }
     }
@@ -116,7 +120,8 @@ pub(super) struct Space {
     dir: PathBuf,
     journal_bytes: u64,
     faults: FaultFile<DiskFaults>,
-    last_seen: Arc<Mutex<Option<DiskUse>>>,
+    /// With the time at which that measurement began.
+    last_seen: Arc<Mutex<Option<(Instant, DiskUse)>>>,
     probe: DiskProbe,
 }
 
@@ -134,19 +139,15 @@ impl Space {
     /// Starts a thread that measures the free space periodically and reports changes to each lane.
     /// It needs a thread because `statvfs` may block on a hung disk.
     pub(super) fn watch(self) -> io::Result<SpaceWatcher> {
-        let (faults, for_probe) = (self.faults.clone(), self.faults.clone());
+        let (space, for_probe) = (self.clone(), self.faults.clone());
         self.probe.start(&self.dir, move || for_probe.get())?;
         let (limit, (join, joined)) = (self.journal_bytes / JOURNAL_PARTS, mpsc::channel());
         let mut told = Told::default();
         let watch = move || {
             loop {
                 joined.try_iter().for_each(|lane| told.add(lane));
-                match self.measure() {
-                    Ok((disk, full)) => {
-                        *self.last_seen.lock().expect("nothing panics while it is held") =
-                            Some(disk);
-                        told.update(disk, full);
-                    }
+                match self.refresh() {
+                    Ok((disk, full)) => told.update(disk, full),
                     Err(error) => tracing::warn!(%error, "cannot tell how much space is free"),
                 }
                 let has_room = told.lanes.iter().all(|lane| lane.room > Some(0));
@@ -157,13 +158,22 @@ impl Space {
             }
         };
         let watcher = std::thread::Builder::new().name("space".into()).spawn(watch)?;
-        Ok(SpaceWatcher { thread: watcher.thread().clone(), limit, join, faults })
+        Ok(SpaceWatcher { thread: watcher.thread().clone(), limit, join, space })
+    }
+
+    /// Measures, after which [`last_seen`](Space::last_seen) is no older than this call.
+    pub(super) fn refresh(&self) -> io::Result<(DiskUse, bool)> {
+        let began = Instant::now();
+        let (disk, full) = self.measure()?;
+        let mut last_seen = self.last_seen.lock().expect("nothing panics while it is held");
+        *last_seen = last_seen.filter(|(at, _)| *at > began).or(Some((began, disk)));
+        Ok((disk, full))
     }
 
     /// The latest measurement. This never waits for the disk.
     pub(super) fn last_seen(&self) -> Option<DiskUse> {
         let disk = *self.last_seen.lock().expect("nothing panics while it is held");
-        disk.map(|disk| DiskUse { is_slow: self.probe.is_slow(), ..disk })
+        disk.map(|(_, disk)| DiskUse { is_slow: self.probe.is_slow(), ..disk })
     }
 
     /// Fails as a write would if `bytes` more would not leave the reserves free, or if a test has asked

@@ -42,6 +42,13 @@ impl Usage {
         self.0.iter().any(|((node, _), sizes)| sizes.is_freeing && node.disk() == disk)
     }
 
+    /// The sum of [`Figure::Returning`] over the disk's lanes.
+    pub(crate) fn returning(&self, disk: NodeId) -> u64 {
+        let copies = self.0.iter().filter(|((node, _), _)| node.disk() == disk);
+        let bytes = copies.filter_map(|(_, sizes)| sizes.figures.get(&Figure::Returning));
+        bytes.copied().fold(0, u64::saturating_add)
+    }
+
     pub(crate) fn figure(&self, node: NodeId, group: GroupId, figure: Figure) -> Option<u64> {
         self.0.get(&(node, group))?.figures.get(&figure).copied()
     }
@@ -71,12 +78,15 @@ impl State {
                 .keys()
                 .flat_map(|id| [Figure::UpTo(*id), Figure::Replaced(*id), Figure::Doubtful(*id)]))
             .chain(copy.status.volumes.iter().map(|(id, _)| Figure::Unshared(*id)))
-            .chain([Figure::Staged]);
+            .chain([Figure::Staged, Figure::Returning, Figure::Unchecked]);
             let figures = figures.filter_map(|it| Some((it, *reported.get(&it.key())?))).collect();
             let capped = |(id, size): &(VolumeId, u64)| Some((*id, *reported.get(id)?.min(size)));
             let volumes = BTreeMap::from_iter(copy.status.volumes.iter().filter_map(capped));
             let before = self.usage.0.get(&(node, group)).into_iter();
+            // A full report, as to a new manager, has nothing before it.
+            let tombstones = self.wanted.get(group).into_iter().flat_map(|it| &it.deleted_volumes);
             let purged = (before.flat_map(|it| it.volumes.keys().chain(it.purged.keys())))
+                .chain(tombstones.map(|(id, _)| id))
                 .filter(|id| !volumes.contains_key(id))
                 .filter_map(|id| Some((*id, *reported.get(id)?)))
                 .collect();

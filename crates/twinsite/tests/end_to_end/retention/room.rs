@@ -54,10 +54,10 @@ fn snapshots_whose_blocks_a_locked_one_has_too_do_not_give_way() {
 }
 
 #[test]
-fn a_group_stops_giving_way_once_that_has_freed_nothing() {
+fn snapshots_whose_holes_have_been_written_do_not_give_way() {
     let lab = small_lab();
     let mut host = lab.connect("a", "v");
-    // Each round writes between the blocks of the earlier ones, which nodes take for overwrites.
+    // Each round writes between the blocks of the earlier ones. Only the index tells that from overwrites.
     for round in 0..5 {
         for at in (0..24).map(|it| (5 * it + round) * 256 * KIB) {
             host.write(at, &noise(at, 256 * KIB)).unwrap();
@@ -67,7 +67,7 @@ fn a_group_stops_giving_way_once_that_has_freed_nothing() {
     keep(&lab, "w", "h", 4 * MIB);
     use_up_space(&lab, 38 * MIB);
     eventually("the other group's has given way", || snapshots(&lab, "h").is_empty());
-    assert!(snapshots(&lab, "g").len() >= 4);
+    assert_eq!(snapshots(&lab, "g").len(), 5);
 }
 
 #[test]
@@ -119,12 +119,14 @@ fn a_trim_during_a_cut_purges_no_deleted_volume() {
 #[test]
 fn no_more_deleted_volumes_are_purged_than_make_enough_room() {
     let lab = small_lab();
-    for volume in ["v", "w"] {
+    // Of two groups, one could be unheard for a moment, and the other's volume would rightly go first.
+    lab.admin("volume create later --group g --size 1GiB").succeeds();
+    for volume in ["v", "later"] {
         lab.fill("a", volume, 0, 24 * MIB);
         lab.admin(&format!("volume delete {volume} --force")).succeeds();
     }
     use_up_space(&lab, 48 * MIB);
     eventually("one has been purged", || lab.stored_bytes("b-node-0") < 30 * MIB);
     await_housekeeping(&lab);
-    assert_eq!(column(&lab, "volume list --deleted", "name"), ["w"]);
+    assert_eq!(column(&lab, "volume list --deleted", "name"), ["later"]);
 }

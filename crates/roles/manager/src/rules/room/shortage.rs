@@ -76,19 +76,27 @@ impl<'a> Disk<'a> {
             })
     }
 
-    /// Deleted volumes go a little before snapshots would, and for a resync too.
-    pub(super) fn wanted_of_volumes(&self) -> u64 {
+    /// Deleted volumes go a little before snapshots would, and for a resync too. Hosts can use whatever is
+    /// freed, but a resync gains nothing unless the bytes that are `offered` are enough.
+    pub(super) fn wanted_of_volumes(&self, offered: u64) -> u64 {
         let is_filling =
             || capacity::nodes(self.state).iter().any(|it| it.filling && it.name == self.name());
         let for_hosts = Some(self.lacking_for_hosts())
             .filter(|bytes| *bytes > 0 && (self.space.free_bytes == 0 || is_filling()));
-        for_hosts.unwrap_or(0).max(self.lacking_for_resync()).saturating_sub(self.all_ordered())
+        let [for_hosts, for_resync] = [for_hosts.unwrap_or(0), self.lacking_for_resync()]
+            .map(|bytes| bytes.saturating_sub(self.on_its_way()));
+        let if_offered = |bytes, least| if offered >= least { bytes } else { 0 };
+        if_offered(for_hosts, for_hosts.min(WORTHWHILE_BYTES))
+            .max(if_offered(for_resync, for_resync))
     }
 
     pub(super) fn wanted_of_snapshots(&self) -> u64 {
-        match self.space.free_bytes {
-            0 => self.lacking_for_hosts().saturating_sub(self.all_ordered()),
-            _ => 0,
+        let is_checked = |it: &Copy| {
+            self.state.usage.figure(it.placement.node, it.group.id, Figure::Unchecked).is_none()
+        };
+        match self.space.free_bytes == 0 && self.copies.iter().all(is_checked) {
+            true => self.lacking_for_hosts().saturating_sub(self.on_its_way()),
+            false => 0,
         }
     }
 
@@ -135,8 +143,10 @@ impl<'a> Disk<'a> {
         lacks.filter(|bytes| *bytes > 0).min().unwrap_or(0)
     }
 
-    fn all_ordered(&self) -> u64 {
-        sum(self.copies.iter().filter_map(|it| self.ordered(it)))
+    /// The bytes that have been ordered deleted, or freed in the store, and do not show as free yet.
+    fn on_its_way(&self) -> u64 {
+        let ordered = self.copies.iter().filter_map(|it| self.ordered(it));
+        sum(ordered.chain([self.state.usage.returning(self.id)]))
     }
 
     /// The bytes that the copy has of what is being deleted, if it has any such thing. One that is out

@@ -11,7 +11,8 @@ use crate::rules::erasure;
 pub(super) fn choose(disk: &Disk, needed: &mut Needed) -> bool {
     let (going, others): (Vec<_>, Vec<_>) =
         candidates(disk).into_iter().partition(|(id, _)| needed.volumes.contains_key(id));
-    let wanted = if others.is_empty() { 0 } else { disk.wanted_of_volumes() };
+    let offered = sum(going.iter().chain(&others).map(|it| it.1));
+    let wanted = if others.is_empty() { 0 } else { disk.wanted_of_volumes(offered) };
     let chosen = fewest(others, wanted.saturating_sub(sum(going.iter().map(|it| it.1))));
     needed.volumes.extend(chosen.iter().map(|id| (*id, disk.name())));
     let has_any = !(going.is_empty() && chosen.is_empty());
