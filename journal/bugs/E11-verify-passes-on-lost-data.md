@@ -8,7 +8,7 @@ The operator then emptied the other node, and the data was gone.
 **Cause.** The scrub read through descriptors that outlive their files' names. And it left a volume's shared blocks to the step for a snapshot that came later, if at all.
 
 **Fix.** The engine holds back a scrub's last answer for each image until it has seen that the open files still have their names, and that the checkpoint's files are there (`engine/file_guard.rs`).
-It writes the latter anew. For any other the verify fails, and the node logs that it needs a restart.
+It writes the latter anew. For any other the node logs that it needs a restart, and [its copies do not count](new-deleted-file-stops-the-scrub.md).
 
 An image that a rollback has made is read whole, as a clone is. A requested pass goes back to the top of its volume at a rollback, and to a clone behind it that loses its origin.
 The sequencer logs that before the entry that causes it, so it needs no new format and outlasts a change of view.
@@ -19,7 +19,7 @@ Going back at each deletion of a snapshot was rejected, since a schedule could t
 
 **Review.** The first version stopped such a node once it had another member, which an independent review broke. If the file was deleted at both sites, both nodes stopped at once, or the second stopped before it had refilled the first.
 The second had nodes take turns and wait for a whole member. Another review showed that this still lost a block that had rotted unnoticed at that member, and that two siblings could share a turn.
-So a node never stops by itself, and a pass that refills another member is not held back. The first review also passed a verify on a journal that was cut short and on checkpoints that were zeroed in place,
+So a node never stops by itself. The first review also passed a verify on a journal that was cut short and on checkpoints that were zeroed in place,
 so the check now includes the journal's length and superblock and the checkpoint's checksum. The tests are `a_data_file_that_is_deleted_at_both_sites_is_refilled_at_one_after_the_other` and
 `verify_has_files_mended_that_were_overwritten_in_place`. The contents of a large store's maps are still read only by the node's own laps over its files.
 

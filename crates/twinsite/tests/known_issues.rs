@@ -107,7 +107,6 @@ expected_to_fail! {
     replugged_disk_is_fenced: ByTiming,
     lock_outlasts_a_guest_with_a_claimed_name: ByTiming,
     half_a_snapshot_is_ready: ByTiming,
-    deleted_file_stops_the_scrub: ByTiming,
     split_stops_schedules: ByTiming,
     first_clock_lengthens_locks: ByTiming,
 }

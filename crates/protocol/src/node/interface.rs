@@ -42,6 +42,8 @@ pub enum NodeInput {
     BlocksLost(Vec<GroupId>),
     /// Whether the disk is full or has been stuck for [`crate::types::time::DISK_TIMEOUT`].
     DiskStalled(bool),
+    /// Whether a file that the node has open is one that a restart would not find.
+    FileLost(bool),
     /// The process is about to stop. The other copies take over without waiting out any lease:
     /// see [`Node::has_handed_over`](super::Node::has_handed_over).
     Shutdown,

@@ -382,6 +382,10 @@ impl Node {
             NodeInput::CheckpointDue => {
                 self.shared.journal.checkpoint(self.durable_state.for_checkpoint())
             }
+            NodeInput::FileLost(is) => {
+                self.shared.has_lost_file = is;
+                self.wake_all(now);
+            }
             NodeInput::BlocksLost(groups) => {
                 groups.into_iter().for_each(|group| self.handle_lost_blocks(now, group));
             }

@@ -58,7 +58,8 @@ pub(crate) enum Rescrub {
 pub enum Completeness {
     /// The copy is owed a pass, and may lack any number of blocks until that has ended.
     Unscrubbed,
-    /// The copy lacks some sectors for which it has yet to ask the other members.
+    /// The copy lacks some sectors for which it has yet to ask the other members, or would lack some
+    /// after a restart.
     Repairing,
     /// The copy knows of no sector that it lacks and that another member has.
     #[default]

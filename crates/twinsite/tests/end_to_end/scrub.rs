@@ -128,12 +128,10 @@ fn verify_passes_only_on_files_that_a_restart_would_find() {
     let delete =
         |name| lab.files("b-node-0", name).into_iter().for_each(|it| fs::remove_file(it).unwrap());
     delete("data.0");
-    let mut verify = lab.admin("group verify g").spawn().unwrap();
+    lab.admin("group verify g").fails_saying("not all the copies");
     await_report_of_lost_file(&lab, "b-node-0");
-    assert!(verify.try_wait().unwrap().is_none_or(|status| !status.success()));
     lab.control("kill b-node-0").succeeds();
     lab.control("start b-node-0").succeeds();
-    verify.wait().unwrap();
     lab.wait_in_sync();
 
     let copies = ["checkpoint.0", "checkpoint.1"];
@@ -159,7 +157,10 @@ fn a_data_file_that_is_deleted_at_both_sites_is_refilled_at_one_after_the_other(
         lab.control(&format!("kill {node}")).succeeds();
         lab.control(&format!("start {node}")).succeeds();
         eventually("it is refilled", || lab.stored_bytes(node) >= 32 * MIB);
-        lab.wait_in_sync();
+        eventually("it is in sync", || {
+            let is_it = |copy: &serde_json::Value| copy["node"] == node && copy["in_sync"] == true;
+            lab.group("g")["copies"].as_array().unwrap().iter().any(is_it)
+        });
     }
     lab.expect_mirrored("g", "v", &data);
 }
@@ -185,14 +186,20 @@ fn verify_has_files_mended_that_were_overwritten_in_place() {
 }
 
 #[test]
-#[should_panic = "the copy counts as in sync"]
-fn known_issue_a_copy_whose_data_file_is_deleted_counts_as_in_sync() {
+fn a_copy_whose_file_is_away_repairs_the_other_but_does_not_count_until_the_file_is_back() {
     let lab = Lab::with_volume("64MiB");
-    lab.fill("a", "v", 0, MIB);
-    eventually("the data is in the store", || lab.stored_bytes("b-node-0") >= MIB);
-    lab.files("b-node-0", "data.0").into_iter().for_each(|it| fs::remove_file(it).unwrap());
-    lab.admin("group set g --scrub-period 2s").succeeds();
-    await_report_of_lost_file(&lab, "b-node-0");
-    let waited = lab.admin("wait in-sync --timeout 60s").output().unwrap();
-    assert!(!waited.status.success(), "the copy counts as in sync");
+    lab.admin("volume create w --group g --size 1MiB").succeeds();
+    let data = ["v", "w"].map(|volume| (volume, lab.fill("a", volume, 0, MIB)));
+    eventually("the data is in the store", || lab.stored_bytes("a-node-0") >= 2 * MIB);
+    harm_site_b(&lab, &["data.0"], overwrite);
+    let files = lab.files("a-node-0", "data.0");
+    files.iter().for_each(|it| fs::rename(it, it.with_file_name("away")).unwrap());
+    lab.admin("group verify g").fails_saying("not all the copies");
+    eventually("the copy does not count", || lab.group("g")["state"] == "degraded");
+
+    files.iter().for_each(|it| fs::rename(it.with_file_name("away"), it).unwrap());
+    lab.wait_in_sync();
+    lab.control("kill a-node-0").succeeds();
+    lab.wait_alone_at("g", "b");
+    data.iter().for_each(|(volume, data)| lab.expect_contents("b", volume, data));
 }

@@ -329,7 +329,8 @@ fn remedy(problem: Problem, groups: &[&GroupView]) -> String {
         }
         Problem::Refilling => format!(
             "Keep the other copies of {them} running, or bring them back, until `twinsite wait \
-             in-sync` returns: {} found damage, and is refilled from them.",
+             in-sync` returns: {} found damage, and is refilled from them. If its log says that an \
+             open file has been deleted, that begins only when you restart it.",
             nodes(Condition::Refilling)
         ),
         Problem::Paused => {

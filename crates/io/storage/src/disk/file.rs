@@ -72,6 +72,13 @@ impl FileDisk {
         self.is_in_memory.then(|| FileDisk { open, health: None, ..self.clone() })
     }
 
+    /// A view of the same open files whose operations do not count towards the disk's health.
+    pub(crate) fn unwatched(&self) -> FileDisk {
+        let (dir, open, (bounce, queue)) =
+            (self.dir.clone(), self.open.clone(), Default::default());
+        FileDisk { dir, open, health: None, is_in_memory: self.is_in_memory, bounce, queue }
+    }
+
     pub(crate) fn is_in_memory(&self) -> bool {
         self.is_in_memory
     }

@@ -25,6 +25,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const IDLE_AFTER: Duration = Duration::from_secs(5);
 
+/// How often it looks whether the open files still have their names.
+const GLANCE_INTERVAL: Duration = Duration::from_secs(2);
+
 /// A checkpoint is requested once there has been no change for this long, or if there are changes
 /// and the last checkpoint is [`UNSAVED_AGE_MAX`] old.
 const QUIET: Duration = Duration::from_secs(2);
@@ -58,7 +61,7 @@ impl Checkpointer {
     pub(super) fn run(self, mut context: Context) -> Result<(), DiskError> {
         let (mut saved_at, mut changed_at) = (Instant::now(), Instant::now());
         let (mut unsaved, mut rest, mut took) = (0, POLL_INTERVAL, Duration::ZERO);
-        let mut overhead = 0.0;
+        let (mut overhead, mut glanced_at) = (0.0, Instant::now());
         let (mut lap, mut scrub_at) = (FileScrub::default(), Instant::now() + REST_BETWEEN_LAPS);
         while !context.is_stopped() {
             match self.frozen.recv_timeout(rest) {
@@ -73,6 +76,9 @@ impl Checkpointer {
             }
             if context.files.holds_any() {
                 context.check_files()?;
+            } else if glanced_at.elapsed() >= GLANCE_INTERVAL {
+                context.glance_at_files();
+                glanced_at = Instant::now();
             }
             if Instant::now() >= scrub_at || context.files.holds_any() {
                 let pause = self.scrub(&mut context, &mut lap)?;

@@ -3,7 +3,8 @@
 //! A scrub reads through open descriptors, and through a map that is in memory. Both go on working after
 //! their files have been deleted, replaced or emptied. So its answers are held back until the files are seen to be
 //! in place. Those of the checkpoint are written anew from memory. Any other is **lost**, and only a
-//! restart can have it repaired. The node does not stop by itself, since that file may have the last good copy of a block.
+//! restart can have it repaired. The node is told so before it gets the answers. It does not stop by itself, and its scrub
+//! goes on, since that file may have the last good copy of a block.
 
 use std::sync::{Mutex, OnceLock};
 use std::time::SystemTime;
@@ -13,7 +14,7 @@ use twinsite_protocol::node::NodeInput;
 use super::lock;
 use super::threads::Context;
 use crate::checkpoint;
-use crate::disk::{Disk, DiskError, FileId};
+use crate::disk::{Disk, DiskError, FileDisk, FileId};
 use crate::journal::Superblock;
 
 #[derive(Default)]
@@ -25,7 +26,15 @@ pub(super) struct FileGuard {
     /// When each copy of the checkpoint had last been changed when it was found intact.
     intact_as_of: Mutex<[Option<SystemTime>; 2]>,
     pub(super) ring_len: OnceLock<u64>,
-    lost: OnceLock<FileId>,
+    loss: Mutex<Loss>,
+}
+
+#[derive(Default)]
+struct Loss {
+    /// What the node has last been told.
+    is_reported: bool,
+    /// Whether the journal has ever been cut short. It grows again, but without its records.
+    is_ring_cut: bool,
 }
 
 impl FileGuard {
@@ -34,33 +43,21 @@ impl FileGuard {
     }
 
     pub(super) fn hold(&self, answer: NodeInput) {
-        lock(&self.held).extend(self.lost().is_none().then_some(answer));
+        lock(&self.held).push(answer);
     }
 
     pub(super) fn holds_any(&self) -> bool {
         !lock(&self.held).is_empty()
     }
-
-    fn lost(&self) -> Option<FileId> {
-        self.lost.get().copied()
-    }
 }
 
 impl Context {
-    /// Looks for the files, and delivers the answers that are held if all are in place. Returns whether
+    /// Looks for the files, and delivers the answers that are held unless one is being mended. Returns whether
     /// the journal has forgotten the checkpoint, which the next one mends.
     pub(super) fn check_files(&mut self) -> Result<bool, DiskError> {
         let mut answers = std::mem::take(&mut *lock(&self.files.held));
-        let is_cut = self.disk.size(FileId::Ring)? < self.files.ring_len.get().copied();
-        if let Some(file) = self.disk.find_displaced()?.or(is_cut.then_some(FileId::Ring))
-            && self.files.lost.set(file).is_ok()
-        {
-            tracing::error!(
-                %file,
-                "an open file has been deleted or replaced, or cut short; restart the node to have it repaired, but only while its groups are in sync on other nodes"
-            );
-        }
-        if self.files.lost().is_some() {
+        if self.report_lost_file(&mut self.disk.clone())? {
+            answers.into_iter().for_each(|answer| self.deliver(answer));
             return Ok(false);
         }
         let saved = lock(&self.files.saved).clone();
@@ -75,6 +72,31 @@ impl Context {
             false => lock(&self.files.held).append(&mut answers),
         }
         Ok(is_wiped)
+    }
+
+    /// Looks for a lost file on a disk that may be idle. It is no test of the disk, so errors are left to the next lap.
+    pub(super) fn glance_at_files(&self) {
+        _ = self.report_lost_file(&mut self.disk.unwatched());
+    }
+
+    /// Returns whether a file is lost, having told the node if that has changed.
+    fn report_lost_file(&self, disk: &mut FileDisk) -> Result<bool, DiskError> {
+        let mut loss = lock(&self.files.loss);
+        let is_cut = disk.size(FileId::Ring)? < self.files.ring_len.get().copied();
+        let displaced = disk.find_displaced()?;
+        loss.is_ring_cut |= is_cut && displaced != Some(FileId::Ring);
+        let lost = displaced.or(loss.is_ring_cut.then_some(FileId::Ring));
+        if std::mem::replace(&mut loss.is_reported, lost.is_some()) != lost.is_some() {
+            self.deliver(NodeInput::FileLost(lost.is_some()));
+            match lost {
+                Some(file) => tracing::error!(
+                    %file,
+                    "an open file has been deleted or replaced, or cut short; restart the node to have it repaired, but only while other nodes serve all its groups and none of them is being refilled"
+                ),
+                None => tracing::info!("all open files are in their places again"),
+            }
+        }
+        Ok(lost.is_some())
     }
 
     fn has_intact_checkpoint(&self) -> bool {

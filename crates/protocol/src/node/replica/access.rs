@@ -222,7 +222,7 @@ impl Replica {
                 .map_or(Vec::new(), |config| self.peers.within_reach(now, shared, config)),
             unvouched: self.self_vouched || now < self.reports_loss_until,
             repaired_bytes: self.repaired_bytes,
-            completeness: self.completeness(durable),
+            completeness: self.reported_completeness(durable, shared),
             version: durable.log.version(),
             lost_blocks: durable.lacking.lost().blocks(),
             unsaved: self.joiner.unsaved(durable),

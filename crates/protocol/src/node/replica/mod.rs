@@ -227,6 +227,12 @@ impl Replica {
         }
     }
 
+    /// A copy that has lost a file can still supply every block, but nobody may rely on it alone.
+    fn reported_completeness(&self, durable: &DurableReplica, shared: &Shared) -> Completeness {
+        let most = if shared.has_lost_file { Completeness::Repairing } else { Completeness::Whole };
+        self.completeness(durable).min(most)
+    }
+
     fn lack(&self, durable: &DurableReplica) -> (Completeness, u64) {
         (self.completeness(durable), durable.lacking.revision())
     }

@@ -340,7 +340,7 @@ impl Replica {
             was_sealed: acceptor.was_sealed,
             is_founding: acceptor.promised.is_none() || self.proposer_client.is_founding(),
             damaged: cx.durable.damage.exists() || self.lacks_an_acknowledged_write(cx),
-            completeness: self.completeness(cx.durable),
+            completeness: self.reported_completeness(cx.durable, cx.shared),
             // A pass finds lost sectors all the time, and nothing relies on them until it has ended.
             lost: match cx.membership().is_some() && cx.durable.rescrub == Rescrub::NotNeeded {
                 true => cx.durable.lacking.all(cx.durable.log.snapshots()),

@@ -27,7 +27,6 @@ use crate::types::ids::{
 };
 use crate::types::layout::ResyncLimit;
 use crate::types::resync::Attempt;
-use crate::types::scrub::Rescrub;
 use crate::types::store::{Asker, Change, Query};
 use crate::types::time::Instant;
 use crate::types::version::Version;
@@ -63,6 +62,8 @@ pub(super) struct Shared {
     /// The verdict on the journal's pace, as of the last tick.
     pub(super) disk: DiskVerdict,
     pub(super) pauses: Pauses,
+    /// Whether it serves from a file that a restart would not find.
+    pub(super) has_lost_file: bool,
     /// The outputs for the next poll, other than those of the journal.
     pub(super) outputs: Vec<NodeOutput>,
 
@@ -106,6 +107,7 @@ impl Shared {
         }
         Shared {
             id: options.id,
+            has_lost_file: false,
             incarnation,
             rng,
             view_nonces: 0,
@@ -215,15 +217,12 @@ impl Cx<'_> {
 
     /// Sends a query to the store. The answer reflects every step recorded so far.
     pub(super) fn query(&mut self, query: Query<VolumeId>, purpose: Purpose) {
-        // A pass that refills another member must go on, even from files that have lost their names.
-        let refills_another =
-            self.durable.log.scrub().after_damage && self.durable.rescrub == Rescrub::NotNeeded;
         let asker = match purpose {
             Purpose::Client(..) => Asker::Host,
             Purpose::DivergedExport(_) | Purpose::BlockSearch(_) => Asker::Export,
             Purpose::Source(..) | Purpose::LayerSearch(_) => Asker::Source,
             _ if matches!(query, Query::SplitsShared { .. }) => Asker::Host,
-            _ if purpose.is_scrub_step() && !refills_another => Asker::Scrub,
+            _ if purpose.is_scrub_step() => Asker::Scrub,
             _ => Asker::Node,
         };
         let id = self.shared.queries.begin(self.group, purpose);

@@ -34,6 +34,10 @@ const STEP_BLOCKS: u32 = 256;
 const QUEUED_BLOCKS: u32 = 4 * STEP_BLOCKS;
 const STEP_BLOCKS_MIN: u32 = 8;
 
+/// No step has this index. A member that has lost a file answers it just before each step, so that the
+/// pass goes on with its repairs, but does not count that copy as compared. Version 18 ignores that answer.
+const DISCLAIMER: Index = Index(0);
+
 /// Members may read different amounts, since a step counts only as far as all have read.
 pub(super) fn digest_query(
     cx: &Cx,
@@ -59,6 +63,8 @@ struct Comparison {
     snapshots: Index,
     scrubbed_before: u64,
     digests: BTreeMap<NodeId, Digests>,
+    /// The members that have sent the [`DISCLAIMER`].
+    uncounted: BTreeSet<NodeId>,
 }
 
 /// The pacing of a background pass. A step that covers some fraction of the shard is followed by a
@@ -161,8 +167,17 @@ impl Verifier {
 impl OpenView {
     /// Records a member's answer to a step.
     pub(super) fn handle_digests(&mut self, from: NodeId, index: Index, digests: Digests) {
-        if let Some(comparison) = self.verifier.comparison.as_mut().filter(|it| it.index == index) {
-            comparison.digests.insert(from, digests);
+        match &mut self.verifier.comparison {
+            Some(step) if index == DISCLAIMER => _ = step.uncounted.insert(from),
+            Some(step) if index == step.index => _ = step.digests.insert(from, digests),
+            _ => {}
+        }
+    }
+
+    fn answer_step(&mut self, cx: &mut Cx, index: Index, digests: Digests) {
+        match self.sequencer == cx.shared.id {
+            true => self.handle_digests(cx.shared.id, index, digests),
+            false => self.send(cx, self.sequencer, ViewMessage::Digests(index, digests)),
         }
     }
 
@@ -171,10 +186,10 @@ impl OpenView {
     pub(in crate::node) fn verify(&mut self, cx: &mut Cx, may_serve: bool, in_lap: bool) {
         let repairing = self.has_background_repair();
         if let Some((index, digests)) = self.unsent_digests.take_if(|_| !repairing) {
-            match self.sequencer == cx.shared.id {
-                true => self.handle_digests(cx.shared.id, index, digests),
-                false => self.send(cx, self.sequencer, ViewMessage::Digests(index, digests)),
+            if cx.shared.has_lost_file {
+                self.answer_step(cx, DISCLAIMER, Digests { blocks: Vec::new(), next: 0 });
             }
+            self.answer_step(cx, index, digests);
         }
         if self.sequencer != cx.shared.id {
             return;
@@ -298,11 +313,16 @@ impl OpenView {
             snapshots: cx.durable.log.snapshots().version(),
             scrubbed_before,
             digests: BTreeMap::new(),
+            uncounted: BTreeSet::new(),
         });
     }
 
     fn finish_step(&mut self, cx: &mut Cx, step: Comparison) {
         let before = step.scrubbed_before;
+        // A count of zero would mean that the pass has yet to take a step.
+        let counted = step.digests.keys().filter(|it| !step.uncounted.contains(it)).count().max(1);
+        let fewest = &mut self.verifier.state.findings.copies;
+        *fewest = (counted as u32).min(*fewest);
         // The image may have had another layer by the time that it was read.
         match step.snapshots == cx.durable.log.snapshots().version() {
             true => self.verifier.tally(step),

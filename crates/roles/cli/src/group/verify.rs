@@ -54,8 +54,8 @@ fn check_result(name: &Name, found: &Verification) -> anyhow::Result<()> {
     );
     ensure!(
         found.copies_compared >= found.copies_wanted,
-        "not all the copies of group {name} could be compared; repeat this after \
-         `twinsite wait in-sync`"
+        "not all the copies of group {name} could be compared; see `twinsite status`, and repeat \
+         this after `twinsite wait in-sync`"
     );
     Ok(())
 }

@@ -3,6 +3,7 @@
 use twinsite_api::admin::{Condition, CopyView, Scrub, ScrubProgress};
 use twinsite_protocol::types::ids::{NodeId, ShardIndex};
 use twinsite_protocol::types::layout::Placement;
+use twinsite_protocol::types::scrub::Completeness;
 use twinsite_protocol::types::status::{ReplicaState, Slowness, VerifyStatus, Wait};
 use twinsite_protocol::util::tables::Map;
 
@@ -126,6 +127,11 @@ impl GroupHealth<'_> {
         let node = placement.node;
         match (self.condition(placement), self.copy(node).map(|copy| &copy.state)) {
             (Condition::Serving, _) => "serves",
+            (Condition::Refilling, _)
+                if self.copy(node).is_some_and(|it| it.completeness == Completeness::Repairing) =>
+            {
+                "is fetching blocks, or has lost a file and needs a restart (see its log)"
+            }
             (Condition::Refilling, _) => "may lack blocks, and is being refilled",
             (Condition::Silent, _) if self.missing.contains(&node) => "runs, but has no copy",
             (Condition::Silent, _) if self.is_heard_by_witness(node) => {
