@@ -12,3 +12,6 @@ If the file system is less than half as large as before, the warning stays until
 **Test.** `a_node_that_comes_back_empty_on_a_smaller_disk_is_named_until_it_is_restarted`.
 
 **Cost.** A planned replacement causes the same warning.
+
+**A race.** The test failed in one run of six on a busy machine. By the code, a node has its orders before its first report, so its blank copies can have learnt their configurations by then, and they then looked like old ones.
+The manager now also goes by the volumes that the node's last run had.

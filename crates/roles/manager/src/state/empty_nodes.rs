@@ -25,7 +25,10 @@ pub(super) enum EmptyStart {
 
 impl State {
     /// Judges the first report of a node's run. `before` is its disk as an earlier run reported it.
-    pub(super) fn judge_start(&mut self, node: NodeId, before: Option<DiskUse>) {
+    ///
+    /// An empty node has its orders before it reports, so its copies may have learnt their
+    /// configurations already. It then shows only by the volumes that the earlier run had.
+    pub(super) fn judge_start(&mut self, node: NodeId, before: Option<DiskUse>, had_volumes: bool) {
         let mut copies = self.reports.nodes[&node].groups.values();
         let had_copy_of = |group: &Group| {
             let known = self.last_known_states.get(&group.id).filter(|_| group.founded);
@@ -43,8 +46,8 @@ impl State {
                 })
             })
         };
-        let is_empty =
-            copies.all(|it| it.volumes.is_empty()) && self.wanted.groups().any(had_copy_of);
+        let is_empty = copies.all(|it| it.volumes.is_empty())
+            && (had_volumes || self.wanted.groups().any(had_copy_of));
         let has_shrunk = before
             .zip(self.reports.disk(node))
             .is_some_and(|(before, now)| now.capacity_bytes < before.capacity_bytes / 2);

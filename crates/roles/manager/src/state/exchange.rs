@@ -84,6 +84,8 @@ impl Role for Nodes {
         };
         let is_new_run = !report_cache.is_from(call.run);
         let was_away = !report_cache.is_fresh(state.now) || is_new_run;
+        let had_volumes =
+            is_new_run && report_cache.groups.values().any(|it| !it.volumes.is_empty());
         if !report_cache.admit(state.run, call.run, &report) {
             return Ok(CallOutcome::nothing(true));
         }
@@ -124,7 +126,7 @@ impl Role for Nodes {
         let disk_before = state.reports.disk(call.id);
         state.reports.disks.extend(disk.map(|disk| (call.id, disk)));
         match is_new_run {
-            true => state.judge_start(call.id, disk_before),
+            true => state.judge_start(call.id, disk_before, had_volumes),
             false => state.follow_filling(call.id),
         }
         changed.sort();
