@@ -225,6 +225,27 @@ fn a_dropped_volume_is_being_freed_until_its_holes_are_punched() {
     assert!(!store.usage().is_freeing());
 }
 
+#[test]
+fn a_dropped_volume_is_reported_until_its_last_hole_is_punched() {
+    let disk = &mut SimDisk::default();
+    let mut node = recover(disk, Geometry::TINY, NodeId(0), 0).unwrap();
+    let (volume, content) = (image(0), Content::Data(vec![1; 64 << 10].into()));
+    node.store.apply(Change::Write { volume, piece: Piece { offset: 0, content }.into() });
+    save(&mut node, disk);
+    node.store.apply(Change::DropVolume { volume });
+    let Recovered { journal, store, durable_state, last, .. } = &mut node;
+    while store.unsaved() > 0 || store.has_cleanup_work() {
+        let mut checkpoint = Checkpoint::begin(journal, store, *last, durable_state.encode());
+        checkpoint.save(disk).unwrap();
+        checkpoint.finish(journal, store, disk).unwrap();
+    }
+    assert!(store.usage().returning_bytes() >= 64 << 10);
+    while store.take_hole().is_some() {
+        assert!(store.usage().returning_bytes() > 0, "the hole has yet to be punched");
+    }
+    assert_eq!(store.usage().returning_bytes(), 0);
+}
+
 const BLOCKS: u64 = 160;
 
 /// Reads a volume, with zeros as 0 and what is lost as `None`.
