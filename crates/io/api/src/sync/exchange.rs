@@ -1,7 +1,7 @@
 //! The polling loop that every node, gateway and witness runs against the manager.
 
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -12,7 +12,9 @@ use ureq::http::StatusCode;
 
 use super::discovery::LeaderDiscovery;
 use super::wire::{Call, Cursor, LONG_POLL_MAX, Reply, Report, RunId, Stamp};
-use super::{BUILD_HEADER, Build, Contact, IN_FORCE_HEADER, KnownRemovals, MetricsCell};
+use super::{
+    BUILD_HEADER, Build, Contact, DATE_HEADER, IN_FORCE_HEADER, KnownRemovals, MetricsCell,
+};
 use crate::LeaderState;
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -189,6 +191,7 @@ pub(super) fn post<Answer: DeserializeOwned>(
     let mut response = agent
         .post(url)
         .header(BUILD_HEADER, Build::own(in_force).encode())
+        .header(DATE_HEADER, UNIX_EPOCH.elapsed().unwrap_or_default().as_millis().to_string())
         .config()
         .timeout_recv_response(Some(ANSWER_TIMEOUT))
         .timeout_global(Some(CALL_TIMEOUT))

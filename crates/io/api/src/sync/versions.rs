@@ -9,6 +9,9 @@ use twinsite_protocol::types::version::{Version, Versions};
 /// The header of a call that has the caller's [`Build`], as JSON.
 pub const BUILD_HEADER: &str = "twinsite-build";
 
+/// The header of a call that has the caller's wall-clock time, in milliseconds since 1970. Version 18 sends none.
+pub const DATE_HEADER: &str = "twinsite-date";
+
 /// The header of an answer or a refusal that has the version in force, once there is one.
 pub const IN_FORCE_HEADER: &str = "twinsite-in-force";
 

@@ -244,10 +244,16 @@ impl Group {
         self
     }
 
-    /// Carries its dates over to this catalog's count, with which another's has nothing in common.
-    pub(crate) fn count_from(&mut self, start: Reading) {
+    /// Carries its dates over to this catalog's count, with which another's has nothing in common. If the
+    /// `former` count at `start` is known, each lock keeps what was left of it then.
+    pub(crate) fn count_from(&mut self, start: Reading, former: Option<Counted>) {
+        let carried = |end: Option<Counted>| {
+            Some(start.counted.after(Duration::from_millis(end?.0.saturating_sub(former?.0))))
+        };
         self.recovered_at = Some(start);
-        self.snapshots.iter_mut().for_each(|it| (it.lock_ends, it.turn) = (None, None));
+        self.snapshots
+            .iter_mut()
+            .for_each(|it| (it.lock_ends, it.turn) = (carried(it.lock_ends), None));
         self.volumes.iter_mut().flat_map(|it| &mut it.deleted).for_each(|it| it.ends = None);
     }
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::ids::WitnessId;
 
-use crate::clock::Counted;
+use crate::clock::{Counted, Reading};
 
 /// The names of the witnesses and managers that have been heard. An upgrade waits for them all.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,4 +15,7 @@ pub(crate) struct Roster {
     /// How far the managers have counted. It has no record of its own, since version 18 could not load one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub counted: Option<Counted>,
+    /// When a group last changed, or a lock ended. A restore takes up each lock as it stood then.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub changed: Option<Reading>,
 }

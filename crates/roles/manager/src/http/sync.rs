@@ -7,12 +7,14 @@ use std::time::Duration;
 use axum::Router;
 use axum::body::{Body, to_bytes};
 use axum::extract::{ConnectInfo, State};
+use axum::http::HeaderMap;
 use axum::middleware::from_fn_with_state;
 use axum::routing::post;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout, timeout_at};
 use twinsite_api::sync::wire::{self, Call, Cursor, LONG_POLL_MAX, Reply, Stamp};
-use twinsite_api::sync::{Removals, SignedRemovals, Upload};
+use twinsite_api::sync::{DATE_HEADER, Removals, SignedRemovals, Upload};
+use twinsite_protocol::types::time::WallTime;
 use twinsite_protocol::types::validate::Validate;
 use twinsite_protocol::util::budget;
 
@@ -98,8 +100,13 @@ fn nonsense(error: impl Display) -> Error {
 async fn exchange<R: Role>(
     State(manager): State<Manager>,
     ConnectInfo(caller): ConnectInfo<Caller>,
+    headers: HeaderMap,
     body: Body,
 ) -> Result<Vec<u8>, Error> {
+    let date = headers.get(DATE_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
+    if let Some((node, date)) = caller.must_be_a_node().ok().zip(date) {
+        manager.state().hear_date(node, WallTime(date));
+    }
     let (mut call, signed) = read::<Call<R::Id, R::Body>>(&manager, &caller, body).await?;
     call.validate().and(signed.validate()).map_err(nonsense)?;
     caller.must_be(R::PEER(call.id))?;

@@ -101,7 +101,7 @@ fn unlisted_records(state: &State) -> Vec<(Group, Vec<Volume>)> {
     let last_change = groups.iter().map(|it| it.group.revision).max().unwrap_or_default();
     let of_unlisted = groups.into_iter().map(|mut it| {
         let volumes = std::mem::take(&mut it.group.volumes);
-        it.group.count_from(state.time_as_of(last_change));
+        it.group.count_from(state.time_as_of(last_change), None);
         (it.group.into_restored(), volumes)
     });
     of_listed.chain(of_unlisted).collect()

@@ -17,13 +17,12 @@ use twinsite_protocol::types::fence::FencePolicy;
 use twinsite_protocol::types::ids::{GroupId, NodeId, ShardIndex};
 use twinsite_protocol::types::layout::Placement;
 use twinsite_protocol::types::status::ReplicaState;
-use twinsite_protocol::types::time::WallTime;
 use twox_hash::XxHash3_64;
 
 use super::record;
 use super::resync::CAP_MIN;
 use crate::catalog::{Edit, Fork, Group, LastKnown, Node, Record, Volume, upgrade};
-use crate::clock::{Counted, Reading};
+use crate::clock::Reading;
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::{fences, schedules, unlisted, versions};
@@ -59,22 +58,18 @@ pub(crate) async fn back_up(manager: Manager) -> Result<Backup, Error> {
         !matches!(record, Record::Event(..) | Record::Maintenance(_) | Record::Disregarded(..))
     });
     // The count is cut back, so that two backups of an unchanged catalog do not differ.
-    let last_change = Counted(last_change(&records));
     for record in &mut records {
         if let Record::Roster(roster) = record {
-            roster.counted = roster.counted.min(Some(last_change));
+            roster.counted = roster.changed.map(|it| it.counted);
         }
     }
     let mut records = serde_json::to_value(records).expect("records are plain data");
     Ok(Backup { twinsite_catalog_format: FORMAT, checksum: checksum(&mut records), records })
 }
 
-/// The date of the last change to a group. The count bounds it, since the wall clock may have been ahead.
-fn last_change(records: &[Record]) -> u64 {
+fn last_revision(records: &[Record]) -> u64 {
     let revision = |record: &Record| if let Record::Group(it) = record { it.revision } else { 0 };
-    let count = |record: &Record| if let Record::Roster(it) = record { it.counted } else { None };
-    let last = records.iter().map(revision).max().unwrap_or_default();
-    records.iter().find_map(count).map_or(last, |count| last.min(count.0))
+    records.iter().map(revision).max().unwrap_or_default()
 }
 
 pub(crate) async fn restore(manager: Manager, file: Vec<u8>) -> Result<Restored, Error> {
@@ -345,12 +340,12 @@ fn plan(
     let (mut edits, mut restored) = (Vec::new(), Restored::default());
     let (mut restored_states, mut last_known_states) = (RestoredStates::new(), HashMap::new());
     let nodes = present_nodes(state, &records);
-    // A date that a count has bounded needs no bound from this manager's clock, which may be behind.
-    let as_of =
-        match records.iter().any(|it| matches!(it, Record::Roster(it) if it.counted.is_some())) {
-            true => Reading { wall: WallTime(last_change(&records)), ..state.time() },
-            false => state.time_as_of(last_change(&records)),
-        };
+    let changed =
+        records.iter().find_map(|it| if let Record::Roster(it) = it { it.changed } else { None });
+    let as_of = match changed {
+        Some(Reading { wall, .. }) => Reading { wall, ..state.time() },
+        None => state.time_as_of(last_revision(&records)),
+    };
     let directories = state.directories.by_volume();
     for record in records {
         match record {
@@ -381,7 +376,7 @@ fn plan(
                     }
                     None => {
                         restored.groups += 1;
-                        saved.count_from(as_of);
+                        saved.count_from(as_of, changed.map(|it| it.counted));
                         edits.push(saved.into());
                     }
                 }

@@ -12,7 +12,7 @@ use twinsite_protocol::types::ids::{GroupId, VolumeId};
 use super::deletion::{edit_volume, order_purge};
 use super::snapshots::add_order;
 use crate::catalog::{Edit, Group};
-use crate::clock;
+use crate::clock::{self, Reading};
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::room::{self, Needed, Rounds};
@@ -118,7 +118,8 @@ fn take_due_snapshot(state: &State, group: &mut Group) -> Option<()> {
     let snapshot =
         add_order(state, group, schedules::snapshot_name(&schedule, now.wall).ok()?).ok()?;
     if !lock.is_zero() {
-        snapshot.lock_until(clock::after(now.wall, lock), now);
+        let wall = state.agreed_date();
+        snapshot.lock_until(clock::after(wall, lock), Reading { wall, ..now });
     }
     (snapshot.schedule, snapshot.turn) = (Some(schedule), Some(turn));
     Some(())

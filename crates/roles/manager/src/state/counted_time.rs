@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use twinsite_protocol::types::ids::NodeId;
 use twinsite_protocol::types::time::WallTime;
 
 use super::State;
@@ -13,27 +14,59 @@ use crate::clock::{self, Counted, Reading};
 const SAVE_PERIOD: Duration = Duration::from_secs(5);
 const IDLE_SAVE_PERIOD: Duration = Duration::from_secs(3600);
 
+/// The manager's own clock counts as right within this many milliseconds, since a call takes a while.
+const TOLERANCE_MS: u64 = 500;
+
+/// When this manager started, by a node's clock at its first call and at its latest.
+pub(super) struct Start {
+    first: WallTime,
+    latest: WallTime,
+}
+
 impl State {
     pub(crate) fn time(&self) -> Reading {
         let wall = clock::wall_time();
-        let counted = self.count_at_start.map_or(Counted(wall.0), |start| start.after(self.now));
+        let counted = self
+            .count_at_start
+            .map_or_else(|| Counted(self.agreed_date().0), |start| start.after(self.now));
         Reading { wall, counted }
     }
 
-    /// The same with the middle one of three dates: the wall clock's, that without the steps which this
-    /// manager has seen, and the count. So one that is wrong neither shortens nor lengthens a lock.
+    pub(crate) fn hear_date(&mut self, node: NodeId, date: WallTime) {
+        let latest = WallTime(date.0.saturating_sub(self.now.as_millis() as u64));
+        self.reports.starts.entry(node).or_insert(Start { first: latest, latest }).latest = latest;
+    }
+
+    /// The median of the clocks of this manager and the nodes, so that one wrong clock changes no lock's length.
+    pub(crate) fn agreed_date(&self) -> WallTime {
+        self.median(clock::wall_time(), |it| it.latest)
+    }
+
+    /// The count, with the date from which a lock is measured. That is the middle one of the agreed date,
+    /// the same without the steps which this manager has seen, and the count. So it is also right if all
+    /// the clocks step together.
     pub(crate) fn steady_time(&self) -> Reading {
-        let now = self.time();
-        let mut dates =
-            [now.wall, clock::after(self.started_at, self.now), WallTime(now.counted.0)];
+        let counted = self.time().counted;
+        let without_steps = self.median(clock::after(self.started_at, self.now), |it| it.first);
+        let mut dates = [self.agreed_date(), without_steps, WallTime(counted.0)];
         dates.sort();
-        Reading { wall: dates[1], ..now }
+        Reading { wall: dates[1], counted }
+    }
+
+    /// Of two in the middle it takes the earlier, by which data is kept longer.
+    fn median(&self, own: WallTime, start: fn(&Start) -> WallTime) -> WallTime {
+        let nodes = self.fleet.present().filter_map(|node| self.reports.starts.get(&node.id));
+        let mut dates =
+            Vec::from_iter(nodes.map(|it| clock::after(start(it), self.now)).chain([own]));
+        dates.sort();
+        let median = dates[(dates.len() - 1) / 2];
+        if median.0.abs_diff(own.0) <= TOLERANCE_MS { own } else { median }
     }
 
     /// The moment from which a group counts if it is recovered from a record of this revision. That is
     /// the date of the record's last change, and nothing shows that any time has passed since.
     pub(crate) fn time_as_of(&self, revision: u64) -> Reading {
-        let now = self.time();
+        let now = self.steady_time();
         Reading { wall: now.wall.min(WallTime(revision)), ..now }
     }
 
@@ -61,7 +94,7 @@ impl State {
                 Edit::Put(Record::Roster(roster)) => Some(roster),
                 _ => None,
             });
-            edits.push(self.with_count(edited.unwrap_or(&self.versions.roster)));
+            edits.push(self.with_count(edited.unwrap_or(&self.versions.roster), true));
         }
     }
 
@@ -70,23 +103,32 @@ impl State {
         let saved = self.versions.roster.counted.or(self.count_at_start)?;
         let has_passed = |period| self.time().counted >= saved.after(period);
         let is_awaited = || self.wanted.groups().flat_map(ends).any(|end| end > saved);
+        let has_lock_ended = || {
+            let mut ends = self.wanted.groups().flat_map(lock_ends);
+            ends.any(|end| saved < end.counted && end.counted <= self.time().counted)
+        };
         (has_passed(IDLE_SAVE_PERIOD) || has_passed(SAVE_PERIOD) && is_awaited())
-            .then(|| self.with_count(&self.versions.roster))
+            .then(|| self.with_count(&self.versions.roster, has_lock_ended()))
     }
 
-    fn with_count(&self, roster: &Roster) -> Edit {
-        Edit::Put(Record::Roster(Roster { counted: Some(self.time().counted), ..roster.clone() }))
+    fn with_count(&self, roster: &Roster, is_change: bool) -> Edit {
+        let now = self.steady_time();
+        let changed = if is_change { Some(now) } else { roster.changed };
+        Edit::Put(Record::Roster(Roster { counted: Some(now.counted), changed, ..roster.clone() }))
     }
+}
+
+fn lock_ends(group: &Group) -> impl Iterator<Item = Reading> {
+    group.kept_snapshots().filter_map(|it| it.lock_end(group))
 }
 
 /// The counts until which the group keeps something.
 fn ends(group: &Group) -> impl Iterator<Item = Counted> {
     let days = group.kept_volumes().map(|(_, it)| it.kept_until(group));
-    let locks = group.kept_snapshots().filter_map(|it| it.lock_end(group));
     let turns = group.kept_snapshots().filter_map(|snapshot| {
         Some(group.schedules.get(snapshot.schedule.as_ref()?)?.keeps_until(group, snapshot))
     });
-    days.chain(locks).map(|end| end.counted).chain(turns)
+    days.chain(lock_ends(group)).map(|end| end.counted).chain(turns)
 }
 
 #[test]

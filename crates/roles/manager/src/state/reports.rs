@@ -37,6 +37,7 @@ pub(crate) struct Reports {
     /// The lanes that have said anything of each group, in order of id.
     reporters: Map<GroupId, SmallVec<NodeId, 4>>,
     pub(super) disks: Map<NodeId, DiskUse>,
+    pub(super) starts: Map<NodeId, super::counted_time::Start>,
     /// The version of the orders that each node had applied before its latest report.
     pub(super) applied: Map<NodeId, u64>,
     pub(super) applied_by_witnesses: Map<WitnessId, u64>,

@@ -16,12 +16,20 @@ fn restart_manager(lab: &Lab, verbs: &[&str]) {
     start.succeeds();
 }
 
-fn lab_with_false_clock() -> Lab {
-    let lab = lab_with_own_catalog();
+fn falsify_clock(lab: &Lab, days_ahead: i64) {
     std::fs::write(lab.path("wall_clock.c"), include_str!("wall_clock.c")).unwrap();
     lab.run("cc", "-shared -fPIC -O1 wall_clock.c -o wall_clock.so").succeeds();
-    set_clock(&lab, 0);
-    restart_manager(&lab, &["kill"]);
+    set_clock(lab, days_ahead);
+    restart_manager(lab, &["kill"]);
+    eventually("the nodes are heard", || {
+        let report = lab.report("capacity");
+        report["nodes"].as_array().unwrap().iter().all(|it| it["reporting"] == true)
+    });
+}
+
+fn lab_with_false_clock() -> Lab {
+    let lab = lab_with_own_catalog();
+    falsify_clock(&lab, 0);
     lab.wait_in_sync();
     lab
 }
@@ -107,8 +115,30 @@ fn a_clock_that_is_behind_lengthens_no_lock_that_is_set_or_restored() {
 }
 
 #[test]
-#[should_panic(expected = "it is locked until")]
-fn known_issue_a_schedule_dates_its_lock_by_a_clock_that_is_ahead() {
+fn a_clock_that_is_wrong_from_the_start_changes_the_length_of_no_lock() {
+    let lab = Lab::up("--catalog embedded");
+    falsify_clock(&lab, -300);
+    lab.add_volume("v", "g", "a", "1MiB");
+    set_clock(&lab, 0);
+    lab.admin("snapshot create brief --group g --lock-until 8s").succeeds();
+    let has_ended = || column(&lab, "snapshot list", "locked_until")[0] == "-";
+    eventually("the lock has ended", has_ended);
+
+    set_clock(&lab, 5);
+    restart_manager(&lab, &["kill"]);
+    lab.wait_in_sync();
+    lab.admin("snapshot create s --group g --lock-until 156h").succeeds();
+    lab.admin("catalog backup saved").succeeds();
+    set_clock(&lab, 10);
+    restart_manager(&lab, &["kill", "wipe"]);
+    lab.admin("catalog restore saved").succeeds();
+    lab.wait_in_sync();
+    lab.admin("snapshot delete s --group g").fails_saying("has yet to see 6days");
+    eventually("the brief one has still ended", has_ended);
+}
+
+#[test]
+fn a_clock_that_is_ahead_does_not_date_a_schedules_lock() {
     let lab = lab_with_false_clock();
     lab.admin("snapshot schedule set nightly --group g --every 1d --keep 2 --lock-for 1d")
         .succeeds();
