@@ -6,6 +6,10 @@
 
 **Cause, as read.** A change to one volume stores its whole group (the manager's `catalog/etcd.rs`), and etcd compacts only every five minutes. `etcdctl defrag` treats one member, unless it is given `--cluster`.
 
-**Open.** No fix has been tried.
+**Fix.** Once version 19 is in force, a line of the log in etcd is a patch of the record's last JSON. The log is also rewritten once its patches stand for 512 MiB, which bounds a takeover's work. The manual's remedy has `--cluster`.
 
-**Test.** `attaching_a_large_group_fills_etcd` in `checks/known-issues`, expected to fail. It has 300 volumes and a quota of 8 MiB, and does not try the remedy.
+**Rejected.** Having the manager compact etcd, which would leave each change as costly as before.
+
+**Tests.** `a_change_to_one_volume_costs_etcd_little_once_version_19_is_in_force` and `a_patch_has_a_pinned_format_and_gives_the_new_text`.
+
+**Cost.** A new kind of line. The manager still encodes the whole group for each change, and the embedded catalog still writes it.

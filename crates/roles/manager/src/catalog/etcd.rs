@@ -5,7 +5,7 @@
 //! edits, and one group's record can exceed that size. So each edit is a line of text, and the text
 //! is cut into numbered chunks that are written one at a time. Only the chunks in the range that
 //! the [`Head`] names are part of the log, so the transaction that extends the range commits all
-//! the edits at once.
+//! the edits at once. Since etcd keeps what is deleted for minutes, a line is a [`patch`] where it can be.
 //!
 //! Every write is conditional on two things: this manager holds [`LEADER_KEY`], and the head has
 //! the value that this manager last wrote. Every write also gives the head a new nonce. So a write
@@ -19,7 +19,7 @@ use twinsite_etcd::{Client, Op};
 use twinsite_protocol::types::version::Version;
 
 use super::records::{self, Records};
-use super::{Catalog, CatalogError, Edit, Record};
+use super::{Catalog, CatalogError, Edit, Record, patch};
 
 /// The etcd key that names the leading manager. It is deleted when that manager's lease expires.
 pub(crate) const LEADER_KEY: &str = "twinsite/office";
@@ -30,6 +30,8 @@ const CHUNK_BYTES: usize = 512 << 10;
 const CHUNKS_PER_READ: u32 = 64;
 /// The log is compacted once it exceeds twice the size of the live records by this many bytes.
 const SLACK_BYTES: usize = 1 << 20;
+/// The same for what its patches add up to, which delays a takeover.
+const REPLAY_SLACK_BYTES: usize = 512 << 20;
 const CALL_TIMEOUT: Duration = Duration::from_secs(4);
 /// How long a failed call is retried. This outlasts etcd's own election after the loss of a site.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -90,6 +92,8 @@ pub(crate) struct Etcd {
     head_tracker: HeadTracker,
     records: Records,
     log_bytes: usize,
+    /// The size of all the records that a reader of the log has to build.
+    replay_bytes: usize,
 }
 
 impl Etcd {
@@ -121,6 +125,7 @@ impl Etcd {
             }))),
             records: Records::default(),
             log_bytes: 0,
+            replay_bytes: 0,
         };
         // The damage may be one member's, so the next attempt reads from another.
         catalog.replay_log().inspect_err(|_| catalog.etcd.try_another_member())?;
@@ -159,7 +164,9 @@ impl Etcd {
         let log = self.read_log()?;
         for line in log.lines() {
             let (key, json) = line.split_once(' ').ok_or(Failure::Damaged)?;
-            self.records.set(key.to_owned(), (!json.is_empty()).then(|| json.to_owned()));
+            let json = patch::apply(self.records.get(key), json).ok_or(Failure::Damaged)?;
+            self.replay_bytes += json.len();
+            self.records.set(key.to_owned(), (!json.is_empty()).then_some(json));
         }
         self.log_bytes = log.len();
         if self.records.checksum() == self.head.checksum { Ok(()) } else { Err(Failure::Damaged) }
@@ -184,7 +191,7 @@ impl Etcd {
     fn rewrite(&mut self) -> Result<(), Failure> {
         let text: String = self.records.iter().map(|(key, json)| line(key, json)).collect();
         self.append(&text, Head { first: self.head.end, ..self.head })?;
-        self.log_bytes = text.len();
+        (self.log_bytes, self.replay_bytes) = (text.len(), text.len());
         Ok(())
     }
 
@@ -219,12 +226,17 @@ impl Catalog for Etcd {
         if edits.is_empty() {
             return Ok(self.write(self.head, &[])?);
         }
-        if self.log_bytes > 2 * self.records.bytes() + SLACK_BYTES {
+        let twice = 2 * self.records.bytes();
+        if self.log_bytes > twice + SLACK_BYTES || self.replay_bytes > twice + REPLAY_SLACK_BYTES {
             self.rewrite()?;
         }
         let changes = records::changes(edits);
-        let lines =
-            changes.iter().map(|(key, json)| line(key, json.as_deref().unwrap_or_default()));
+        let may_patch = self.head.version >= Version::SAFEGUARDS;
+        let lines = changes.iter().map(|(key, json)| {
+            let json = json.as_deref().unwrap_or_default();
+            let patch = may_patch.then(|| patch::between(self.records.get(key), json)).flatten();
+            line(key, patch.as_deref().unwrap_or(json))
+        });
         let text = String::from_iter(lines);
         let checksum = self.records.checksum_after(&changes);
         let version = edits.iter().fold(self.head.version, |latest, edit| match edit {
@@ -232,6 +244,7 @@ impl Catalog for Etcd {
             _ => latest,
         });
         self.append(&text, Head { checksum, version, ..self.head })?;
+        self.replay_bytes += changes.values().flatten().map(String::len).sum::<usize>();
         self.records.apply(changes);
         self.log_bytes += text.len();
         Ok(())

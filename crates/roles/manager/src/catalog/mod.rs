@@ -10,6 +10,7 @@ mod host_set;
 mod last_known;
 mod maintenance;
 mod node;
+mod patch;
 mod records;
 mod restores;
 mod roster;

@@ -39,6 +39,11 @@ impl Records {
         self.json.iter()
     }
 
+    /// It is empty if there is no such record.
+    pub(super) fn get(&self, key: &str) -> &str {
+        self.json.get(key).map_or("", String::as_str)
+    }
+
     /// The size of all keys and records.
     pub(super) fn bytes(&self) -> usize {
         self.bytes

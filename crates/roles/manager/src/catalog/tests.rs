@@ -119,6 +119,33 @@ fn etcd_keeps_what_is_committed_and_drops_what_is_superseded() {
 }
 
 #[test]
+fn a_change_to_one_volume_costs_etcd_little_once_version_19_is_in_force() {
+    let (etcd, name) = (Member::start(), |text: &str| text.parse::<Name>().unwrap());
+    let logged = || -> usize {
+        let chunks = etcd.client.range("twinsite/log/", "twinsite/log0", 1000).unwrap();
+        chunks.iter().map(|chunk| chunk.value.len()).sum()
+    };
+    let mut group = Group::new(name("g"), Site::A, Default::default(), Vec::new());
+    (0..300).for_each(|it| _ = group.add_volume(name(&format!("v{it}")), ShardIndex(0), 512));
+    etcd.open_as("first").commit(&[group.clone().into()]).unwrap();
+    let whole = logged();
+    let mut cost_of_attaching = |at: usize| {
+        let before = logged();
+        group.volumes[at].attach(name("h"));
+        group.revision += 1;
+        etcd.open_as("one").commit(&[group.clone().into()]).unwrap();
+        let loaded = etcd.open_as("other").load().unwrap();
+        assert!(loaded.iter().any(|it| matches!(it, Record::Group(it) if *it == group)));
+        logged() - before
+    };
+    assert!(cost_of_attaching(7) > whole, "version 18 reads no patch");
+    etcd.open_as("one").commit(&[Edit::Put(Record::Version(Version::SAFEGUARDS))]).unwrap();
+    for at in [0, 150, 299] {
+        assert!(cost_of_attaching(at) < whole / 20);
+    }
+}
+
+#[test]
 fn a_former_leader_changes_nothing_even_if_it_is_elected_again() {
     let etcd = Member::start();
     let mut first = etcd.open_as("first");
