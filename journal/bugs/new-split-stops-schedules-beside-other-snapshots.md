@@ -4,4 +4,8 @@
 
 **Cause, as read.** `kept_for_promotion` counts only what the schedules keep.
 
-**Open.** `split_stops_schedules` shows it.
+**Fix.** It counts every snapshot that stays.
+
+**Test.** `what_is_kept_for_an_absent_site_leaves_a_place_for_the_next_snapshot`.
+
+**What remains.** The absent site's newest scheduled snapshot always stays, or E2 would be back. So the schedules of a group that keeps 63 still stop in a split.

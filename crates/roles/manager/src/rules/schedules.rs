@@ -58,30 +58,37 @@ fn last_mirrored(group: &Group, name: &Name) -> Option<SnapshotOrder> {
     Some(known.or_else(|| sound().find(|it| it.turn.is_none()))?.order)
 }
 
-/// Those of all the schedules, or only the newest of them if the group has no places for more.
-fn kept_for_promotion(group: &Group) -> Vec<SnapshotOrder> {
+/// The snapshots that their schedules delete now. Each schedule's [`last_mirrored`] stays, or only the
+/// newest of those if the group has no places for more.
+pub(crate) fn surplus(state: &State, group: &Group) -> Vec<SnapshotOrder> {
+    let mut surplus = outdated(state, group);
+    if surplus.is_empty() {
+        return surplus;
+    }
+    let passing = surplus.len() + group.ordered_snapshot().iter().count();
+    let staying = snapshots::places_taken(state, group).saturating_sub(passing);
+    let places = (SNAPSHOTS_MAX - SPARE_PLACES).saturating_sub(staying).max(1);
     let all = Vec::from_iter(group.schedules.keys().filter_map(|name| last_mirrored(group, name)));
-    let kept: usize = group.schedules.values().map(|it| usize::from(it.rule.keep)).sum();
     let newest_first =
         group.snapshots.iter().rev().map(|it| it.order).filter(|it| all.contains(it));
-    newest_first.take((SNAPSHOTS_MAX - SPARE_PLACES).saturating_sub(kept).max(1)).collect()
+    let for_promotion = Vec::from_iter(newest_first.take(places));
+    surplus.retain(|it| !for_promotion.contains(it));
+    surplus
 }
 
 /// The snapshots that are older than all those that their schedule keeps. One that a promotion has given
 /// up takes no good one's place.
-pub(crate) fn surplus(state: &State, group: &Group) -> Vec<SnapshotOrder> {
+fn outdated(state: &State, group: &Group) -> Vec<SnapshotOrder> {
     let mut surplus = Vec::new();
     for (name, schedule) in &group.schedules {
         let mut wanted = usize::from(schedule.rule.keep);
         if taken_by(group, name).count() <= wanted {
             continue;
         }
-        let for_promotion = kept_for_promotion(group);
         for snapshot in taken_by(group, name).rev() {
             if wanted > 0 {
                 wanted -= usize::from(!snapshots::is_given_up(state, group, snapshot));
             } else if !snapshot.is_spared
-                && !for_promotion.contains(&snapshot.order)
                 && schedule.keeps_until(group, snapshot) <= state.time().counted
                 && erasure::may_delete_unasked(state, group, snapshot)
             {
@@ -123,4 +130,30 @@ pub(crate) fn describe_restored(name: &Name, Schedule { rule, .. }: &Schedule) -
         "schedule {name} ({rule}) comes from an old catalog, so it deletes none of its earlier \
          snapshots, and stops if the group reaches {SNAPSHOTS_MAX}; confirm it with `twinsite snapshot schedule set`, or remove it"
     )
+}
+
+#[test]
+fn what_is_kept_for_an_absent_site_leaves_a_place_for_the_next_snapshot() {
+    use twinsite_api::admin::ScheduleRule;
+    use twinsite_protocol::types::ids::Site;
+    use twinsite_protocol::types::snapshot::SnapshotId;
+
+    use crate::catalog::Phase;
+
+    let name = |text: &str| text.parse::<Name>().unwrap();
+    let deleted_beside = |by_hand: usize| {
+        let mut group = Group::new(name("g"), Site::A, Default::default(), Vec::new());
+        let rule = ScheduleRule { every_seconds: 1, offset_seconds: 0, keep: 2, lock_seconds: 0 };
+        let schedule = Schedule { rule, served_at: WallTime(0) };
+        group.schedules.extend(["x", "y"].map(|it| (name(it), schedule)));
+        let takers = ["x", "y"].repeat(3).into_iter().map(Some).chain(vec![None; by_hand]);
+        group.snapshots.extend(takers.zip(0..).map(|(schedule, number)| Snapshot {
+            schedule: schedule.map(name),
+            is_mirrored: number < 2,
+            phase: Phase::Taken(SnapshotId(number)),
+            ..Snapshot::new(name("s"), SnapshotOrder(number), 1, Default::default())
+        }));
+        surplus(&State::new(Vec::new(), Vec::new()), &group)
+    };
+    assert_eq!([55, 58].map(deleted_beside), [vec![], vec![SnapshotOrder(0)]]);
 }

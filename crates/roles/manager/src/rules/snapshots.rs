@@ -147,11 +147,15 @@ fn is_in_no_shard(group: &Group, serving: &[&ReplicaStatus], snapshot: &Snapshot
         && serving.iter().flat_map(|it| &it.snapshots).all(|it| it.order != snapshot.order)
 }
 
-/// Whether the group can take no more. One that has been given up in every shard takes no place.
+/// Whether the group can take no more.
 pub(crate) fn is_full(state: &State, group: &Group) -> bool {
+    places_taken(state, group) >= SNAPSHOTS_MAX
+}
+
+/// One that has been given up in every shard takes no place.
+pub(super) fn places_taken(state: &State, group: &Group) -> usize {
     let has_place = |it: &&Snapshot| !it.is_given_up || first_mark(state, group, it).is_some();
     group.kept_snapshots().filter(has_place).chain(group.deferred_snapshots()).count()
-        >= SNAPSHOTS_MAX
 }
 
 /// A report of an older layout may be from before the snapshot.
