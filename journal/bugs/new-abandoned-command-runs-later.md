@@ -11,4 +11,5 @@ A stamp from the manager's clock would also cover a close that the network loses
 
 **Cost.** A second descriptor for each connection of an admin.
 
-**What remains.** A command that had begun when its manager was paused goes on afterwards, and so does one whose caller's close never arrives.
+**What remains.** A command that had begun when its manager was paused goes on afterwards, and so does one whose caller's close never arrives. No caller can rule that out.
+So a change that may have been sent and gets no answer says that its outcome is unknown, and not that it has failed (`a_change_that_gets_no_answer_has_failed_only_if_it_was_never_sent`).

@@ -38,6 +38,11 @@ pub enum Error {
         "no answer from the manager at {url}: {reason}; check that it is running, and that the credential is of its cluster (I/O and failover go on without it)"
     )]
     Unreachable { url: String, reason: ureq::Error },
+    /// A change may have reached the manager, which can carry it out at any later time.
+    #[error(
+        "the outcome is unknown: no answer from the manager at {url}: {reason}; the command may have been carried out, or may still be, so read `twinsite events` once the manager answers, before you repeat it or rely on its failure"
+    )]
+    OutcomeUnknown { url: String, reason: ureq::Error },
     #[error("{message}")]
     Refused { status: u16, message: String },
     #[error("{url} did not answer as a twinsite manager does: {reason}")]
@@ -49,8 +54,26 @@ impl Error {
         match self {
             Error::Unreachable { reason, .. } => matches!(reason, ureq::Error::Io(_)),
             Error::Refused { status, .. } => *status == StatusCode::MISDIRECTED_REQUEST,
-            Error::InvalidResponse { .. } => false,
+            Error::OutcomeUnknown { .. } | Error::InvalidResponse { .. } => false,
         }
+    }
+}
+
+/// Whether the error shows that no manager has got the request.
+fn was_never_sent(reason: &ureq::Error) -> bool {
+    use std::io::ErrorKind::*;
+    match reason {
+        // The last two are refusals of a certificate.
+        ureq::Error::Io(error) => {
+            matches!(error.kind(), ConnectionRefused | AddrNotAvailable | InvalidData | Other)
+        }
+        ureq::Error::Timeout(ureq::Timeout::Resolve | ureq::Timeout::Connect)
+        | ureq::Error::HostNotFound
+        | ureq::Error::ConnectionFailed
+        | ureq::Error::BadUri(_)
+        | ureq::Error::Protocol(_)
+        | ureq::Error::Http(_) => true,
+        _ => false,
     }
 }
 
@@ -173,7 +196,11 @@ impl Client {
         timeout: Option<Duration>,
     ) -> Result<Vec<u8>, Error> {
         let url = self.locate();
-        let unreachable = |reason| Error::Unreachable { url: url.to_owned(), reason };
+        let is_change = !method.is_safe();
+        let unreachable = |reason| match is_change && !was_never_sent(&reason) {
+            true => Error::OutcomeUnknown { url: url.to_owned(), reason },
+            false => Error::Unreachable { url: url.to_owned(), reason },
+        };
         let mut request = ureq::http::Request::builder();
         if let Some(token) = &self.token {
             request = request.header("authorization", format!("Bearer {token}"));
@@ -205,6 +232,18 @@ mod tests {
     use std::net::TcpListener;
 
     use super::*;
+
+    #[test]
+    fn a_change_that_gets_no_answer_has_failed_only_if_it_was_never_sent() {
+        let client = |address: &str| Client::new(address, Access::Token("token".to_owned()));
+        assert!(matches!(client("127.0.0.1:0").rebalance(), Err(Error::Unreachable { .. })));
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let client = client(&listener.local_addr().unwrap().to_string());
+        std::thread::scope(|scope| {
+            scope.spawn(|| BufReader::new(listener.accept().unwrap().0).lines().next());
+            assert!(matches!(client.rebalance(), Err(Error::OutcomeUnknown { .. })));
+        });
+    }
 
     #[test]
     fn a_command_without_arguments_sends_no_body() {
