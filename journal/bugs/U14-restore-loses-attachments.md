@@ -12,5 +12,8 @@
 
 **Cost.** A restore waits up to 3 s for the gateways, and believes them about attachments.
 
-**What remains.** A catalog whose own disk goes back still loses them (`known_issue_a_catalog_whose_disk_goes_back_loses_an_attachment`). Mending that alike would have every manager that starts grant access on one gateway's word.
+**A catalog whose own disk goes back** lost them too. A new manager now gives a running gateway no orders until it has its directory, and takes the attachments that neither the catalog nor the logs know to have ended.
+It believes one gateway only about its own, and needs two for any other, so that one stolen credential attaches nobody else. The test is `a_catalog_whose_disk_goes_back_regains_the_attachments_that_have_not_ended`.
+
+**What remains.** Such a host can get errors until that is saved. An attachment is still lost if too few gateways that know it are running when the manager starts.
 The lost setting and the volume that is listed as ready, which [the manual](../../docs/catalog.md#an-old-catalog) describes, were not attempted.

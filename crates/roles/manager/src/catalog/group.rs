@@ -471,6 +471,13 @@ impl Volume {
         self.detaching.contains(host)
     }
 
+    /// Whether the record has neither this attachment nor its end.
+    pub(crate) fn has_forgotten(&self, host: &Name, epoch: AttachmentEpoch) -> bool {
+        self.deleted.is_none()
+            && !self.hosts.contains_key(host)
+            && !self.fence.revoked.contains(epoch)
+    }
+
     pub(crate) fn was_ever_detached_from(&self, host: &Name) -> bool {
         self.fence.revoked.last_detachment(NameHash::of(host.as_str())).0 > 0
     }

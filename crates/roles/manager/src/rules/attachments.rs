@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 
 use twinsite_api::Name;
 use twinsite_protocol::types::fence::{NameHash, Revocations};
-use twinsite_protocol::types::ids::{GroupId, Site};
+use twinsite_protocol::types::ids::{GroupId, Peer, Site};
 
 use crate::catalog::{Group, HostSet, Volume};
 use crate::state::State;
@@ -36,6 +36,28 @@ fn follow_gateways(state: &State, volume: &mut Volume, host: &Name) {
         volume.fence.revoked.merge(&Revocations::of_detachment(name, heard));
         volume.fence_pending = true;
     }
+}
+
+/// Returns the group with the attachments that only gateways remember, if there are any. The logs must have
+/// said which have ended. One gateway's word counts only for its own attachment.
+pub(super) fn recover(state: &State, group: &Group) -> Option<Group> {
+    let mut found = Vec::new();
+    for (at, volume) in group.volumes.iter().enumerate().filter(|(_, it)| !it.unconfirmed) {
+        let answers = || state.directories.attached(volume.spec.id);
+        for (gateway, hosts) in answers() {
+            let forgotten =
+                hosts.iter().filter(|(host, epoch)| volume.has_forgotten(host, **epoch));
+            let believed = forgotten.filter(|(host, epoch)| {
+                state.name_of(Peer::Gateway(gateway)) == host.as_str()
+                    || answers().filter(|(_, it)| it.get(*host) == Some(*epoch)).count() > 1
+            });
+            found.extend(believed.map(|(host, epoch)| (at, host.clone(), *epoch)));
+        }
+    }
+    let is_due = !found.is_empty() && super::revisions::is_current(state, group);
+    let mut next = is_due.then(|| group.clone())?;
+    found.into_iter().for_each(|(at, host, epoch)| _ = next.volumes[at].hosts.insert(host, epoch));
+    Some(next)
 }
 
 /// The hosts of those of `sets` that cover the group.

@@ -48,6 +48,7 @@ fn advance(state: &State, group: &Group) -> Option<Group> {
         .or_else(|| rollback::follow(state, group))
         .or_else(|| restores::follow(state, group))
         .or_else(|| relocation::forget_cancelled(state, group))
+        .or_else(|| super::attachments::recover(state, group))
 }
 
 /// Gateways are told of a volume once it is confirmed. Its fences are taken from the reports in the

@@ -18,8 +18,12 @@ const EPOCH_BOUND: AttachmentEpoch = AttachmentEpoch(1 << 61);
 #[derive(Default)]
 pub(crate) struct Directories {
     answered: BTreeSet<GatewayId>,
+    /// Those that answer in their next call. Until then they get no orders, which would overwrite the answer.
+    pub(super) awaited: BTreeSet<GatewayId>,
     /// From each gateway's latest answer, the names that the catalog did not give to the same volume.
     unlisted: BTreeMap<GatewayId, HashMap<Name, Listing>>,
+    /// From the same answers, the attachments of listed volumes that the catalog lacked.
+    attached: BTreeMap<GatewayId, HashMap<VolumeId, Hosts>>,
     /// From the same answers, the ended attachments of each volume that has any.
     revoked: BTreeMap<GatewayId, HashMap<VolumeId, Revocations>>,
 }
@@ -44,6 +48,7 @@ impl Directories {
     }
 
     pub(super) fn hear(&mut self, gateway: GatewayId, all: Vec<(Name, Listing)>, wanted: &Wanted) {
+        self.awaited.remove(&gateway);
         if !self.answered.insert(gateway) {
             return;
         }
@@ -51,10 +56,26 @@ impl Directories {
         let revoked = revoked.map(|(_, it)| (it.address.volume, it.revoked.clone()));
         self.revoked.insert(gateway, revoked.collect());
         let volumes = wanted.groups().flat_map(|group| &group.volumes);
-        let listed: HashMap<_, _> = volumes.map(|volume| (&volume.name, volume.spec.id)).collect();
-        let unlisted =
-            all.into_iter().filter(|(name, it)| listed.get(name) != Some(&it.address.volume));
-        self.unlisted.insert(gateway, unlisted.collect());
+        let listed: HashMap<_, _> = volumes.map(|volume| (&volume.name, volume)).collect();
+        let (mut unlisted, mut attached) = (HashMap::new(), HashMap::new());
+        for (name, mut listing) in all {
+            let Some(volume) = listed.get(&name).filter(|it| it.spec.id == listing.address.volume)
+            else {
+                unlisted.insert(name, listing);
+                continue;
+            };
+            listing
+                .hosts
+                .retain(|host, epoch| *epoch < EPOCH_BOUND && volume.has_forgotten(host, *epoch));
+            attached.extend((!listing.hosts.is_empty()).then_some((volume.spec.id, listing.hosts)));
+        }
+        self.unlisted.insert(gateway, unlisted);
+        self.attached.extend((!attached.is_empty()).then_some((gateway, attached)));
+    }
+
+    /// The volume's attachments that gateways had while the catalog did not.
+    pub(crate) fn attached(&self, volume: VolumeId) -> impl Iterator<Item = (GatewayId, &Hosts)> {
+        self.attached.iter().filter_map(move |(gateway, all)| Some((*gateway, all.get(&volume)?)))
     }
 
     /// The volumes that gateways had under this name while the catalog did not.

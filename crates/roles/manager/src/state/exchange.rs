@@ -172,6 +172,8 @@ impl Role for Gateways {
         if let Some(Report { gathered_after, full, body }) = call.report {
             if full {
                 state.directories.hear(call.id, body.directory, &state.wanted);
+            } else if !had_answered {
+                state.directories.awaited.insert(call.id);
             }
             if gathered_after.manager == state.run {
                 state.reports.hear_gateway(call.id, gathered_after.elapsed, body.status);
@@ -181,7 +183,10 @@ impl Role for Gateways {
         Ok(CallOutcome { wants_full: !has_answered, had_changes: has_answered && !had_answered })
     }
 
-    fn orders(state: &State, _: GatewayId, version: u64) -> (Vec<GatewayOrder>, u64) {
+    fn orders(state: &State, id: GatewayId, version: u64) -> (Vec<GatewayOrder>, u64) {
+        if state.directories.awaited.contains(&id) {
+            return (Vec::new(), version);
+        }
         let feed = &state.orders.gateways;
         (feed.since(version).cloned().collect(), feed.version())
     }

@@ -137,17 +137,29 @@ fn a_restore_keeps_an_attachment_that_is_newer_than_its_backup() {
 }
 
 #[test]
-#[should_panic = "the attachment is lost"]
-fn known_issue_a_catalog_whose_disk_goes_back_loses_an_attachment() {
+fn a_catalog_whose_disk_goes_back_regains_the_attachments_that_have_not_ended() {
     let mut lab = Deployment::with_volume(GroupOptions::default());
+    let gateway = name(&lab.client.roles().unwrap().gateways[0].name);
     lab.manager = None;
     let old = std::fs::read(lab.catalog_file()).unwrap();
     lab.restart_manager(COMMAND_TIMEOUT);
+    lab.await_roles();
     lab.client.attach(&name("v"), &name("h")).unwrap();
-    lab.manager = None;
-    std::fs::write(lab.catalog_file(), old).unwrap();
-    lab.restart_manager(COMMAND_TIMEOUT);
-    assert_eq!(lab.client.volume(&name("v")).unwrap().hosts, [name("h")], "the attachment is lost");
+    lab.client.attach(&name("v"), &gateway).unwrap();
+    eventually(true, || epoch_of(&lab, gateway.as_str()).is_some());
+    let go_back = |lab: &mut Deployment| {
+        lab.manager = None;
+        std::fs::write(lab.catalog_file(), &old).unwrap();
+        lab.restart_manager(COMMAND_TIMEOUT);
+        lab.await_roles();
+    };
+    go_back(&mut lab);
+    // The host's would need the word of a second gateway.
+    eventually(vec![gateway.clone()], || lab.client.volume(&name("v")).unwrap().hosts);
+
+    lab.client.detach(&name("v"), &gateway).unwrap();
+    go_back(&mut lab);
+    assert_eq!(lab.client.volume(&name("v")).unwrap().hosts, []);
 }
 
 #[test]
