@@ -13,4 +13,4 @@ Setting or removing a schedule raises the revision.
 
 **Cost.** Spared snapshots count towards a group's 64, so a schedule that keeps over 31 stops until it is set again.
 
-**What remains.** A manager that has not heard a group's members cannot raise its revision. If a schedule is changed then, and the catalog's disk loses that before the group next changes, nothing reveals it.
+[A later fix](new-restored-schedule-stops.md) spares nothing if the nodes show the schedules to be unchanged.

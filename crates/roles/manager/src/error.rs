@@ -443,6 +443,11 @@ pub(crate) enum Error {
     )]
     LockUncommitted { group: Name, reason: String },
     #[error(
+        "the change is in the catalog and in force, but no node of group {0} has it, so a catalog that \
+         is lost or goes back could revive the former schedule unnoticed; run `twinsite catalog backup`"
+    )]
+    ScheduleUnconfirmed(Name),
+    #[error(
         "nothing was changed: group {group} has no schedule {schedule}; see `twinsite snapshot \
          schedule list`"
     )]

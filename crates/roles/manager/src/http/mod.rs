@@ -179,6 +179,7 @@ fn status_of(error: &Error) -> StatusCode {
         | Unavailable { .. }
         | Uncommitted { .. }
         | LockUncommitted { .. }
+        | ScheduleUnconfirmed(_)
         | MembersUnheard(_)
         | DetachUncommitted { .. }
         | AttachmentWithheld { .. }

@@ -1,5 +1,7 @@
 //! Sets, lists and removes the schedules by which [`super::housekeeping`] takes snapshots.
 
+use std::collections::HashMap;
+
 use twinsite_api::Name;
 use twinsite_api::admin::{Bulk, Outcomes, ScheduleView, SetSchedule};
 use twinsite_api::words::some_of;
@@ -21,8 +23,8 @@ pub(crate) fn list(state: &State, group: Option<&Name>) -> Result<Vec<ScheduleVi
     Ok(state.wanted.one_or_all(group)?.into_iter().flat_map(schedules::views).collect())
 }
 
-/// Changes all the groups or none. They need not serve, since schedules are not part of the layout. Each
-/// gets a new revision if it can, by which its nodes reveal a catalog that has lost this change.
+/// Changes all the groups or none. They need not serve. But only its nodes can reveal a catalog that has
+/// lost the end of a rule, so that is confirmed only once a node has the new digest.
 pub(crate) async fn set(manager: Manager, bulk: Bulk<SetSchedule>) -> Result<Outcomes, Error> {
     manager.state().versions.require(Version::SNAPSHOTS, "snapshots")?;
     let SetSchedule { name, rule } = bulk.request;
@@ -33,6 +35,12 @@ pub(crate) async fn set(manager: Manager, bulk: Bulk<SetSchedule>) -> Result<Out
         ));
     }
     let done = Vec::from_iter(bulk::groups(&manager, bulk.names)?);
+    let is_replaced = |group: &&Name| {
+        let old =
+            manager.state().wanted.find(group).and_then(|it| it.schedules.get(&name).copied());
+        old.is_some_and(|it| Some(it.rule) != rule)
+    };
+    let replaced = Vec::from_iter(done.iter().filter(is_replaced).cloned());
     let deed = rule.map_or("removed".to_owned(), |rule| format!("set ({rule})"));
     let event = format!("schedule {name} {deed} for {}", some_of(done.iter().map(Name::as_str)));
     let edit = move |state: &State, group: &Name| {
@@ -62,15 +70,32 @@ pub(crate) async fn set(manager: Manager, bulk: Bulk<SetSchedule>) -> Result<Out
     let plan = move |state: &State| {
         Ok((groups.iter().map(|group| edit(state, group)).collect::<Result<_, _>>()?, ()))
     };
+    let revisions_before =
+        HashMap::<_, _>::from_iter(manager.state().wanted.groups().map(|it| (it.id, it.revision)));
     manager.edit(plan).await?;
     record(&manager, done.first().filter(|_| done.len() == 1), event);
     let _fast_reports = manager.request_fast_reports();
-    let have_reached_nodes = |state: &State| {
-        let has_reached_one = |group: &Group| {
-            state.reports.copies(group).any(|it| it.status.layout_revision >= group.revision)
+    let first_unreached = |state: &State, groups: &[Name]| {
+        let is_unreached = |group: &&Group| {
+            let digest = group.schedules_digest().subsec_nanos();
+            !state.reports.copies(group).any(|it| {
+                Some(&it.status.layout_revision) >= revisions_before.get(&group.id)
+                    && it.status.settings.scrub_period.subsec_nanos() == digest
+            })
         };
-        done.iter().filter_map(|it| state.wanted.find(it)).all(has_reached_one).then_some(())
+        groups
+            .iter()
+            .filter_map(|it| state.wanted.find(it))
+            .find(is_unreached)
+            .map(|it| it.name.clone())
     };
-    manager.wait_until(REPORT_TTL, have_reached_nodes).await;
+    for (groups, patience) in [(&done, REPORT_TTL), (&replaced, manager.command_timeout())] {
+        manager
+            .wait_until(patience, |state| first_unreached(state, groups).is_none().then_some(()))
+            .await;
+    }
+    if let Some(group) = first_unreached(&manager.state(), &replaced) {
+        return Err(Error::ScheduleUnconfirmed(group));
+    }
     Ok(Outcomes { done, failed: Vec::new() })
 }
