@@ -110,7 +110,7 @@ fn the_operator_is_told_of_a_fenced_writer_and_of_shared_volumes() {
     in_log(&lab, |it| it.refused = Some(refusal));
     eventually(true, || advice().contains("A writer of v has been fenced"));
     assert!(advice().contains("`--access shared`"));
-    assert_eq!(lab.client.volume(&name("v")).unwrap().fenced.len(), 1);
+    eventually(1, || lab.client.volume(&name("v")).unwrap().fenced.len());
 }
 
 #[test]
