@@ -18,7 +18,8 @@ const EPOCH_BOUND: AttachmentEpoch = AttachmentEpoch(1 << 61);
 #[derive(Default)]
 pub(crate) struct Directories {
     answered: BTreeSet<GatewayId>,
-    /// Those that answer in their next call. Until then they get no orders, which would overwrite the answer.
+    /// Those that have come from another manager, and answer in their next call. Until then they get no
+    /// orders, which would overwrite the answer.
     pub(super) awaited: BTreeSet<GatewayId>,
     /// From each gateway's latest answer, the names that the catalog did not give to the same volume.
     unlisted: BTreeMap<GatewayId, HashMap<Name, Listing>>,
@@ -48,7 +49,6 @@ impl Directories {
     }
 
     pub(super) fn hear(&mut self, gateway: GatewayId, all: Vec<(Name, Listing)>, wanted: &Wanted) {
-        self.awaited.remove(&gateway);
         if !self.answered.insert(gateway) {
             return;
         }

@@ -169,11 +169,13 @@ impl Role for Gateways {
             return Err(Error::CatalogDown);
         }
         let had_answered = state.directories.has_answered(call.id);
+        match !had_answered && call.applied.is_some_and(|it| it.manager != state.run) {
+            true => state.directories.awaited.insert(call.id),
+            false => state.directories.awaited.remove(&call.id),
+        };
         if let Some(Report { gathered_after, full, body }) = call.report {
             if full {
                 state.directories.hear(call.id, body.directory, &state.wanted);
-            } else if !had_answered {
-                state.directories.awaited.insert(call.id);
             }
             if gathered_after.manager == state.run {
                 state.reports.hear_gateway(call.id, gathered_after.elapsed, body.status);
