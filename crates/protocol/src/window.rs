@@ -9,6 +9,9 @@ const RESERVE: u64 = 4 << 20;
 /// An answer that takes longer than this is very late. It is a third of a write's lifetime.
 const VERY_LATE: Duration = Duration::from_millis(500);
 
+/// The longest target latency that makes few answers very late.
+const UNHURRIED: Duration = Duration::from_millis(350);
+
 /// A limit on bytes in flight. It grows while it is at least half used and answers meet the target
 /// latency, and shrinks while they miss it. A slow link or disk therefore gets a short queue,
 /// instead of a long one in which requests expire.
@@ -64,15 +67,24 @@ impl Window {
 
     /// Releases bytes whose answer took `took`, and adjusts the limit.
     pub(crate) fn complete(&mut self, bytes: u64, took: Duration) {
-        self.complete_within(bytes, took, self.target_latency);
+        self.adjust(bytes, took, self.target_latency);
     }
 
     /// The same for an answer that has a `target` of its own, if that is the shorter.
     pub(crate) fn complete_within(&mut self, bytes: u64, took: Duration, target: Duration) {
+        self.adjust(bytes, took, self.target_latency.min(target));
+    }
+
+    /// The same for a request that has queued where it delays no small one, and so only must not expire.
+    pub(crate) fn complete_unhurried(&mut self, bytes: u64, took: Duration) {
+        self.adjust(bytes, took, UNHURRIED);
+    }
+
+    fn adjust(&mut self, bytes: u64, took: Duration, target: Duration) {
         if took > VERY_LATE {
             self.limit = self.limit.saturating_sub(4 * bytes);
             self.recovery_bytes = self.limit;
-        } else if took > self.target_latency.min(target) {
+        } else if took > target {
             self.limit = self.limit.saturating_sub(bytes / 2);
         } else if self.recovery_bytes > 0 {
             self.recovery_bytes = self.recovery_bytes.saturating_sub(bytes);

@@ -123,7 +123,13 @@ impl InflightLimit {
                 // inflate the rate.
                 let carried = (self.completed - admitted.completed) as f64;
                 let fitting = carried * (*delay + peer_wait).div_duration_f64(took);
-                *limit = BULK_LIMIT_MIN.max(fitting as u64);
+                // With one write at a time, the link is idle while each commits and the next is read.
+                let for_two = if bytes >= BULK_LIMIT_FIRST && fitting as u64 >= bytes / 2 {
+                    bytes + 1
+                } else {
+                    0
+                };
+                *limit = BULK_LIMIT_MIN.max(fitting as u64).max(for_two);
             }
         }
         self.held -= bytes;
@@ -200,6 +206,17 @@ mod tests {
             }
         }
         assert!(inflight_limit.completed > 96 * MIB, "{}", inflight_limit.completed);
+    }
+
+    #[test]
+    fn a_large_write_is_admitted_beside_another_unless_each_takes_long() {
+        for (millis, is_admitted) in [(400, true), (1000, false)] {
+            let (mut inflight_limit, now) = (InflightLimit::new(true), Instant(millis * 1000));
+            let stamp = inflight_limit.take(Instant(0), 8 << 20);
+            inflight_limit.release(now, None, 8 << 20, stamp);
+            inflight_limit.take(now, 8 << 20);
+            assert_eq!(inflight_limit.has_room(now), is_admitted);
+        }
     }
 
     #[test]

@@ -729,7 +729,15 @@ impl Shard {
         let (_, sent) = pending.in_flight.take_if(|(to, _)| *to == from)?;
         let took = now.since(sent);
         let peer_wait = times.peer_wait.min(took);
-        context.window(from, pending.class()).complete(pending.cost(), took - peer_wait);
+        // These queue at the leader, whose own window suits them to the link and the disks.
+        let is_overtaken_there = pending.class() == Class::Bulk
+            && pending.part.command.is_logged()
+            && self.routes[..self.local_replicas].iter().any(|(node, _)| *node == from);
+        let window = context.window(from, pending.class());
+        match is_overtaken_there {
+            true => window.complete_unhurried(pending.cost(), took - peer_wait),
+            false => window.complete(pending.cost(), took - peer_wait),
+        }
         jobs.note_peer_wait(pending.part.tag, peer_wait);
         match reply {
             Reply::Done(outcome) => {

@@ -7,7 +7,7 @@ use crate::types::class::Class;
 use crate::types::ids::GroupId;
 use crate::types::time::Instant;
 use crate::util::ready_queue::ReadyQueue;
-use crate::window::Window;
+use crate::window::{Window, cost};
 
 /// Once the window of small writes is this large, it is kept to a round trip and [`DEEP_QUEUE`].
 ///
@@ -52,7 +52,12 @@ impl WriteAdmission {
     }
 
     pub(in crate::node) fn has_room_for_bulk(&self, now: Instant) -> bool {
-        self.bulk.has_room(now, self.small.in_flight())
+        self.bulk.has_room(now)
+    }
+
+    /// Notes that the lane has logged a small write, wherever that was admitted.
+    pub(in crate::node) fn note_small_write(&mut self, now: Instant, payload: u64) {
+        self.bulk.note_small_write(now, cost(payload), !self.waiting[Class::Bulk].is_empty());
     }
 
     /// Dequeues the next group that waits for a window with room. Small writes go first.

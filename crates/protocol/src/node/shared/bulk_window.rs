@@ -11,6 +11,9 @@
 //! - **The shard's lanes and their journals** delay only their own writes. A write's **latency** is its time to
 //!   become durable everywhere, less half the time for which its acknowledgement queued. That is kept near
 //!   the [`Base`] only while the lane has small writes.
+//!
+//! A smaller window does not shorten a delay that bulk has not caused, and would only make its requests time
+//! out. So bulk keeps a least rate on disks that are slow to sync, and a share beside small writes.
 
 mod base;
 mod standing_queue;
@@ -22,6 +25,7 @@ use std::time::Duration;
 use self::base::{Base, NOISE_MAX};
 use self::standing_queue::StandingQueue;
 use crate::connections::queueing::Queueing;
+use crate::pace::time_for;
 use crate::types::class::BULK_PART;
 use crate::types::time::Instant;
 
@@ -40,9 +44,21 @@ const LIMIT_MIN: u64 = 2 * BULK_PART;
 const LIMIT_FIRST: u64 = 4 * BULK_PART;
 const LIMIT_MAX: u64 = 16 << 20;
 
-/// About one batch of a journal. A slow disk syncs no sooner with less, so only the link
-/// then takes the limit below this.
+/// About one batch of a journal. Without small writes, only the link takes the limit below this.
 const LIMIT_BATCH: u64 = 1 << 20;
+
+/// A delay that bulk has not caused counts from this length, if it lasts for a round or is too long to be noise.
+const FOREIGN_MIN: Duration = Duration::from_millis(3);
+
+/// The limit then grows quickly until it carries so many bytes a second, beside small writes and without them.
+const LEAST_RATE: u64 = 16 << 20;
+const LEAST_RATE_ALONE: u64 = 64 << 20;
+
+/// It does so only up to here, which one shard can fill by itself.
+const LEAST_RATE_LIMIT: u64 = 5 << 20;
+
+/// Each sync releases a burst, so the link is full only if that may queue for as long as the disks take, up to this.
+const BURST_QUEUE_MAX: Duration = Duration::from_millis(50);
 
 /// A turn of the lane admits about this many bytes at most. So it stays short, and the far lane works on one part
 /// of a window while this one works on the next.
@@ -67,9 +83,9 @@ const LINK_MEMORY: Duration = Duration::from_secs(3);
 const EXTRA_AFTER: Duration = Duration::from_millis(50);
 const EXTRA_MAX: u64 = 16 * BULK_PART;
 
-/// While bulk takes longer than this, it may have as many bytes in flight as small writes have. Those
-/// then cause the queue themselves, and backing off would starve bulk.
-const LATE: Duration = Duration::from_millis(20);
+/// Whatever the limit, bulk that waits may send one byte for so many that small writes log. Once its delay is
+/// [`LINK_QUEUE_LONG`] it may send as many as they do, since they then have no short latency to lose.
+const SMALL_BYTES_PER_BULK: u64 = 4;
 
 /// The limit on the bytes of bulk writes that a lane has admitted and not yet committed.
 pub(in crate::node) struct BulkWindow {
@@ -77,6 +93,8 @@ pub(in crate::node) struct BulkWindow {
     limit: u64,
     base: Base,
     link_queue: StandingQueue,
+    /// The same for the delay that is not the link's.
+    disk_delay: StandingQueue,
     taken_in_turn: u64,
     last_small: Instant,
     last_taken: Instant,
@@ -85,6 +103,8 @@ pub(in crate::node) struct BulkWindow {
     last_mirrored: Instant,
     /// The bytes that may still be admitted beyond the limit.
     extra: u64,
+    /// The bytes by which bulk is behind its share beside small writes.
+    owed: u64,
 }
 
 impl BulkWindow {
@@ -94,19 +114,21 @@ impl BulkWindow {
             limit: LIMIT_FIRST,
             base: Base::new(),
             link_queue: StandingQueue::default(),
+            disk_delay: StandingQueue::default(),
             taken_in_turn: 0,
             last_small: Instant(0),
             last_taken: Instant(0),
             last_full: Instant(0),
             last_mirrored: Instant(0),
             extra: 0,
+            owed: 0,
         }
     }
 
-    /// Whether another bulk write may be admitted. `small` is the bytes of small writes in flight.
-    pub(in crate::node) fn has_room(&self, now: Instant, small: u64) -> bool {
+    /// Whether another bulk write may be admitted.
+    pub(in crate::node) fn has_room(&self, now: Instant) -> bool {
         let has_room = self.in_flight < self.limit_at(now)
-            || self.base.latest > LATE && self.in_flight < small
+            || self.owed >= BULK_PART && self.in_flight < LIMIT_MAX
             || self.extra > 0;
         has_room && !self.has_used_its_turn()
     }
@@ -119,13 +141,16 @@ impl BulkWindow {
         self.taken_in_turn >= TURN_BYTES
     }
 
-    /// Notes that the lane has logged a small write, wherever that was admitted.
-    pub(in crate::node) fn note_small_write(&mut self, now: Instant) {
+    pub(super) fn note_small_write(&mut self, now: Instant, bytes: u64, is_bulk_waiting: bool) {
         self.last_small = now;
+        let is_late = self.base.latest.saturating_sub(self.base.shortest) > LINK_QUEUE_LONG;
+        let share = if is_late { bytes } else { bytes / SMALL_BYTES_PER_BULK };
+        self.owed = if is_bulk_waiting { LIMIT_BATCH.min(self.owed + share) } else { 0 };
     }
 
     pub(in crate::node) fn take(&mut self, now: Instant, bytes: u64) {
         self.extra = self.extra.saturating_sub(bytes);
+        self.owed = self.owed.saturating_sub(bytes);
         self.in_flight += bytes;
         self.taken_in_turn += bytes;
         self.last_taken = now;
@@ -186,9 +211,19 @@ impl BulkWindow {
         self.base.note_completed(sent, latency);
         let outbound = outbound.min(took);
         let standing = self.link_queue.note(now, sent, outbound);
-        if self.last_full >= sent && !self.base.was_draining(sent) {
-            let has_slow_disk = latency > NOISE_MAX && outbound < LINK_QUEUE_LONG;
-            let error = match has_slow_disk && self.limit < LIMIT_BATCH {
+        let rest = took.saturating_sub(self.base.shortest + outbound + inbound.min(took));
+        let lasting = self.disk_delay.note(now, sent, rest);
+        // A limit that slow disks have raised may never be reached once they are quick again.
+        let is_oversized = self.limit > LIMIT_BATCH && standing > LINK_QUEUE_LONG;
+        if (self.last_full >= sent || is_oversized) && !self.base.was_draining(sent) {
+            let noise = if self.is_alone(now) { LANE_QUEUE_ALONE } else { NOISE_MAX };
+            let disk_delay = if rest > noise { rest } else { lasting };
+            let awaits_disks =
+                disk_delay > FOREIGN_MIN && outbound < disk_delay.min(BURST_QUEUE_MAX);
+            let is_starved = (awaits_disks || self.awaits_others(latency))
+                && self.last_full >= sent
+                && self.is_below_least_rate(latency, awaits_disks && self.is_alone(now));
+            let error = match is_starved {
                 true => ERROR_MAX_LATE,
                 false => self.error(now, standing, latency),
             };
@@ -206,13 +241,29 @@ impl BulkWindow {
             false if !self.base.is_measured() && self.limit < LIMIT_BATCH / 2 => ERROR_MAX,
             is_beyond_noise => error(latency, target, is_beyond_noise),
         };
-        if now.since(self.last_small) >= SMALL_MEMORY {
+        if self.is_alone(now) {
             let lane = lane(self.base.shortest + LANE_QUEUE_ALONE);
             return if self.limit < LIMIT_BATCH { link } else { link.min(lane) };
         }
         // This target covers the link too, so a short queue there must not slow the recovery from late writes.
         let lane = lane(base + LANE_QUEUE.max(base / 4));
         if link < 0.0 { link.min(lane) } else { lane }
+    }
+
+    /// Whether most of the delay outlasts a drain, as the queue of another lane's small writes does.
+    fn awaits_others(&self, latency: Duration) -> bool {
+        let base = self.base.get();
+        let foreign = base.saturating_sub(self.base.shortest);
+        foreign > FOREIGN_MIN && latency < base + foreign / 3
+    }
+
+    fn is_below_least_rate(&self, latency: Duration, delays_nobody: bool) -> bool {
+        let rate = if delays_nobody { LEAST_RATE_ALONE } else { LEAST_RATE };
+        time_for(self.limit, rate) < latency && self.limit < LEAST_RATE_LIMIT
+    }
+
+    fn is_alone(&self, now: Instant) -> bool {
+        now.since(self.last_small) >= SMALL_MEMORY
     }
 
     fn limit_at(&self, now: Instant) -> u64 {

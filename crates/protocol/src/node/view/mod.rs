@@ -224,7 +224,9 @@ impl OpenView {
             }
             match (Class::of(write.piece.payload()), entered) {
                 (Class::Small, _) if write.may_end_a_long_one() => {}
-                (Class::Small, _) => cx.shared.writes.bulk.note_small_write(cx.now),
+                (Class::Small, _) => {
+                    cx.shared.writes.note_small_write(cx.now, write.piece.payload())
+                }
                 (Class::Bulk, Entered::At(_)) => self.last_foreign_bulk = index,
                 (Class::Bulk, Entered::Here(_)) => {}
             }

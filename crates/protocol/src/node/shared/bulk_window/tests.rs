@@ -90,11 +90,11 @@ impl Model {
                     });
                 }
                 if self.has_small_writes {
-                    window.note_small_write(Instant(now));
+                    window.note_small_write(Instant(now), 0, true);
                 }
                 window.begin_turn();
                 let outbound = busy_until[ways[lane]].saturating_sub(now);
-                while window.has_room(Instant(now), 0) {
+                while window.has_room(Instant(now)) {
                     window.take(Instant(now), BULK_PART);
                     let until = &mut busy_until[ways[lane]];
                     *until = now.max(*until) + BULK_PART / self.bytes_per_us;
@@ -199,6 +199,18 @@ fn bulk_that_is_alone_fills_a_narrow_link_although_its_disk_has_become_slower() 
     assert!(outcome.used > 0.7, "{outcome:?}");
 }
 
+/// The link has 400 Mb/s. A write waits for the sync that is under way, and then for its own.
+#[test]
+fn disks_that_are_slow_to_sync_do_not_leave_the_link_unused() {
+    fn syncs<const TIME: u64>(now: u64) -> u64 {
+        if now < 9 * SECOND { 500 } else { now.next_multiple_of(TIME) + TIME - now }
+    }
+    for disk in [syncs::<5000>, syncs::<10_000>, syncs::<20_000>, syncs::<40_000>] {
+        let outcome = Model { disk, has_small_writes: false, ..link([1, 0], 50) }.run();
+        assert!(outcome.used > 0.8, "{outcome:?}");
+    }
+}
+
 #[test]
 fn a_full_lane_has_a_long_queue_only_if_it_has_no_small_writes() {
     let model = Model { lane_bytes_per_us: 300, ..link([1, 0], 1250) };
@@ -213,7 +225,7 @@ fn a_lane_that_starts_on_a_narrow_link_sends_little_while_it_waits() {
     let mut window = BulkWindow::new();
     for now in (0..SECOND / 10).step_by(25_000).map(Instant) {
         window.tick(now, None, |_| true);
-        while window.has_room(now, 0) {
+        while window.has_room(now) {
             window.take(now, BULK_PART);
             window.begin_turn();
         }
@@ -257,7 +269,10 @@ fn carried_in(seconds: u64, small: u64, latency: impl Fn(u64) -> u64) -> u64 {
             window.complete(Instant(now), BULK_PART, sent, Queueing::default());
             carried += BULK_PART;
         }
-        while window.has_room(Instant(now), small) {
+        if small > 0 {
+            window.note_small_write(Instant(now), small * 1000 / latency(window.in_flight), true);
+        }
+        while window.has_room(Instant(now)) {
             window.take(Instant(now), BULK_PART);
             window.begin_turn();
             in_flight.push_back((now + latency(window.in_flight), Instant(now)));
@@ -273,6 +288,37 @@ fn a_flood_of_small_writes_does_not_starve_it() {
     assert!(carried > 70_000_000 / 3, "{carried}");
 }
 
+/// The link carries 125 bytes in a microsecond, and small writes keep 4 or 17 ms queued on it.
+#[test]
+fn nor_do_small_writes_that_keep_a_short_queue() {
+    for (small, one_in) in [(512 << 10, 6), (2 << 20, 3)] {
+        let carried = carried_in(2, small, |in_flight| (small + in_flight) / 125);
+        assert!(carried > 250_000_000 / one_in, "{small}: {carried}");
+    }
+}
+
+/// The link carries 125 bytes in a microsecond, and other lanes keep 12 ms queued on it.
+#[test]
+fn nor_do_the_small_writes_of_other_lanes() {
+    let (mut window, mut in_flight, mut carried) = (BulkWindow::new(), VecDeque::new(), 0);
+    window.observe(Duration::from_millis(2));
+    for now in (0..8 * SECOND).step_by(100) {
+        window.tick(Instant(now), Some(Instant((now + 1).next_multiple_of(SECOND))), |_| false);
+        while let Some((due, sent)) = in_flight.pop_front_if(|(due, _)| *due <= now) {
+            let outbound = Duration::from_micros(due - sent - 2000);
+            let queueing = Queueing { outbound, ..Queueing::default() };
+            window.complete(Instant(now), BULK_PART, Instant(sent), queueing);
+            carried += BULK_PART;
+        }
+        window.begin_turn();
+        while window.has_room(Instant(now)) {
+            window.take(Instant(now), BULK_PART);
+            in_flight.push_back((now + 14_000 + window.in_flight / 125, now));
+        }
+    }
+    assert!(carried > 8 * (12 << 20), "{carried}");
+}
+
 #[test]
 fn a_disk_that_turns_slow_still_gets_megabytes_a_second() {
     let carried = carried_in(2, 0, |_| 200_000);
@@ -286,7 +332,7 @@ fn carried_beside_a_stall(limit: u64) -> [u64; 3] {
     window.begin_turn();
     for now in (0..3 * SECOND).step_by(2000) {
         window.tick(Instant(now), None, |_| now % HEARTBEAT == 0);
-        while window.has_room(Instant(now), 0) {
+        while window.has_room(Instant(now)) {
             window.take(Instant(now), BULK_PART);
             window.begin_turn();
             window.complete(Instant(now + 2000), BULK_PART, Instant(now), Queueing::default());
@@ -313,5 +359,5 @@ fn a_survivor_is_not_held_to_the_limit_of_a_link_that_it_has_lost() {
     window.take(now, LIMIT_BATCH / 2);
     window.complete_local(now, BULK_PART);
     window.begin_turn();
-    assert!(window.has_room(now, 0));
+    assert!(window.has_room(now));
 }
