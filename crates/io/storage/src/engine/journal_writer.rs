@@ -3,7 +3,7 @@
 //!
 //! A thread does that, since a disk may hang. A ring in memory cannot, and writing to it takes less
 //! time than waking a thread. So there the node writes the usual batch itself, and leaves the thread
-//! whatever is bulky, must wait, or has failed.
+//! whatever is bulky, must wait, has failed, or follows a slow batch.
 
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Mutex};
@@ -32,6 +32,10 @@ const LAZY_FLUSH_DELAY: Duration = Duration::from_millis(10);
 
 /// The most bytes of data that the node writes itself in one call.
 const AT_ONCE_MAX: u64 = 512 << 10;
+
+/// After a batch that took this long, the thread writes the next. A node that waited for each would stand
+/// still, and so could neither notice that its journal is slow nor leave its shards.
+const AT_ONCE_TIME_MAX: Duration = Duration::from_millis(10);
 
 pub(super) enum JournalJob {
     /// There may be records to take, or a batch to write.
@@ -70,6 +74,8 @@ struct JournalWriter {
     seal_at: Instant,
     /// Whether the journal is sealed, so that the thread wakes only for a job.
     rests: bool,
+    /// Whether the last batch took longer than [`AT_ONCE_TIME_MAX`].
+    was_slow: bool,
 }
 
 impl JournalHandle {
@@ -88,6 +94,7 @@ impl JournalHandle {
             reported,
             seal_at,
             rests: false,
+            was_slow: false,
         };
         let writer = Arc::new(Mutex::new(writer));
         let shared = writer.clone();
@@ -135,6 +142,7 @@ impl JournalHandle {
             && is_light(self.records.iter().map(|(_, record)| record.payload()))
             && let Ok(mut writer) = self.writer.try_lock()
             && writer.received == self.sent
+            && !writer.was_slow
             && !writer.has_batch()
         {
             writer.append(&self.records);
@@ -229,12 +237,13 @@ impl JournalWriter {
     fn write_batch(&mut self, context: &mut Context) -> Result<(), DiskError> {
         let batch = self.unwritten.take().or_else(|| self.journal.next_batch());
         let Some(batch) = batch else { return Ok(()) };
-        let disk = &mut context.disk;
+        let (disk, began) = (&mut context.disk, Instant::now());
         if let Err(error) = batch.write(disk).and_then(|()| batch.sync(disk)) {
             self.unwritten = Some(batch);
             return Err(error);
         }
-        self.seal_at = Instant::now() + IDLE;
+        let now = Instant::now();
+        (self.seal_at, self.was_slow) = (now + IDLE, now - began > AT_ONCE_TIME_MAX);
         let durable = self.journal.synced(batch);
         if std::mem::replace(&mut self.reported, durable) < durable {
             context.deliver(NodeInput::Synced(durable));
