@@ -26,7 +26,6 @@ pub use self::interface::{
 pub use self::lanes::{Commons, Owners};
 pub use self::router::{
     Acknowledged, Command, Cover, Cuts, PointChanges, Router, RouterInput, RouterOutput,
-    SEND_DEADLINE,
 };
 use crate::machine::Rejection;
 use crate::types::ids::{GatewayId, GroupId, NodeId, Peer, ShardIndex, Site, VolumeId, newtype};

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::{Pace, time_for};
+use crate::types::deadlines::DETECTION_MAX;
 use crate::types::ids::Lsn;
 use crate::types::time::{DISK_TIMEOUT, Instant};
 
@@ -27,15 +28,15 @@ const SLOW_FOR: Duration = Duration::from_secs(5);
 
 /// A disk has also failed once it has been busy for this long without paying its deficit back. One
 /// that is just above the limit would otherwise take any length of time to reach [`DEFICIT_MAX`].
-const LATE_FOR_MAX: Duration = Duration::from_secs(7);
+const LATE_FOR_MAX: Duration = DETECTION_MAX;
 
-/// It is busy while records come at least this often, or bring this many bytes a second. Less fills
-/// no window, so no request fails before the deficit has been reached.
+/// It is busy while records come at least this often, or bring this many bytes a second. A gateway
+/// sends more than that while hosts have a queue, however slow the disk is.
 const BUSY_INTERVAL: Duration = Duration::from_millis(25);
-const BUSY_RATE: u64 = 1 << 20;
+const BUSY_RATE: u64 = 128 << 10;
 
-/// A full window lets records through in bursts, so those of one sync count for this much of the next.
-const BUSY_CARRY_MAX: Duration = Duration::from_millis(300);
+/// A full window lets records through in bursts, so those of one sync count for so many more of its length.
+const BUSY_CARRY: u32 = 3;
 
 /// A disk also counts as slow if it has a deficit against syncs of this length, so that of two disks
 /// near the limit neither leaves.
@@ -128,13 +129,13 @@ impl DiskPace {
             self.slow_until = now + SLOW_FOR;
         }
         let is_busy = self.load >= spent;
-        self.load = self.load.saturating_sub(spent).min(BUSY_CARRY_MAX);
+        self.load = self.load.saturating_sub(spent).min(BUSY_CARRY * spent.max(SYNC_MAX));
         self.late_for = match is_busy {
             _ if self.pace.deficit.is_zero() => Duration::ZERO,
             true => (self.late_for + spent).min(LATE_FOR_MAX),
             false => self.late_for.saturating_sub(spent),
         };
-        if self.late_for == LATE_FOR_MAX && !self.pace.failed {
+        if self.late_for == LATE_FOR_MAX && was_late && !self.pace.failed {
             self.pace.account(now, DEFICIT_MAX, Duration::ZERO, DEFICIT_MAX);
         }
     }
@@ -219,8 +220,8 @@ mod tests {
     #[test]
     fn long_syncs_count_only_if_they_write_little() {
         assert!(failure_at(12, 4096).is_some_and(|at| at < Duration::from_millis(8500)));
-        // Large writes keep the disk busy, so it fails at the first sync that ends after 7 s.
-        assert_eq!(failure_at(12, 1 << 20), Some(Duration::from_millis(7200)));
+        // Large writes keep the disk busy, so it fails at the first sync that ends after 4 s.
+        assert_eq!(failure_at(12, 1 << 20), Some(Duration::from_millis(4200)));
         assert_eq!(failure_at(12, 4096), Some(Duration::from_millis(8025)));
         assert_eq!(failure_at(12, 5 << 20), None);
         assert_eq!(failure_at(6, 0), None);
@@ -275,6 +276,21 @@ mod tests {
         assert!(disk.pace.failed);
     }
 
+    /// A large write arrives at every second sync, and the ticks make the sync between seem longer.
+    #[test]
+    fn a_disk_that_gets_one_large_write_at_a_time_fails_in_time() {
+        let (mut disk, mut now) = (DiskPace::default(), Instant(0));
+        for sync in 1..=14 {
+            disk.note_record(Lsn(sync), sync % 2 * (512 << 10));
+            for _ in 0..13 - sync % 2 {
+                now = now + TICK;
+                disk.tick(now, TICK);
+            }
+            disk.note_synced(now, Lsn(sync));
+        }
+        assert!(disk.verdict(now).has_failed);
+    }
+
     #[test]
     fn a_disk_with_little_to_do_fails_only_at_its_deficit() {
         let at = failure_with(8, 4, 4096).unwrap();
@@ -285,7 +301,7 @@ mod tests {
     fn a_busy_disk_that_is_above_the_limit_by_any_margin_fails_in_time() {
         for ticks in 7..40 {
             let at = failure_with(ticks, ticks, 4096).unwrap();
-            assert!(at < Duration::from_millis(8500), "{at:?} with syncs of {ticks} ticks");
+            assert!(at < DETECTION_MAX + TICK * ticks, "{at:?} with syncs of {ticks} ticks");
         }
     }
 }

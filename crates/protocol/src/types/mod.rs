@@ -3,6 +3,7 @@
 pub mod claim;
 pub mod class;
 pub mod config;
+pub mod deadlines;
 pub mod extent;
 pub(crate) mod extent_set;
 pub mod fence;

@@ -6,15 +6,11 @@
 
 use std::time::Duration;
 
-use crate::gateway::router::SEND_DEADLINE;
+use crate::types::deadlines::{ADMISSION_DEADLINE, SEND_DEADLINE};
 use crate::types::time::Instant;
 
-/// The longest wait for admission. 8 s leaves 700 ms before the 8.7 s send deadline, about twice
-/// the in-flight limit's target delay of 300 ms.
-const NORMAL: Duration = Duration::from_secs(8);
-
 /// The longest wait for admission under overload, which applies for [`SHORT_FOR`].
-const SHORT: Duration = Duration::from_secs(4);
+const SHORT: Duration = ADMISSION_DEADLINE.checked_div(2).unwrap();
 const SHORT_FOR: Duration = Duration::from_secs(10);
 
 /// One flow's timeout for admission.
@@ -26,7 +22,7 @@ pub(super) struct QueueTimeout {
 impl QueueTimeout {
     pub(super) fn has_expired(&self, now: Instant, since: Instant) -> bool {
         let short = self.short_until.is_some_and(|until| now < until);
-        now.since(since) > if short { SHORT } else { NORMAL }
+        now.since(since) > if short { SHORT } else { ADMISSION_DEADLINE }
     }
 
     /// Records that a request has been answered, which arrived at `since` and got its permit at

@@ -19,6 +19,7 @@ use crate::connections::Connections;
 use crate::log::{FenceUpdate, Write};
 use crate::types::class::Class;
 use crate::types::config::{LogPoint, Timeline};
+use crate::types::deadlines::{DEADLINE, OUTAGE_MAX, SEND_DEADLINE};
 use crate::types::extent::Content;
 use crate::types::fence::FenceChange;
 use crate::types::ids::{
@@ -38,19 +39,13 @@ use crate::wire::message::{
     Absence, CutOffIn, GroupMessage, Preference, Reply, Request, Route, Setbacks,
 };
 
-/// The latest time after its arrival at which a request is sent. It leaves time for the request to
-/// expire and fail within the promised 10 s.
-pub const SEND_DEADLINE: Duration = Duration::from_millis(8700);
-/// The time after its arrival at which an unanswered request fails.
-const DEADLINE: Duration = Duration::from_millis(9200);
-
 /// A queue whose next request has waited this long here is served before the others. With plain round
 /// robin, a queue that built up while the node was faster might never be cleared in time. The wait
 /// for admission does not count, or hosts with long backlogs would starve those that have none.
 const URGENT_AFTER: Duration = Duration::from_secs(3);
 
 /// How long requests wait while no replica of the shard has an open route.
-const NO_ROUTE_TIMEOUT: Duration = Duration::from_secs(6);
+const NO_ROUTE_TIMEOUT: Duration = OUTAGE_MAX;
 
 /// How long a replica must be silent before the other replicas' closed routes make requests fail. A
 /// write that was in flight to it could not fail any sooner.
