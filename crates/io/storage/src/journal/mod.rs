@@ -40,6 +40,11 @@ type Buffer = AVec<u8, ConstAlign<DIRECT_ALIGN>>;
 
 const SPARES_MAX: usize = 2;
 
+/// A batch that waits behind a full one may be so many times as long, if the ring holds enough of those.
+/// A disk that is slow to sync could otherwise never clear a backlog, however fast it writes.
+const BACKLOG_FACTOR: u64 = 3;
+const BATCHES_IN_RING: u64 = 10;
+
 /// A checkpoint is due when the ring is this full. It is paced to take as much of the ring again, so under
 /// load each follows the last at once, and the disk's load is even.
 const CHECKPOINT_PERCENT: u64 = 40;
@@ -162,7 +167,7 @@ impl Journal {
         assert_eq!(lsn.0, self.appended.0 + 1, "records are numbered without gaps");
         self.appended = lsn;
         let batch_bytes = self.incarnation.geometry.batch_bytes as usize;
-        if self.queue.back().is_none_or(|batch| batch.bytes.len() >= batch_bytes) {
+        if self.queue.back().is_none_or(|batch| batch.bytes.len() as u64 >= self.batch_limit()) {
             self.open_batch();
         }
         let batch = self.queue.back_mut().expect("a draft is open");
@@ -170,6 +175,16 @@ impl Journal {
         batch.replay_cost += write.map_or(0, |write| self.incarnation.geometry.replay_cost(write));
         if !lazy || batch.bytes.len() >= batch_bytes {
             self.urgent = lsn;
+        }
+    }
+
+    /// The length at which the last batch takes no further record.
+    fn batch_limit(&self) -> u64 {
+        let geometry = &self.incarnation.geometry;
+        match self.queue.len() {
+            0 | 1 => geometry.batch_bytes,
+            _ => (geometry.journal_bytes / BATCHES_IN_RING)
+                .clamp(geometry.batch_bytes, BACKLOG_FACTOR * geometry.batch_bytes),
         }
     }
 

@@ -46,6 +46,18 @@ fn a_batch_costs_one_synced_write_and_one_that_is_not_synced() {
 }
 
 #[test]
+fn a_backlog_is_written_in_longer_batches() {
+    let geometry = Geometry::TINY.with_journal_bytes(1 << 20);
+    let mut rig = Rig::new(geometry);
+    (0..16).for_each(|byte| rig.append(filler(byte, geometry.batch_bytes as usize / 4), false));
+    for durable in [4, 16] {
+        rig.write_batch().unwrap();
+        assert_eq!(rig.durable, durable);
+    }
+    assert_eq!(Rig::recover(&mut rig.disk, geometry).unwrap().ops, rig.ops);
+}
+
+#[test]
 fn a_queue_far_longer_than_the_ring_does_not_deadlock() {
     let mut rig = Rig::new(GEOMETRY);
     rig.run((0..200).map(|byte| filler(byte, 100 * usize::from(byte))));
