@@ -4,6 +4,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::{Pace, time_for};
+use crate::types::class::BULK_PART;
+use crate::types::deadlines::{DETECTION_MAX, are_in_order};
 use crate::types::ids::Incarnation;
 use crate::types::time::Instant;
 
@@ -17,6 +19,10 @@ const RATE_MIN: u64 = 256 << 10;
 /// The deficit at which a path has failed. One stall that is too short to close a connection
 /// does not reach it.
 const DEFICIT_MAX: Duration = Duration::from_millis(3500);
+const _: () = assert!(are_in_order(&[DEFICIT_MAX.saturating_add(OVERDUE), DETECTION_MAX]));
+
+/// A [`Backlog`] ends once no message has been overdue for this long.
+const BACKLOG_GAP: Duration = Duration::from_millis(750);
 
 /// A connection proves itself by lasting this long, if no log entry commits over it sooner.
 const PROOF: Duration = Duration::from_secs(3);
@@ -24,9 +30,40 @@ const PROOF: Duration = Duration::from_secs(3);
 /// The most heartbeats that are remembered. Few arrive before the first is overdue.
 const ANNOUNCED_MAX: usize = 8;
 
+/// A time in which the path has nearly always had messages to carry. One that is just below the minimum
+/// would take any length of time to reach [`DEFICIT_MAX`], while the requests behind it time out.
+#[derive(Default)]
+struct Backlog {
+    age: Duration,
+    /// For how much of that time no message was known to be on its way.
+    idle: Duration,
+    since_overdue: Duration,
+    earned: Duration,
+    /// The most by which `earned` has been behind `age`.
+    worst: Duration,
+}
+
+impl Backlog {
+    /// Returns whether the path has failed. One that catches up after a stall has not.
+    fn account(&mut self, span: Duration, earned: Duration, is_idle: bool) -> bool {
+        (self.age, self.earned) = (self.age + span, self.earned + earned);
+        self.idle += if is_idle { span } else { Duration::ZERO };
+        let behind = self.age.saturating_sub(self.earned + time_for(BULK_PART, RATE_MIN));
+        let is_worse = behind > self.worst;
+        self.worst = self.worst.max(behind);
+        is_worse && !is_idle && self.age >= DETECTION_MAX && self.idle < self.age / 5
+    }
+
+    fn has_ended(&self) -> bool {
+        self.since_overdue > BACKLOG_GAP
+            || self.earned > self.age + time_for(2 * BULK_PART, RATE_MIN)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct PathPace {
     pace: Pace,
+    backlog: Option<Backlog>,
     /// The run of the node at the other end. Other peers do not tell theirs.
     incarnation: Option<Incarnation>,
     /// When the last connection closed.
@@ -130,7 +167,19 @@ impl PathPace {
             self.due = sent;
         }
         let earned = time_for(std::mem::take(&mut self.bytes), RATE_MIN);
-        if received.is_some_and(|received| received < self.due) {
+        let is_overdue = received.is_some_and(|received| received < self.due);
+        if is_overdue {
+            self.backlog.get_or_insert_default().since_overdue = Duration::ZERO;
+        }
+        self.backlog.take_if(|it| it.has_ended() || self.pace.failed);
+        if let Some(backlog) = &mut self.backlog {
+            let announced = self.announced.back().map_or(self.due, |(last, _)| *last);
+            backlog.since_overdue += span;
+            if backlog.account(span, earned, received.is_none_or(|it| it >= announced)) {
+                return self.pace.account(now, DEFICIT_MAX, Duration::ZERO, DEFICIT_MAX);
+            }
+        }
+        if is_overdue {
             self.charged += span;
             self.pace.account(now, span, earned, DEFICIT_MAX);
         } else if self.is_proven(now) {
@@ -165,6 +214,26 @@ mod tests {
         assert!(failure_at(0).is_some_and(|at| at < Duration::from_millis(4100)));
         assert!(failure_at(125_000).is_some_and(|at| at < Duration::from_secs(7)));
         assert_eq!(failure_at(2 * RATE_MIN), None);
+    }
+
+    #[test]
+    fn a_path_that_is_somewhat_below_the_minimum_fails_in_time() {
+        for percent in [30, 50, 75, 90, 95] {
+            let at = failure_at(RATE_MIN * percent / 100);
+            assert!(at.is_some_and(|at| at < DETECTION_MAX + 2 * OVERDUE), "{percent}%: {at:?}");
+        }
+        assert_eq!(failure_at(RATE_MIN * 101 / 100), None);
+    }
+
+    #[test]
+    fn a_narrow_path_that_catches_up_after_a_stall_does_not_fail() {
+        let mut path = PathPace::default();
+        path.note_announced(Instant(0), u64::MAX);
+        for ticks in 1..2400 {
+            path.note_arrival(if ticks < 115 { 0 } else { RATE_MIN / 32 });
+            path.tick(Instant(0) + TICK * ticks, TICK, Some(0));
+            assert!(!path.has_failed());
+        }
     }
 
     /// Whether ten connections of a second each make the path fail.
