@@ -4,8 +4,15 @@
 
 **How it showed.** On a link of half the minimum rate, 12 of 16 writes got `EIO` at 8.1 s, and the last succeeded at 8.6 s. With syncs of 0.2 s at the other site, 128 of 160 failed. A full cut or a hung disk failed none.
 
-**Cause, as read.** The gateway's queue times out at 8 s (`gateway/admission/queue_timeout.rs`). A slow disk is judged only after 7 s and must then leave (`pace/disk.rs`), and a path takes the longer the nearer it is to the minimum (`pace/path.rs`).
+**Cause.** The gateway's queue times out at 8 s (`gateway/admission/queue_timeout.rs`). A slow disk is judged only after 7 s and must then leave (`pace/disk.rs`), and a path takes the longer the nearer it is to the minimum (`pace/path.rs`).
 
-**Open.** No fix has been tried.
+**Fix.** `types/deadlines.rs` divides the 10 s, and asserts the order: 4 s to notice a fault, 2 s to leave it behind, and 2 s to clear the queue before the first timeout.
+A busy disk that stays late, and a path that stays below its minimum with messages waiting, have failed after those 4 s. On links of 1, 1.5 and 1.9 Mb/s every write then ended by 5.4 s. Links of 2.2 to 3 Mb/s did not split.
 
-**Test.** `slow_link_fails_writes_before_it_is_left` in `checks/known-issues`, expected to fail. It stages the link.
+**What failed.** The shorter time alone. Syncs of 0.3 s still failed 128 writes, because the gateway then sent so little that the disk did not count as busy. That now takes 128 KiB/s, and a burst counts for three more syncs.
+
+**Cost.** A disk that is too slow for 4 to 7 s now costs its copies a resync, and so does a full link that is a little below the minimum.
+
+**Tests.** `a_path_that_is_somewhat_below_the_minimum_fails_in_time`, `a_busy_disk_that_is_above_the_limit_by_any_margin_fails_in_time` and `a_disk_that_gets_one_large_write_at_a_time_fails_in_time`.
+
+**Left.** A disk whose syncs take 0.14 s is within the limit and stays in. It carried 5 MiB/s, so a queue of 64 MiB got errors.

@@ -1,6 +1,6 @@
 # W4: two tests that had failed, with no cause on record
 
-**Found by** a review of the project's records. Neither failure's output had been kept. Neither test failed again, and neither has been changed.
+**Found by** a review of the project's records. Neither failure's output had been kept. Neither test has been changed.
 
 ## A detachment while the sequencer's site cannot hear the manager
 **Cause.** On etcd, the test's cut between site a and the witness's site can part the manager from etcd's leader. The manager renewed its lease through one member at a time,
@@ -11,7 +11,25 @@ and three of the five were then useless. Trying them in turn could outlast the l
 **Evidence.** On fresh labs with etcd's leader moved to site a, the detachment failed in 6 runs of 14 with that renewal taken out, and in none of 14 with it. That this was the original failure is an inference.
 
 ## A burst of large writes
-`a_burst_of_large_writes_waits_in_the_sockets` had failed once in 30 runs. [One stall made every client seem slow](../floods-and-limits.md#one-stall-made-every-client-slow), which `3d0f9a25` fixed. No second cause was found.
+`a_burst_of_large_writes_waits_in_the_sockets` had failed once in 30 runs. [One stall made every client seem slow](../floods-and-limits.md#one-stall-made-every-client-slow), which `3d0f9a25` fixed.
+
+It then failed again, beside other tests on a busy disk.
+
+**Cause.** The link was half idle. A node's window for large writes took the disks' sync time for a queue. It grew by 6 KiB a round trip, and never beyond 1 MiB.
+
+**Fix.** While the disks and not the link delay it, that window grows quickly, up to 64 MiB/s or 5 MiB. Three smaller limits came next. A gateway's window for large writes aims for 0.35 s and not 0.15,
+a gateway reads the next large write while one commits, and a journal's batch that waits behind a full one may have 3 MiB.
+
+| Each sync is slower by | 0 ms | 10 | 20 | 30 | 40 | 50 |
+|---|---|---|---|---|---|---|
+| Writes of 36 that failed before | 0 | 18 | 26 | 30 | | |
+| After | 0 | 0 | 8 | 12 | 17 | 21 |
+
+Each is one run on a busy machine. The first row's runs of 0, 10 and 30 ms had journals of 16 MiB, and the others of 64. The test allows 17, so a disk that is slow enough can still fail it.
+
+**Cost.** On disks that are slow to sync, bursts of large writes may queue on a narrow link for about as long as a sync takes, and small writes wait behind them.
+
+**Tests.** `disks_that_are_slow_to_sync_do_not_leave_the_link_unused`, `a_large_write_is_admitted_beside_another_unless_each_takes_long`, `a_backlog_is_written_in_longer_batches`.
 
 ## Repeats
 On a machine of 32 cores with a load of about 30 to 40, the burst passed 254 times of 254. The detachment's three variants each passed 132 times of 132. About half of the runs were on etcd.
