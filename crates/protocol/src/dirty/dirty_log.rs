@@ -256,14 +256,15 @@ impl DirtyLog {
         self.dirty.sectors = sectors;
     }
 
-    /// The sectors of `block` that the joiner lacks in the volume's snapshots, if it is known to have all
+    /// The sectors of `block` that the joiner lacks in the snapshots before `image`, if it is known to have all
     /// the others, in its image or in its staged layers.
     fn lacked_beneath(
         &self,
         sectors: &WrittenSectors,
-        (volume, block): (VolumeId, Extent),
+        (image, block): (VolumeId, Extent),
         snapshots: &Snapshots,
     ) -> Option<Vec<Extent>> {
+        let volume = snapshots.volume_of(image);
         let uncompared = self.uncompared.as_ref().and_then(|it| it.get(&volume));
         let is_pending =
             |image| self.dirty.touches(image, block) || self.is_in_flight(image, block);
@@ -274,12 +275,12 @@ impl DirtyLog {
         if uncompared.is_some_and(|from| block.blocks().end > *from)
             || self.levels.contains_key(&volume)
             || may_be_new_clone
-            || is_pending(volume)
+            || is_pending(image)
         {
             return None;
         }
         let mut lacked = Vec::new();
-        for image in snapshots.images_of(volume) {
+        for image in snapshots.images_of(volume).take_while(|it| *it != image) {
             if is_pending(image) {
                 let mut written = sectors.within(image, block).peekable();
                 written.peek().filter(|_| !mutants::active(Mutant::ForgetSectorsAtSnapshot))?;
@@ -321,8 +322,23 @@ impl DirtyLog {
         })
     }
 
+    /// Whether the joiner may get `extent` of `image` only from an older image, whose block may be lost.
+    fn may_lack_beneath(&self, image: VolumeId, extent: Extent, snapshots: &Snapshots) -> bool {
+        // A comparison has yet to say what is dirty. It skips the snapshots that the joiner has.
+        let is_volume = snapshots.find(image).is_none();
+        snapshots.beneath(image).any(|older| {
+            self.dirty.touches(older, extent)
+                || self.is_in_flight(older, extent)
+                || self.bad_sectors.was_sent(older, extent)
+                || is_volume && self.levels.contains_key(&snapshots.volume_of(older))
+        })
+    }
+
     /// Marks repaired sectors dirty if the joiner may have been sent them as lost. So it does in the later
     /// images of the chain, which may share them. Those are read again, since they may also have their own.
+    ///
+    /// A repair gives the image its own copy of a block that it shared, and leaves the rotten one beneath.
+    /// If the joiner has yet to get that one, the repair therefore counts as a write.
     pub(crate) fn note_repaired(
         &mut self,
         repaired: VolumeId,
@@ -339,6 +355,9 @@ impl DirtyLog {
                     self.dirty
                         .note_written(image, if image == repaired { piece } else { &unknown });
                     self.bad_sectors.note_written(image, extent);
+                } else if image == repaired && self.may_lack_beneath(image, extent, snapshots) {
+                    self.track_sectors(image, extent, snapshots);
+                    self.dirty.note_written(image, piece);
                 }
             }
         }
@@ -450,5 +469,27 @@ impl Validate for DirtyLog {
             sums[*kind as usize] += bytes;
         }
         require(sums == *in_flight_bytes, "a dirty log miscounts its chunks")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::log::snapshots::tests::{VOLUME, table};
+
+    #[test]
+    fn a_repair_above_a_block_that_the_joiner_has_yet_to_get_is_copied_too() {
+        let (snapshots, block) = (table(&[1, 2]), |at| Extent::of_blocks(at..at + 1));
+        let piece = |at| Piece { offset: at * BLOCK, content: Content::Zero(BLOCK) };
+        for repaired in [VOLUME, VolumeId(2)] {
+            let mut log = DirtyLog::default();
+            log.dirty.add(BlockKind::Data, VolumeId(1), block(0));
+            log.bad_sectors.note_sent(VolumeId(1), block(1));
+            log.note_repaired(repaired, &[0, 1, 2].map(piece), &snapshots);
+            assert_eq!(
+                [0, 1, 2].map(|at| log.dirty.touches(repaired, block(at))),
+                [true, true, false]
+            );
+        }
     }
 }

@@ -112,6 +112,15 @@ impl Snapshots {
         self.chain(volume).filter_map(|link| link.parent)
     }
 
+    /// The images whose blocks `image` may share: those before it in its chain, and then a clone's origins.
+    pub(crate) fn beneath(&self, image: VolumeId) -> impl Iterator<Item = VolumeId> {
+        let origin = |image: &VolumeId| self.clones.get(&self.volume_of(*image)).copied();
+        let tops = std::iter::successors(Some(image), origin).take(self.clones.len() + 1);
+        let from =
+            |top| self.images_of(self.volume_of(top)).take_while(move |it| *it != top).chain([top]);
+        tops.flat_map(from).filter(move |it| *it != image)
+    }
+
     /// Whether `older` names the same volume in an earlier snapshot, even one from before its creation.
     pub(crate) fn precedes(&self, older: VolumeId, image: VolumeId) -> bool {
         let volume = self.volume_of(image);
@@ -268,14 +277,14 @@ impl Validate for Snapshots {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use super::*;
     use crate::types::snapshot::SnapshotId;
 
-    const VOLUME: VolumeId = VolumeId(0);
+    pub(crate) const VOLUME: VolumeId = VolumeId(0);
 
     /// Each has its number as its order, its id, its index and the id of its one image.
-    fn table(numbers: &[u64]) -> Snapshots {
+    pub(crate) fn table(numbers: &[u64]) -> Snapshots {
         let mut table = Snapshots::default();
         for &number in numbers {
             let mark = SnapshotMark { order: SnapshotOrder(number), id: SnapshotId(number) };

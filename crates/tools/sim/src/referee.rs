@@ -110,6 +110,9 @@ impl Referee {
             let entered = &mut evidence.memberships[group.0 as usize].entered;
             entered.entry((copy.placement.shard, config.id)).or_insert(world.now);
         }
+        if copy.state == ReplicaState::Serving && evidence.omitted.contains_key(&(node, group)) {
+            evidence.omitted_until.insert((node, group), world.now);
+        }
         if copy.state == ReplicaState::Serving
             && (evidence.harmed.remove(&(node, group))
                 | evidence.omitted.remove(&(node, group)).is_some())
@@ -170,7 +173,7 @@ impl Referee {
         }
         trace!(world, "config", "{group:?} {config:?}");
         p5_one_winner::on_succession(evidence, group, config)?;
-        together::on_succession(evidence, group, config)?;
+        together::on_succession(evidence, group, config, world.now)?;
         p8_humble_resync::on_succession(group, membership.newest(), config)?;
         if config.id.timeline != membership.newest().id.timeline {
             self.on_promotion(world, evidence, group, config.clone())?;

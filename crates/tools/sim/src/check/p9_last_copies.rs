@@ -34,10 +34,18 @@ pub(crate) fn before_rot(world: &mut World, evidence: &mut Evidence, group: Grou
         images.extend(origin.map(|image| (it.volume, image.sectors.clone())));
     }
     let unit = if evidence.snapshots.origins.is_empty() { 1 } else { SECTORS };
+    // The member cannot know whether a write that was in flight at the split has reached the other.
+    let is_in_doubt = |value: &Value| match (value, left) {
+        (Value::Written(tag), Some(left)) => {
+            !evidence.history.request(*tag).acknowledged_before(left)
+        }
+        _ => false,
+    };
     for (volume, current) in evidence.image(world, group, node).volumes {
         for (first, values) in (0..).step_by(unit).zip(current.chunks_exact(unit)) {
             let mut old = images.iter().filter(|it| it.0 == volume);
             if values.iter().any(|it| matches!(it, Value::Written(_)))
+                && !values.iter().any(is_in_doubt)
                 && old.any(|(_, old)| old.get(first..first + unit) == Some(values))
             {
                 evidence.snapshots.last_copies.extend((first..first + unit).map(|it| (volume, it)));

@@ -99,10 +99,19 @@ impl Admissions {
         }
         // Its image, unlike its store, has the writes that came with the seal.
         let image = evidence.image(world, group, node);
+        // A rollback may have come with it too, and brings lost sectors back at every member.
+        let lost_by_rollback = |elder: &NodeId| {
+            let is_rolling_back = evidence.copy(group, *elder).is_some_and(|it| it.is_rolling_back);
+            let theirs = is_rolling_back.then(|| evidence.image(world, group, *elder));
+            let lost = theirs.iter().flat_map(|it| it.sectors()).filter(|it| it.2 == Value::Lost);
+            Vec::from_iter(lost.map(|(volume, sector, _)| (*elder, volume, sector)))
+        };
+        let doomed = BTreeSet::from_iter(elders.iter().flat_map(lost_by_rollback));
         for (volume, sector, _) in image.sectors().filter(|(.., value)| *value == Value::Lost) {
             let extent = Extent { offset: sector as u64 * SECTOR, len: SECTOR };
             let elder = elders
                 .iter()
+                .filter(|elder| !doomed.contains(&(**elder, volume, sector)))
                 .find(|elder| world.is_readable(**elder, ImageId { group, volume }, extent));
             unless(
                 "P9 resync passed rot on",

@@ -3,13 +3,20 @@
 use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::ids::{GroupId, NodeId};
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
+use twinsite_protocol::types::time::LEASE;
 
 use super::{Verdict, require};
+use crate::agenda::Time;
 use crate::evidence::Evidence;
 use crate::world::World;
 
 /// Only a promotion may part the lanes of a disk, unless one of them has lost writes or was moved alone.
-pub(crate) fn on_succession(evidence: &Evidence, group: GroupId, new: &Config) -> Verdict {
+pub(crate) fn on_succession(
+    evidence: &Evidence,
+    group: GroupId,
+    new: &Config,
+    now: Time,
+) -> Verdict {
     let (scenario, old) = (&evidence.scenario, evidence.membership(group).newest());
     if new.id.timeline != old.id.timeline || (scenario.moves && scenario.lone_lanes.is_some()) {
         return Ok(());
@@ -24,6 +31,8 @@ pub(crate) fn on_succession(evidence: &Evidence, group: GroupId, new: &Config) -
         let is_behind = |lane| {
             evidence.harmed.contains(&(lane, group))
                 || evidence.omitted.contains_key(&(lane, group))
+                // The witness has decided on reports from before the members accepted.
+                || evidence.omitted_until.get(&(lane, group)).is_some_and(|it| now < *it + LEASE)
         };
         require!(
             !is_parted(new) || is_parted(old) || lanes().any(is_behind),

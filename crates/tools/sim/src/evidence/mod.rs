@@ -65,6 +65,8 @@ pub(crate) struct Evidence {
     /// since. The system decides who is in this set, so a checker may excuse at most one for each shard.
     /// Each has the time when it was first omitted.
     pub(crate) omitted: BTreeMap<(NodeId, GroupId), Time>,
+    /// When each member that had been omitted last served again.
+    pub(crate) omitted_until: BTreeMap<(NodeId, GroupId), Time>,
     /// Copies that are out, and have been rolled back by more than a witness could fail to see.
     pub(crate) old_candidates: BTreeSet<(NodeId, GroupId)>,
     /// Each time that the operator accepted an older image: the group, and the newest timeline that was
@@ -102,6 +104,7 @@ impl Evidence {
             given_up_seals: BTreeSet::new(),
             harmed_witnesses: BTreeSet::new(),
             omitted: BTreeMap::new(),
+            omitted_until: BTreeMap::new(),
             old_candidates: BTreeSet::new(),
             older_accepted: BTreeSet::new(),
             timelines_proposed: BTreeMap::new(),
