@@ -5,6 +5,7 @@ mod authors;
 pub mod fence;
 pub mod format_12;
 pub mod history;
+mod locks;
 pub mod rollback;
 pub(crate) mod scrub_order;
 pub mod snapshots;

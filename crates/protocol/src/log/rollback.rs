@@ -15,6 +15,7 @@ use crate::types::ids::{ShardIndex, VolumeId};
 use crate::types::layout::SHARDS_MAX;
 use crate::types::snapshot::{SnapshotMark, SnapshotOrder};
 use crate::types::validate::{VOLUMES_MAX, Validate, Validity, at_most};
+use crate::types::version::Version;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RollbackStep {
@@ -171,10 +172,15 @@ impl Log {
                 let it = state.prepared.take_if(|it| it.keeps == mark)?;
                 state.committed = Some((mark, it.revision));
                 self.snapshots.note_rollback(index);
+                let spares_deleted = self.version() >= Version::SAFEGUARDS;
                 for volume in
                     self.volumes.keys().filter(|_| !mutants::active(Mutant::OutliveRollback))
                 {
-                    self.fences.entry(*volume).or_default().end_all(index);
+                    // A deleted volume has no token left, and must keep the index of its deletion.
+                    let fences = self.fences.entry(*volume).or_default();
+                    if !(spares_deleted && fences.policy().presence.is_deleted()) {
+                        fences.end_all(index);
+                    }
                 }
                 let volumes = it.volumes.iter().filter(|volume| self.volumes.contains_key(volume));
                 Some(Applied::RolledBack(volumes.map(|&of| (of, it.to.id.image_of(of))).collect()))

@@ -107,6 +107,15 @@ impl Snapshots {
         })
     }
 
+    /// The snapshots that have the volume, each with the entry that took it.
+    pub(super) fn holders_of(
+        &self,
+        volume: VolumeId,
+    ) -> impl Iterator<Item = (Index, SnapshotOrder)> {
+        let holders = self.taken.iter().filter(move |it| it.volumes.contains_key(&volume));
+        holders.map(|it| (it.index, it.mark.order))
+    }
+
     /// The chain without the volume itself.
     pub(crate) fn images_of(&self, volume: VolumeId) -> impl Iterator<Item = VolumeId> {
         self.chain(volume).filter_map(|link| link.parent)

@@ -4,6 +4,7 @@ use super::{Diverged, Record};
 use crate::types::ids::{GroupId, Lsn, NodeId, VolumeId, WitnessId, newtype};
 use crate::types::layout::{InvalidLayout, Layout, ResyncLimit};
 use crate::types::store::{Answer, KeptId, QueryId, StoreOp};
+use crate::types::time::WallTime;
 use crate::types::version::Version;
 
 /// What a node is told when it starts.
@@ -32,6 +33,9 @@ pub enum NodeInput {
     DeleteGroup(GroupId, Vec<VolumeId>),
     /// This version is in force. The driver repeats that after each start.
     InForce(Version),
+    /// The wall clock's reading. The driver gives it before the manager's orders, and once
+    /// [`Node::awaited_date`](super::Node::awaited_date) has come.
+    WallTime(WallTime),
     /// The records up to this one are durable.
     Synced(Lsn),
     Answer(QueryId, Answer),
@@ -91,4 +95,6 @@ pub enum OrderRefused {
     InvalidLayout(#[from] InvalidLayout),
     #[error("the group cannot be deleted, because its volume {:x} has not been", .0.0)]
     GroupNotEmpty(VolumeId),
+    #[error("the group cannot be deleted, because it has a locked snapshot")]
+    GroupLocked,
 }

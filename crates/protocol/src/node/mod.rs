@@ -42,7 +42,7 @@ use crate::types::ids::{GroupId, Lsn, NodeId, Peer, VolumeId};
 use crate::types::layout::{Layout, ResyncLimit};
 use crate::types::report::Report;
 use crate::types::status::{Changes, ReplicaState, ReplicaStatus, ResyncState};
-use crate::types::time::{Instant, LEASE};
+use crate::types::time::{Instant, LEASE, WallTime};
 use crate::types::traffic::TrafficSample;
 use crate::types::validate::Invalid;
 use crate::util::tables::{Map, Set};
@@ -359,9 +359,12 @@ impl Node {
             NodeInput::InForce(version) => {
                 if version > self.shared.in_force {
                     self.shared.in_force = version;
-                    for group in Vec::from_iter(self.replicas.keys().copied()) {
-                        self.touch(now, group, |replica, _| replica.follow_layout_again());
-                    }
+                    self.follow_layouts_again(now);
+                }
+            }
+            NodeInput::WallTime(time) => {
+                if self.shared.calendar.set(time) {
+                    self.follow_layouts_again(now);
                 }
             }
             NodeInput::Synced(lsn) => {
@@ -425,6 +428,17 @@ impl Node {
         }
     }
 
+    fn follow_layouts_again(&mut self, now: Instant) {
+        for group in Vec::from_iter(self.replicas.keys().copied()) {
+            self.touch(now, group, |replica, _| replica.follow_layout_again());
+        }
+    }
+
+    /// The earliest end of a lock for which a deletion waits.
+    pub fn awaited_date(&self) -> Option<WallTime> {
+        self.shared.calendar.awaited
+    }
+
     fn handle_lost_blocks(&mut self, now: Instant, group: GroupId) {
         if self.durable_state.replica(group).is_some() {
             self.record(Record::Step(group, Step::BlocksLost));
@@ -458,6 +472,10 @@ impl Node {
             && !mutants::active(Mutant::DeleteLiveGroup)
         {
             return Err(OrderRefused::GroupNotEmpty(*live));
+        }
+        let locks = durable.log.volumes().keys().filter_map(|it| durable.log.lock_of_volume(*it));
+        if !self.shared.calendar.has_ended(locks.max()) {
+            return Err(OrderRefused::GroupLocked);
         }
         self.with(now, group, Replica::dissolve);
         self.replicas.swap_remove(&group);

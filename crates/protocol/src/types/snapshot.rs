@@ -22,6 +22,13 @@ newtype! {
     SnapshotId(u64)
 }
 
+impl SnapshotOrder {
+    /// The key under which a copy reports, among its [`Locks`], until when it will not purge a volume.
+    pub fn standing_for(volume: VolumeId) -> SnapshotOrder {
+        SnapshotOrder(!volume.0)
+    }
+}
+
 impl SnapshotId {
     /// The snapshot in which `volume` has this image.
     pub fn of(image: VolumeId, volume: VolumeId) -> SnapshotId {
@@ -73,7 +80,7 @@ pub struct SnapshotOrders {
     pub take: Option<SnapshotOrder>,
     pub deleted: Vec<SnapshotOrder>,
     /// A deletion counts only if the snapshot's lock is here too, which shows that the manager knew of
-    /// it and has seen it end. So no node needs to know the date.
+    /// it and has seen it end. The sequencer's own clock must have reached the date too.
     pub locks: Locks,
     /// The last rollback that was ordered. It is wanted only while `take` names its snapshot.
     pub rollback: Option<Box<RollbackOrder>>,

@@ -92,7 +92,7 @@ pub fn validate_copy(status: &ReplicaStatus) -> Validity {
     let ReplicaStatus { volumes, omitted, resyncs, .. } = status;
     let LayoutSettings { placements, vacating, verify, .. } = settings;
     placement.validate().and(config.validate())?;
-    at_most(status.locks.len(), SNAPSHOTS_MAX)?;
+    at_most(status.locks.len(), SNAPSHOTS_MAX + volumes.len())?;
     validate::counters([*layout_revision, *verify])?;
     per_copy(placements).and(per_copy(vacating)).and(per_copy(omitted)).and(per_copy(resyncs))?;
     validate::placements(placements.iter().chain(vacating).copied())?;

@@ -84,6 +84,11 @@ impl Fences {
         Fences { policy, inherited_writer, format_12: Some(Box::new(old)), ..Fences::default() }
     }
 
+    /// The entry that deleted the volume, or a later one, if it is deleted.
+    pub(crate) fn deleted_at(&self) -> Option<Index> {
+        self.policy.presence.is_deleted().then_some(self.ended)
+    }
+
     pub(crate) fn policy(&self) -> &FencePolicy {
         &self.policy
     }

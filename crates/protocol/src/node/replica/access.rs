@@ -228,7 +228,7 @@ impl Replica {
             unsaved: self.joiner.unsaved(durable),
             snapshots: durable.log.settled_snapshots().collect(),
             is_rolling_back: durable.log.is_rolling_back(),
-            locks: durable.log.locks().clone(),
+            locks: durable.log.reported_locks(),
         }
     }
 

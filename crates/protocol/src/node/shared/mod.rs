@@ -2,6 +2,7 @@
 
 mod admission;
 mod bulk_window;
+mod calendar;
 mod clients;
 mod journal;
 mod requests;
@@ -43,6 +44,7 @@ pub(super) struct Shared {
     view_nonces: u64,
     /// The latest version that the driver has said is in force.
     pub(super) in_force: Version,
+    pub(super) calendar: calendar::Calendar,
 
     // Other processes.
     pub(super) connections: Connections,
@@ -108,6 +110,7 @@ impl Shared {
         Shared {
             id: options.id,
             has_lost_file: false,
+            calendar: Default::default(),
             incarnation,
             rng,
             view_nonces: 0,

@@ -452,11 +452,14 @@ impl OpenView {
             .iter()
             .chain(given_up.iter().copied())
             .filter(|volume| !log.is_deleted(**volume));
-        let deletions = to_delete.map(|volume| Entry::Delete { volume: *volume });
+        let calendar = &mut cx.shared.calendar;
+        let to_delete = to_delete.filter(|it| calendar.has_ended(log.lock_of_volume(**it)));
+        let deletions = Vec::from_iter(to_delete.map(|volume| Entry::Delete { volume: *volume }));
         let snapshots = layout.snapshots.deleted.iter().filter(|order| log.has_snapshot(**order));
         let known_locks = &layout.snapshots.locks;
         let snapshots = snapshots.filter(|order| log.locks().get(order) <= known_locks.get(order));
-        let deletions = deletions.chain(snapshots.copied().map(Entry::DeleteSnapshot));
+        let snapshots = snapshots.filter(|it| calendar.has_ended(log.locks().get(it).copied()));
+        let deletions = deletions.into_iter().chain(snapshots.copied().map(Entry::DeleteSnapshot));
         let locks = known_locks.iter().filter(|(order, until)| {
             log.has_snapshot(**order) && log.locks().get(order) < Some(until)
         });

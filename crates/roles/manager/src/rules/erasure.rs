@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use twinsite_api::words::some_of;
 use twinsite_protocol::types::ids::NodeId;
+use twinsite_protocol::types::snapshot::SnapshotOrder;
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 
 use crate::catalog::{Group, Snapshot, Volume};
@@ -53,7 +54,13 @@ pub(crate) fn require_purgeable(
     group: &Group,
     volume: &Volume,
 ) -> Result<(), Error> {
-    require_unlocked(state, group, group.snapshots.iter().filter(|it| it.has(volume)))
+    // The shard would refuse, whatever the record says of the volume's age.
+    let key = SnapshotOrder::standing_for(volume.spec.id);
+    let serving = super::snapshots::serving(state, group);
+    let logged = serving.iter().filter_map(|copy| copy.locks.get(&key)).max().copied();
+    let is_logged = |it: &Snapshot| logged > Some(state.time().wall) && it.locked_until >= logged;
+    let holders = group.snapshots.iter().filter(|it| it.has(volume) || is_logged(it));
+    require_unlocked(state, group, holders)
 }
 
 pub(crate) fn require_no_lock(state: &State, group: &Group) -> Result<(), Error> {

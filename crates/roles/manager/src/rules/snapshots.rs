@@ -78,7 +78,8 @@ pub(super) fn follow(state: &State, group: &Group) -> Option<Group> {
     });
     let unlisted = unlisted(group, &serving);
     let is_given_up = |it: &Snapshot| is_surely_given_up(group, &serving, it);
-    let has_missed_a_lock = group.snapshots.iter().any(|it| missed_lock(&serving, it).is_some());
+    let missed_lock = |it: &Snapshot| missed_lock(&serving, it, state.time().wall);
+    let has_missed_a_lock = group.snapshots.iter().any(|it| missed_lock(it).is_some());
     let is_newly_mirrored = |it: &Snapshot| !it.is_mirrored && is_at_both_sites(state, group, it);
     let is_news = taken.is_some()
         || group.snapshots.iter().any(is_newly_mirrored)
@@ -118,9 +119,13 @@ pub(super) fn follow(state: &State, group: &Group) -> Option<Group> {
             .for_each(|it| it.revision = ordered_in);
     }
     next.snapshots.extend(unlisted.into_iter().map(|it| Snapshot { ordered_in, ..it }));
+    let mut names = BTreeSet::from_iter(next.kept_snapshots().map(|it| it.name.clone()));
     for snapshot in &mut next.snapshots {
-        if let Some((until, mark)) = missed_lock(&serving, snapshot) {
-            // The shards refuse a deletion that was ordered in ignorance of the lock.
+        if let Some((until, mark)) = missed_lock(snapshot) {
+            if snapshot.is_deleted() && !names.insert(snapshot.name.clone()) {
+                snapshot.name = found_name(mark);
+            }
+            // The shards refuse a deletion that was ordered in ignorance of the lock, or in spite of it.
             (snapshot.locked_until, snapshot.phase) = (Some(until), Phase::Taken(mark.id));
             snapshot.lock_ends = snapshot.lock_ends.max(Some(group.count_at(until)));
         }
@@ -167,14 +172,16 @@ fn is_surely_given_up(group: &Group, serving: &[&ReplicaStatus], snapshot: &Snap
     })
 }
 
-/// A lock that a log has, if it lasts longer than the catalog's.
+/// A lock that a log has, if it lasts longer than the catalog's, or the catalog has deleted the snapshot
+/// before its date.
 fn missed_lock(
     serving: &[&ReplicaStatus],
     snapshot: &Snapshot,
+    now: WallTime,
 ) -> Option<(WallTime, SnapshotMark)> {
+    let is_missed = |it| Some(it) > snapshot.locked_until || snapshot.is_deleted() && it > now;
     let logged = serving.iter().filter_map(|copy| {
-        let until =
-            copy.locks.get(&snapshot.order).filter(|it| Some(**it) > snapshot.locked_until)?;
+        let until = copy.locks.get(&snapshot.order).filter(|it| is_missed(**it))?;
         Some((*until, *copy.snapshots.iter().find(|mark| mark.order == snapshot.order)?))
     });
     logged.max()
@@ -206,12 +213,15 @@ fn unlisted(group: &Group, serving: &[&ReplicaStatus]) -> Vec<Snapshot> {
     let mut known = BTreeSet::from_iter(group.snapshots.iter().map(|snapshot| snapshot.order));
     let marks = serving.iter().flat_map(|copy| &copy.snapshots);
     let record = |mark: &SnapshotMark| {
-        let name = format!("found-{:016x}", mark.order.0).parse().expect("the name is valid");
         let shards = super::unlisted::shards_of_snapshot(group, serving, *mark);
-        let snapshot = Snapshot::new(name, mark.order, group.revision, shards);
+        let snapshot = Snapshot::new(found_name(*mark), mark.order, group.revision, shards);
         Snapshot { phase: Phase::Taken(mark.id), ..snapshot }
     };
     marks.filter(|mark| known.insert(mark.order)).map(record).collect()
+}
+
+fn found_name(mark: SnapshotMark) -> Name {
+    format!("found-{:016x}", mark.order.0).parse().expect("the name is valid")
 }
 
 /// Whether a copy in service offers the snapshot to hosts.

@@ -238,8 +238,7 @@ fn a_snapshot_is_not_listed_as_given_up_while_its_survivor_waits_for_the_witness
 }
 
 #[test]
-#[should_panic(expected = "it has been purged")]
-fn known_issue_an_edited_backup_erases_what_is_locked() {
+fn an_edited_backup_erases_nothing_that_is_locked() {
     let lab = lab_with_own_catalog();
     let data = lab.fill("a", "v", 0, MIB);
     lab.admin("snapshot create s --group g --lock-until 1y").succeeds();
