@@ -40,6 +40,10 @@ impl SnapshotId {
         VolumeId(volume.0 ^ self.0)
     }
 
+    fn image_of_empty(self, shard: ShardIndex) -> VolumeId {
+        self.image_of(VolumeId(!u64::from(shard.0)))
+    }
+
     /// The reverse of [`image_of`](SnapshotId::image_of).
     pub fn volume_of(self, image: VolumeId) -> VolumeId {
         self.image_of(image)
@@ -98,6 +102,16 @@ impl SnapshotOrders {
 
     pub(crate) fn withholds(&self, SnapshotId(id): SnapshotId) -> bool {
         self.clones.get(&VolumeId(id)) == Some(&VolumeId(id))
+    }
+
+    /// Tells a shard that it had no volume when a snapshot was taken. Its log cannot tell such a snapshot
+    /// from one that has been deleted. This too is listed among the clones.
+    pub fn note_predates(&mut self, id: SnapshotId, shard: ShardIndex) {
+        self.clones.insert(id.image_of_empty(shard), VolumeId(id.0));
+    }
+
+    pub(crate) fn predates(&self, id: SnapshotId, shard: ShardIndex) -> bool {
+        self.clones.get(&id.image_of_empty(shard)) == Some(&VolumeId(id.0))
     }
 
     /// The rollback that is wanted now.

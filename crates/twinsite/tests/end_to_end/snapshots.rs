@@ -270,17 +270,17 @@ fn the_oldest_snapshot_gives_way_when_a_node_runs_out_of_space() {
 }
 
 #[test]
-#[should_panic = "an offered bitmap fails"]
-fn known_issue_a_bitmap_fails_since_a_snapshot_that_is_older_than_all_volumes_of_its_shard() {
+fn a_bitmap_is_exact_since_a_snapshot_that_is_older_than_all_volumes_of_its_shard() {
     let lab = Lab::up("--nodes-per-site 2 --lanes 1");
     lab.admin("group create g --prefer a --shards 2").succeeds();
     for (volume, snapshot) in [("v", "monday"), ("w", "tuesday")] {
         lab.admin(&format!("volume create {volume} --group g --size 1MiB")).succeeds();
+        lab.fill("a", volume, 0, 8192);
         take(&lab, snapshot);
     }
-    let args = format!("--map=qemu:dirty-bitmap:monday {}", lab.uri("a", "w@tuesday"));
-    assert!(
-        lab.run("nbdinfo", &args).output().unwrap().status.success(),
-        "an offered bitmap fails"
-    );
+    let args = format!("--json --map=qemu:dirty-bitmap:monday {}", lab.uri("a", "w@tuesday"));
+    let map: Vec<serde_json::Value> =
+        serde_json::from_str(&lab.run("nbdinfo", &args).succeeds()).unwrap();
+    let dirty = Vec::from_iter(map.iter().filter(|it| it["type"] == 1));
+    assert!(matches!(dirty[..], [it] if it["offset"] == 0 && it["length"] == 8192), "{map:?}");
 }

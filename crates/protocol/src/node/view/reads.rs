@@ -15,7 +15,7 @@ use crate::types::fence::FencingToken;
 use crate::types::ids::{NodeId, VolumeId};
 use crate::types::outcome::{Failure, Outcome};
 use crate::types::position::{Index, View};
-use crate::types::snapshot::Bitmaps;
+use crate::types::snapshot::{Bitmaps, SnapshotId};
 use crate::types::store::{Answer, Query};
 use crate::types::time::Instant;
 use crate::types::validate::PART_MAX;
@@ -191,8 +191,12 @@ impl ClientQuery {
             Wanted::Data(extent, _) => Ok(read_query(volume, vec![extent])),
             Wanted::Map(extent, _, None) => Ok(Query::Map { volume, extent }),
             Wanted::Map(extent, _, Some(ref bitmaps)) => {
-                let are_older =
-                    bitmaps.since.iter().all(|it| log.snapshots().precedes(*it, volume));
+                let (orders, shard) = (&cx.durable.layout.snapshots, cx.durable.placement.shard);
+                let owner = log.snapshots().volume_of(volume);
+                let are_older = bitmaps.since.iter().all(|&it| {
+                    log.snapshots().precedes(it, volume)
+                        || !log.has_image(it) && orders.predates(SnapshotId::of(it, owner), shard)
+                });
                 let bitmaps = Bitmaps::clone(bitmaps);
                 are_older.then_some(Query::Written { volume, extent, bitmaps }).ok_or(out_of_range)
             }

@@ -160,13 +160,20 @@ impl Group {
             self.rollback_under_way().is_some_and(|it| it.withdrawn_in.is_some() || !it.is_awaited);
         let clones = self.volumes.iter().filter_map(|it| Some((it.spec.id, it.origin?.image())));
         let taken = self.snapshots.iter().filter(|it| it.phase != Phase::Ordered);
-        SnapshotOrders {
+        let mut orders = SnapshotOrders {
             rollback: self.last_rollback.as_ref().map(|it| Box::new(it.order.clone())),
             clones: clones.collect(),
             take: self.ordered_snapshot().map(|it| it.order).filter(|_| !is_withdrawn),
             deleted: deleted.filter(|it| !self.restores.defer_deletion(*it)).collect(),
             locks: taken.filter_map(|it| Some((it.order, it.locked_until?))).collect(),
+        };
+        // Of one that was found on the nodes, it is not known which shards have only deleted it.
+        let known = self.snapshots.iter().filter(|it| it.ordered_at != WallTime::default());
+        let in_use = BTreeSet::from_iter(self.volumes.iter().map(|it| it.spec.shard));
+        for (mark, shards) in known.filter_map(|it| Some((it.mark()?, &it.shards))) {
+            in_use.difference(shards).for_each(|shard| orders.note_predates(mark.id, *shard));
         }
+        orders
     }
 
     pub(crate) fn snapshot_names(&self) -> SnapshotNames {
