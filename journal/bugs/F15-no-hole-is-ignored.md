@@ -6,6 +6,14 @@
 
 **Cause, as read.** Volumes are always thin: zeros are stored as holes, and nothing reserves space.
 
-**Open.** No fix has been tried.
+**Open.** The flag asks that later writes to the range need no space. No change short of reserving space, which is a new feature, gives that:
+
+| Option | Why not |
+|---|---|
+| Refuse the flag | The protocol obliges a server that offers `WRITE_ZEROES` to take it, and QEMU sends it for all zeroing that may not unmap. Guests would get errors. |
+| Stop offering `WRITE_ZEROES`, or store such zeros as data | Zeroing a volume would send all of it over the link and fill both sites, where 0.4.0 documents that it stays thin. And the store never overwrites in place: a nearly full node refuses writes to blocks that it has, and any snapshot makes them need new space. The host would still get `ENOSPC`. |
+| Only report the range as allocated | That hides the hole, and reserves nothing. |
+
+A reservation would have to be counted by placement, resyncs, moves, snapshots and the admission of writes, at every copy.
 
 **Test.** `no_hole_is_ignored` in `checks/known-issues`, expected to fail.
