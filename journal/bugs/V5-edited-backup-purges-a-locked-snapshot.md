@@ -9,11 +9,11 @@
 **An attempt that was undone** (`a8abc14e`). Nodes reported the oldest snapshot that has each volume, a restored deletion named no lock, and `ordered_in` was cut back to the nodes' revision.
 An independent review broke it with unedited backups. A stale node's revision took volumes out of a locked snapshot, and a deleted snapshot whose lock had ended came back beside its namesake. Both are worse than this bug, which needs an admin who means harm.
 
-**Fix.** Nothing that a log has locked is erased before the date in that log. The sequencer puts off the deletion of the snapshot, or of a volume that it has, until its own wall clock has reached that date, and then carries it out unasked. A node refuses to delete such a group.
+**Fix.** Nothing that a log has locked is erased before the date in that log. The sequencer puts off the deletion of the snapshot, or of a volume that it has, until its own wall clock or the manager's has reached that date, and then carries it out unasked. A node refuses to delete such a group.
 So that hosts can still read it, the manager refuses a purge that a shard would put off, and lists a snapshot again that is recorded as deleted before its date. It changes no revision, and a snapshot whose name is taken comes back as `found-`.
 
 **Tests.** `no_order_erases_what_is_locked_before_its_date` and `an_edited_backup_erases_nothing_that_is_locked`.
 
-**Cost.** A sequencer whose clock is behind keeps such data that much longer. From version 19 a copy's status has a date for each locked volume, and a rollback leaves a deleted volume's fences alone, since they date its deletion.
+**Cost.** The manager's replies have a header with its time. Under a manager of 0.4.0, a sequencer whose clock is behind keeps such data that much longer. From version 19 a copy's status has a date for each locked volume, and a rollback leaves a deleted volume's fences alone, since they date its deletion.
 
 **What remains.** If the backup itself records the volume as purged or the group as deleted, or the upgrade has not been finalised, the data stays on the nodes until the lock ends, but hosts cannot open it.

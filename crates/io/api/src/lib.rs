@@ -11,6 +11,7 @@ mod announcement;
 mod export_name;
 pub mod joining;
 mod leader;
+mod manager_time;
 mod name;
 pub mod sync;
 pub mod transport;
@@ -19,12 +20,14 @@ pub mod words;
 pub use announcement::{Announced, Announcement, GuestStep};
 pub use export_name::{BadExportName, ExportName};
 pub use leader::LeaderState;
+pub use manager_time::{TIME_HEADER, manager_time};
 pub use name::{BadName, Name};
 
 /// The largest body of any request or reply.
 pub const BODY_BYTES_MAX: usize = 256 << 20;
 
 fn read_body(response: &mut ureq::http::Response<ureq::Body>) -> Result<Vec<u8>, ureq::Error> {
+    manager_time::note(response.headers());
     let announced = response.body().content_length().unwrap_or_default();
     let mut bytes = Vec::with_capacity(announced.min(BODY_BYTES_MAX as u64) as usize);
     let mut body = response.body_mut().with_config().limit(BODY_BYTES_MAX as u64).reader();

@@ -84,7 +84,7 @@ pub struct SnapshotOrders {
     pub take: Option<SnapshotOrder>,
     pub deleted: Vec<SnapshotOrder>,
     /// A deletion counts only if the snapshot's lock is here too, which shows that the manager knew of
-    /// it and has seen it end. The sequencer's own clock must have reached the date too.
+    /// it and has seen it end. The sequencer also waits for the date itself.
     pub locks: Locks,
     /// The last rollback that was ordered. It is wanted only while `take` names its snapshot.
     pub rollback: Option<Box<RollbackOrder>>,

@@ -220,11 +220,12 @@ impl Environment<Node> for NodeEnvironment {
                 self.is_full = *is;
             }
         }
+        let wall_time = || clock::wall_time().max(twinsite_api::manager_time());
         let may_delete = |it: &_| matches!(it, NodeInput::Layout(_) | NodeInput::DeleteGroup(..));
         if inputs[first_order..].iter().any(may_delete)
-            || node.awaited_date().is_some_and(|date| clock::wall_time() >= date)
+            || node.awaited_date().is_some_and(|date| wall_time() >= date)
         {
-            inputs.insert(first_order, NodeInput::WallTime(clock::wall_time()));
+            inputs.insert(first_order, NodeInput::WallTime(wall_time()));
         }
         self.monitor.vitals.disk_stalled = self.is_stalled || self.is_full;
         self.version.poll(inputs);

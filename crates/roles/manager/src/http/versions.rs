@@ -36,6 +36,7 @@ pub(super) async fn agree(
     if let Some(version) = manager.state().versions.in_force.known() {
         response.headers_mut().insert(IN_FORCE_HEADER, version.0.into());
     }
+    response.headers_mut().insert(twinsite_api::TIME_HEADER, crate::clock::wall_time().0.into());
     response
 }
 
