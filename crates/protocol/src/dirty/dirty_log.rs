@@ -27,6 +27,7 @@ use crate::types::position::Index;
 use crate::types::resync::{Basis, ChunkId, ResumePoint, StagingId};
 use crate::types::store::Digests;
 use crate::types::validate::{self, SPAN_MAX, Validate, Validity, in_range, require};
+use crate::types::version::Version;
 use crate::util::tables::SmallVec;
 
 /// About how many bytes a range of zeros takes in a chunk.
@@ -168,6 +169,11 @@ impl DirtyLog {
         self.levels.get(&volume).copied().unwrap_or_default()
     }
 
+    /// Whether a resync has begun. Until then, a comparison would only lose the record of single sectors.
+    fn may_have_staged(&self) -> bool {
+        self.staging.is_some() || !matches!(self.basis, Some(Basis::Log(..)))
+    }
+
     /// Updates the dirty blocks for an entry that has been applied to `log`.
     fn note_applied(&mut self, applied: &Applied, log: &Log) {
         match applied {
@@ -194,6 +200,7 @@ impl DirtyLog {
             Applied::Deleted(..) | Applied::Moved(_)
                 if self.uncompared.is_some()
                     && log.snapshots().orphaned_at() == log.committed().index
+                    && (self.may_have_staged() || log.version() < Version::SAFEGUARDS)
                     && !mutants::active(Mutant::ResyncMissesOrphan) =>
             {
                 *self = DirtyLog::by_comparison(log)
@@ -475,7 +482,30 @@ impl Validate for DirtyLog {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::log::Entry;
     use crate::log::snapshots::tests::{VOLUME, table};
+    use crate::types::snapshot::{SnapshotId, SnapshotMark, SnapshotOrder};
+
+    #[test]
+    fn a_clone_that_loses_its_origin_before_the_resync_costs_no_volume_its_written_sectors() {
+        let mark = SnapshotMark { order: SnapshotOrder(8), id: SnapshotId(8) };
+        let mut log = Log::default();
+        let mut dirty_log = DirtyLog::since(Basis::Log(Default::default(), log.committed()));
+        let (bystander, sector) = (VolumeId(2), Extent { offset: 0, len: SECTOR });
+        dirty_log.track_sectors(bystander, sector, log.snapshots());
+        for entry in [
+            Entry::Version(Version::SAFEGUARDS),
+            Entry::Resize { volume: VOLUME, size: BLOCK },
+            Entry::Snapshot(mark),
+            Entry::Clone { volume: VolumeId(1), origin: mark.id.image_of(VOLUME), size: BLOCK },
+            Entry::Delete { volume: VOLUME },
+        ] {
+            log.append(entry);
+            log.apply_next().inspect(|applied| dirty_log.note_applied(applied, &log));
+        }
+        assert_eq!(dirty_log.next_to_compare(), Some((VolumeId(1), 0)));
+        assert!(dirty_log.dirty.sectors.within(bystander, sector).eq([sector]));
+    }
 
     #[test]
     fn a_repair_above_a_block_that_the_joiner_has_yet_to_get_is_copied_too() {
