@@ -266,6 +266,11 @@ impl Admission {
         }
     }
 
+    /// Charges the operator's limits for a request that has passed them earlier.
+    pub(super) fn charge(&mut self, now: Instant, volume: VolumeId, bytes: u64) {
+        self.rate_limits.charge(now, volume, bytes);
+    }
+
     pub(super) fn is_limited(&self, volume: VolumeId) -> bool {
         self.rate_limits.has(volume)
     }

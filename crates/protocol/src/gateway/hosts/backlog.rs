@@ -2,8 +2,9 @@
 //!
 //! The log judges a holder by the writes that reach it. A limit or a queue holds writes back, so a busy
 //! holder could look idle, and a frozen one busy. So the holder's gateway reports a [`Backlog`] to the log.
-//! A newcomer [waits](Wait) for that before its first use and before it takes the seat, and the
-//! holder's gateway then lets it pass. The log thus sees what it would have seen with no limit.
+//! A newcomer [waits](Wait) for that before its first use and before it takes the seat. The holder's
+//! gateway then answers what is queued, as a [`Loan`] from the limit. A frozen host falls silent. One that sends
+//! more is at work, which counts as a write: a limit can put off its next write for any time.
 
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use crate::types::outcome::Failure;
 use crate::types::time::Instant;
 use crate::types::version::Version;
 
-/// A request that has waited this long is reported, and again at this interval.
+/// The interval between reports. Without a limit, a request must also have waited this long.
 const REPORT_AFTER: Duration = Duration::from_millis(300);
 const _: () = assert!(3 * REPORT_AFTER.as_millis() < QUIET.as_millis());
 
@@ -37,16 +38,47 @@ pub(super) struct Backlog {
     next_report: Instant,
     alarm: Instant,
     hurry: Option<Hurry>,
+    pub(super) loan: Loan,
 }
 
-/// A newcomer waits for the requests that had arrived when this `began`. If none is a write, it also
-/// waits for those that follow within [`QUIET`], up to the first write.
+/// A newcomer waits for the requests that had arrived when this `began`.
 struct Hurry {
     began: Instant,
-    /// When the last request or write ended, if there has been none since.
+    /// When the last request ended, if there has been none since.
     idle_since: Option<Instant>,
-    has_begun_a_write: bool,
-    has_ended_a_write: bool,
+    /// Whether the last loan is still owed. The host then counts as at work, and nothing passes.
+    is_refused: bool,
+}
+
+/// The requests that have passed a limit. Each later request also pays for one of them, so that the
+/// limit's other users never wait for the whole debt.
+#[derive(Default)]
+pub(super) struct Loan {
+    requests: u64,
+    bytes: u64,
+    /// Whether the announced request waits for an instalment.
+    is_paying: bool,
+}
+
+impl Loan {
+    pub(super) fn add(&mut self, bytes: u64) {
+        (self.requests, self.bytes) = (self.requests + 1, self.bytes + bytes);
+    }
+
+    /// The bytes of a request that is now to be charged.
+    pub(super) fn take_instalment(&mut self) -> Option<u64> {
+        let bytes = self.bytes.checked_div(self.requests).filter(|_| !self.is_paying)?;
+        *self = Loan { requests: self.requests - 1, bytes: self.bytes - bytes, is_paying: true };
+        Some(bytes)
+    }
+
+    pub(super) fn note_admission(&mut self) {
+        self.is_paying = false;
+    }
+
+    fn is_owed(&self) -> bool {
+        self.requests > 0 || self.is_paying
+    }
 }
 
 /// What a connection has under way.
@@ -56,7 +88,7 @@ pub(super) struct Work {
     pub(super) next_since: Option<Instant>,
     /// Whether admission holds that request back, and a newcomer must know.
     pub(super) is_held_back: bool,
-    pub(super) has_writes: bool,
+    pub(super) is_running: bool,
 }
 
 fn step(token: FencingToken, step: BacklogStep) -> Command {
@@ -66,25 +98,15 @@ fn step(token: FencingToken, step: BacklogStep) -> Command {
 impl Backlog {
     /// Whether a newcomer waits for a request that has been here `since` that time.
     pub(super) fn hurries(&self, since: Instant) -> bool {
-        self.hurry.as_ref().is_some_and(|it| {
-            since <= it.began || !it.has_begun_a_write && since <= it.began + QUIET
-        })
-    }
-
-    pub(super) fn note_write_done(&mut self) {
-        self.hurry.iter_mut().for_each(|it| it.has_ended_a_write = true);
+        self.hurry.as_ref().is_some_and(|it| since <= it.began && !it.is_refused)
     }
 
     pub(super) fn take_answer(&mut self, now: Instant, failure: Option<Failure>) {
         (self.is_asking, self.next_report) = (false, now + REPORT_AFTER);
         match failure {
             Some(Failure::Held) => {
-                self.hurry = Some(Hurry {
-                    began: now,
-                    idle_since: None,
-                    has_begun_a_write: false,
-                    has_ended_a_write: false,
-                });
+                let is_refused = self.loan.is_owed();
+                self.hurry = Some(Hurry { began: now, idle_since: None, is_refused });
             }
             Some(Failure::Shared | Failure::Fenced(_)) => {
                 (self.reported, self.next_report) = (None, now + UNSEATED_REPORT_AFTER);
@@ -98,22 +120,26 @@ impl Backlog {
         now: Instant,
         shared: &mut Shared,
         (link, token): (Link, FencingToken),
-        Work { next_since, is_held_back, has_writes }: Work,
+        Work { next_since, is_held_back, is_running }: Work,
     ) {
         if self.is_asking || shared.in_force < Version::SAFEGUARDS {
             return;
         }
         let held_since = next_since.filter(|_| is_held_back && self.hurry.is_none());
+        let is_at_work = self
+            .hurry
+            .as_ref()
+            .is_some_and(|it| next_since.is_some_and(|since| it.is_refused || since > it.began));
         let due = match (&mut self.hurry, held_since) {
+            (Some(_), _) if is_at_work => Some(now),
             (Some(hurry), _) => {
-                let is_idle = !has_writes && next_since.is_none();
+                let is_idle = !is_running && next_since.is_none();
                 hurry.idle_since = is_idle.then(|| hurry.idle_since.unwrap_or(now));
-                // A host that has sent more is at work, and one write shows the log that.
-                let is_at_work = next_since > Some(hurry.began);
-                hurry.has_begun_a_write |= has_writes;
-                let only_reads = !has_writes && next_since > Some(hurry.began + QUIET);
-                let has_shown_it = is_at_work && hurry.has_ended_a_write || only_reads;
-                has_shown_it.then_some(now).or(hurry.idle_since.map(|it| it + EMPTY_AFTER))
+                hurry.idle_since.map(|it| it + EMPTY_AFTER)
+            }
+            // Many short waits put a write off as much as one long wait.
+            (None, Some(_)) if shared.admission.is_limited(link.address.volume) => {
+                Some(self.next_report)
             }
             (None, Some(since)) => Some(self.next_report.max(since + REPORT_AFTER)),
             // The next request of a backlog may just have yet to be announced.
@@ -130,15 +156,20 @@ impl Backlog {
             shared.ask(link, Question::Backlog, step(token, BacklogStep::Report(*nonce)));
             self.is_asking = true;
         } else {
-            self.clear(shared, link, token);
+            let last = if is_at_work { BacklogStep::AtWork } else { BacklogStep::Clear };
+            self.end(shared, (link, token), last);
             (self.hurry, self.next_report) = (None, now + REPORT_AFTER);
         }
     }
 
-    pub(super) fn clear(&mut self, shared: &mut Shared, link: Link, token: FencingToken) {
+    pub(super) fn end(
+        &mut self,
+        shared: &mut Shared,
+        (link, token): (Link, FencingToken),
+        last: fn(ConnectionNonce) -> BacklogStep,
+    ) {
         if let Some(nonce) = self.reported.take() {
-            let clear = step(token, BacklogStep::Clear(nonce));
-            shared.call(Call::default(), link.address, clear, Duration::ZERO);
+            shared.call(Call::default(), link.address, step(token, last(nonce)), Duration::ZERO);
         }
     }
 }

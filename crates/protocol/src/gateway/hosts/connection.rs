@@ -13,7 +13,7 @@ use crate::gateway::Tag;
 use crate::gateway::admission::Permit;
 use crate::gateway::interface::{Accepted, CheckId, Demand, HostEffect, HostRequest};
 use crate::gateway::router::{Command, Cover, RouterInput};
-use crate::types::fence::{FencingToken, Grant};
+use crate::types::fence::{BacklogStep, FencingToken, Grant};
 use crate::types::outcome::{Failure, Outcome};
 use crate::types::time::Instant;
 use crate::types::version::Version;
@@ -62,7 +62,8 @@ pub(super) struct Connection {
     next: Option<Next>,
     last_admitted: Instant,
     has_written: bool,
-    /// How many of its writes the router has.
+    /// How many of its requests the router has, and how many of those are writes.
+    requests: usize,
     writes: usize,
     checks: Checks,
     backlog: Backlog,
@@ -83,6 +84,7 @@ impl Connection {
             next: None,
             last_admitted: Instant::default(),
             has_written: false,
+            requests: 0,
             writes: 0,
             checks: Checks::default(),
             backlog: Backlog::default(),
@@ -114,7 +116,7 @@ impl Connection {
     /// Returns its token, and whether the log may have made a note of its path.
     pub(super) fn close(mut self, now: Instant, shared: &mut Shared) -> (FencingToken, bool) {
         self.withdraw(now, shared);
-        self.backlog.clear(shared, self.link, self.stamps.token());
+        self.backlog.end(shared, (self.link, self.stamps.token()), BacklogStep::Clear);
         for tag in shared.running.orphan(&mut shared.admission, self.link.id) {
             shared.abandon(now, tag);
         }
@@ -220,6 +222,7 @@ impl Connection {
         self.next.as_mut().expect("only an announced request waits").stage =
             Stage::Renewing(permit);
         self.last_admitted = now;
+        self.backlog.loan.note_admission();
     }
 
     pub(super) fn send(
@@ -258,6 +261,7 @@ impl Connection {
             HostRequest::Map(extent) => Command::Map(extent, token),
             HostRequest::MapWritten(extent, bitmaps) => Command::MapWritten(extent, token, bitmaps),
         };
+        self.requests += 1;
         self.writes += usize::from(demand.writes);
         // The wait for an operator's limit does not count.
         let waited = waited.min(now.since(permit.since()));
@@ -270,10 +274,10 @@ impl Connection {
 
     pub(super) fn note_done(&mut self, shared: &mut Shared, tag: Tag, writes: bool) {
         self.checks.note_reply(tag);
+        self.requests -= 1;
         self.writes -= usize::from(writes);
         if writes {
             self.unseated.retain(|it| *it != tag);
-            self.backlog.note_write_done();
             self.stamps.note_done(shared, self.link, tag, self.writes == 0);
         }
     }
@@ -344,7 +348,7 @@ impl Connection {
             && self.standing == Ok(true)
             && (self.grantee.is_some() || shared.admission.is_limited(self.link.address.volume));
         let next_since = self.next.as_ref().map(|it| it.demand.since);
-        let work = Work { next_since, is_held_back, has_writes: self.writes > 0 };
+        let work = Work { next_since, is_held_back, is_running: self.requests > 0 };
         self.backlog.advance(now, shared, (self.link, self.stamps.token()), work);
     }
 
@@ -360,6 +364,10 @@ impl Connection {
         if let Some(next) = self.next.as_mut().filter(|it| !it.demand.is_exempt)
             && self.backlog.hurries(next.demand.since)
         {
+            let is_paid = matches!(next.stage, Stage::Renewing(_) | Stage::Admitted(_));
+            if !is_paid && shared.admission.is_limited(self.link.address.volume) {
+                self.backlog.loan.add(next.demand.bytes);
+            }
             if let Stage::Queued = next.stage {
                 shared.admission.leave(self.link.id, self.link.address, next.demand);
                 shared.admission.refund(self.link.address, next.demand);
@@ -374,6 +382,11 @@ impl Connection {
                 return true;
             }
             let (Link { id, address, .. }, demand) = (self.link, next.demand);
+            if !demand.is_exempt
+                && let Some(bytes) = self.backlog.loan.take_instalment()
+            {
+                shared.admission.charge(now, address.volume, bytes);
+            }
             if let Some(permit) = shared.admission.ask(now, id, address, demand, self.last_admitted)
             {
                 self.take_permit(now, permit);

@@ -1,6 +1,6 @@
 //! The writers whose gateways hold requests back, and whether a newcomer waits for those.
 //!
-//! This only carries word between two gateways: see `gateway/hosts/backlog.rs`. No verdict on a write or
+//! The list only carries word between two gateways: see `gateway/hosts/backlog.rs`. No verdict on a write or
 //! a seat depends on it. So it is not stored, and the gateways repeat what a restart has lost.
 
 use super::{Fences, Now};
@@ -72,6 +72,13 @@ impl Fences {
             }
             BacklogStep::Clear(connection) => {
                 self.backlogs.take(connection);
+                false
+            }
+            BacklogStep::AtWork(connection) => {
+                self.backlogs.take(connection);
+                if self.check_writer(now, gateway, token)? {
+                    self.seats.note_write(now.index, token.authority);
+                }
                 false
             }
             BacklogStep::Await { is_first } => {

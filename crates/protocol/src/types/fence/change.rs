@@ -84,7 +84,7 @@ pub enum FenceChange {
     DatedClaim { applicant: Applicant, is_handover: bool, locks: bool, since: GrantId },
 }
 
-/// The first two are a writer's. The others are a newcomer's, and are answered with a description.
+/// `Await` and `GiveUp` are a newcomer's, and are answered with a description. The others are a writer's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum BacklogStep {
     /// The connection has a backlog. The answer `Held` says that a newcomer waits for it.
@@ -96,6 +96,8 @@ pub enum BacklogStep {
     },
     /// Forgets those backlogs, since their gateways may have died.
     GiveUp,
+    /// The same as `Clear`, for a host that goes on sending. For its seat that counts as a write.
+    AtWork(ConnectionNonce),
 }
 
 /// Who asks for a seat.

@@ -70,8 +70,9 @@ fn a_writer_that_waits_for_a_limit_keeps_its_disk_and_its_limit() {
 }
 
 #[test]
-fn a_holder_that_reads_between_its_writes_keeps_its_disk_and_one_that_only_reads_does_not() {
-    for (reads, expected) in [(3, refused(Fenced::Outrun)), (usize::MAX, DONE)] {
+fn a_limited_holder_keeps_its_disk_however_much_it_reads_between_its_writes() {
+    let expected = refused(Fenced::Outrun);
+    for reads in [3, usize::MAX] {
         let (mut fixture, holder) = with_limited(NEW_PROCESS);
         let mut requests = (0..reads).map(|_| read_of(1)).chain([write_of(SECTOR)]).cycle();
         fixture.start(holder, requests.next().unwrap());
@@ -88,6 +89,39 @@ fn a_holder_that_reads_between_its_writes_keeps_its_disk_and_one_that_only_reads
             fixture.wait(TICK);
         }
         assert_eq!(fixture.answers.get(&tag).copied(), expected, "{reads} reads");
+    }
+}
+
+/// Each of the holder's reads waits for 0.1 s, and it always has `depth` of them queued.
+#[test]
+fn newcomers_take_neither_the_disk_nor_the_limit_from_a_holder_whose_waits_are_short() {
+    for depth in [1, 8] {
+        let (mut fixture, holder) = with_limited(NEW_PROCESS);
+        let own = IoLimit { bytes_per_second: None, requests_per_second: 10.try_into().ok() };
+        let limits = VolumeLimits { own, ..Default::default() };
+        fixture.hosts.admission().set_limits(fixture.now, vec![(ADDRESS, limits)]);
+        let (mut arrivals, end) = (vec![fixture.now; depth], fixture.now + 30 * QUIET);
+        let (mut passed, mut newcomer, mut refusals) = (0, None, 0);
+        while fixture.now < end {
+            for sent in Vec::from_iter(fixture.sent.keys().copied()) {
+                fixture.deliver(sent);
+            }
+            if fixture.socket(holder).announced.is_none() {
+                arrivals.push(fixture.now + TICK);
+                passed += 1;
+                fixture.start_since(holder, read_of(1), arrivals[passed]);
+            }
+            let write = *newcomer.get_or_insert_with(|| {
+                let id = fixture.connect_elsewhere();
+                fixture.start_write(id)
+            });
+            if let Some(answer) = fixture.answers.get(&write) {
+                assert_eq!(Some(*answer), refused(Fenced::Outrun));
+                (newcomer, refusals) = (None, refusals + 1);
+            }
+            fixture.wait(TICK);
+        }
+        assert!(refusals > 10 && passed <= 305 + depth, "{refusals} refused, {passed} passed");
     }
 }
 
