@@ -13,10 +13,14 @@ use crate::gateway::Tag;
 use crate::gateway::admission::Permit;
 use crate::gateway::interface::{Accepted, CheckId, Demand, HostEffect, HostRequest};
 use crate::gateway::router::{Command, Cover, RouterInput};
-use crate::types::fence::{BacklogStep, FencingToken, Grant};
+use crate::types::fence::{BacklogStep, FencingToken, Grant, KEPT_WRITES_MAX};
 use crate::types::outcome::{Failure, Outcome};
 use crate::types::time::Instant;
 use crate::types::version::Version;
+
+/// The most writes that a connection with a grant has under way on a shared volume, so that the log would
+/// recognise each if it were sent again. The rest of what the log keeps is for replies that are on their way.
+const SHARED_WRITES_MAX: usize = KEPT_WRITES_MAX / 2;
 
 /// How far an announced request has got.
 enum Stage {
@@ -418,6 +422,7 @@ impl Connection {
             return true;
         }
         let is_ready = match self.seat(now, shared) {
+            Seat::Shared if self.grantee.is_some() && self.writes >= SHARED_WRITES_MAX => Ok(false),
             Seat::Shared => {
                 self.stamps.prepare_write(now, shared, self.link, (since, self.checks.used()))
             }

@@ -10,15 +10,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::log::Write;
 use crate::types::extent::Extent;
-use crate::types::fence::Authority;
+use crate::types::fence::{Authority, KEPT_WRITES_MAX};
 use crate::types::position::Index;
 use crate::types::validate::{Validate, Validity, at_most, in_range};
 
 /// How many grants' writes are kept.
 const GRANTS_MAX: usize = 256;
-
-/// How many requests of each are kept. QEMU has 16 in flight.
-const REQUESTS_MAX: usize = 128;
 
 /// How many parts are kept in all, since each write looks at them all. The largest request has 128.
 /// The grant that has most gives way, so each can keep 16.
@@ -76,7 +73,7 @@ impl LastWrites {
         if let Some(at) = kept.iter().rposition(|it| it.extent == extent) {
             kept.remove(at);
         }
-        if write.first && kept.iter().filter(|it| it.is_first).count() >= REQUESTS_MAX {
+        if write.first && kept.iter().filter(|it| it.is_first).count() >= KEPT_WRITES_MAX {
             while kept.pop_front().is_some_and(|it| !it.is_first) {}
         }
         let at = kept.partition_point(|it| it.path <= path);

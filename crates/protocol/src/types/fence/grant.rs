@@ -9,6 +9,9 @@ use crate::types::position::{Era, Index};
 /// The most named seats that a volume has at one time.
 pub const SEATS_MAX: usize = 64;
 
+/// How many of a grant's last writes to a shared volume the log recognises if they are sent again.
+pub(crate) const KEPT_WRITES_MAX: usize = 128;
+
 /// The most bytes in the name of a seat.
 pub const SEAT_NAME_MAX: usize = 64;
 

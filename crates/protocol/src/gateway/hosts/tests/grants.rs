@@ -338,3 +338,26 @@ fn a_guest_with_a_seat_keeps_its_lock_when_its_gateway_stops() {
     fixture.wait(2 * QUIET);
     assert_eq!(fixture.deliver(write), refused(Fenced::Locked));
 }
+
+#[test]
+fn a_repeat_is_noticed_however_many_writes_its_host_had_queued() {
+    let mut fixture = Fixture::new(Access::Shared);
+    let host = fixture.connect(NEW_PROCESS);
+    let content = Content::Data(vec![7; SECTOR as usize].into());
+    let mut queue = (0..300).map(|it| Piece { offset: it * SECTOR, content: content.clone() });
+    while fixture.socket(host).announced.is_none()
+        && let Some(piece) = queue.next()
+    {
+        fixture.start(host, HostRequest::Write(piece));
+    }
+    // The gateway crashes before it has answered any.
+    for write in std::mem::take(&mut fixture.sent).into_values() {
+        fixture.judge(write).unwrap();
+    }
+    let identity = fixture.process_of(host);
+    fixture.hosts = Hosts::new(1, Default::default());
+    let other = fixture.connect(NEW_PROCESS);
+    assert_eq!(fixture.write(other), DONE);
+    let host = fixture.connect(identity);
+    assert_eq!(fixture.write(host), Some(Err(Failure::InDoubt)));
+}
