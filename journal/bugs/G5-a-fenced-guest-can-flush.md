@@ -24,7 +24,12 @@ It used to keep a read's too, so that its flushes still failed after an attachme
 **Cost.** On a busy lab the median flush took 0.05 to 0.07 ms in place of 0.02, and in one run of eight 0.38. A write pays nothing.
 A flush now waits through a failover, and fails at a site that does not serve. So a guest with unflushed writes cannot be migrated or saved from there until it serves again: it may have been replaced.
 
-**What remains.** QEMU sends no flush for a disk that has had no write since the last. Until the upgrade is finalised, a flush is judged as before.
+**Second fix.** QEMU sends no flush for a disk that has had no write since the last, so an idle guest that had been replaced could still be migrated. libvirt calls no hook at the source, and the XML does not name it.
+But a source leaves while its destination is connected. A seat now remembers the last eight guests that were replaced while they ran. If one of those leaves beside a connected heir, that heir takes the seat only once the holder has left too.
+The model in `log/fence/lives.rs` migrates every replaced guest after every step. See also `a_replaced_guest_with_nothing_to_flush_stays_fenced_when_it_is_migrated`.
+If you kill a replaced guest during its successor's migration, the destination thus cannot write until its source has gone.
 
-So an idle guest that has been replaced can still be migrated: `known_issue_a_replaced_guest_with_nothing_to_flush_can_be_migrated`. libvirt calls no hook at the source, and the XML does not say which process that is.
-A handover could refuse to take a disk from any connected holder with a lock. That was not built: the log also takes a guest with a claimed name for connected after its gateway has restarted, and would then stop it at a sound migration.
+To make every heir wait for the holder to leave would stop each post-copy migration, whose source stays.
+
+**What remains.** Both fixes need the upgrade to be finalised. A replaced source that stays for over a second after its destination's first write looks like that post-copy migration: `known_issue_a_replaced_guest_can_be_migrated_if_its_source_stays`.
+Saved memory that is restored is a start, and so takes the disks.

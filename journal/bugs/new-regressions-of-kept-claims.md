@@ -13,6 +13,6 @@ An independent review under real libvirt found six in [that change](../claims-at
 
 The last remains for a start from a definition with a grant, whose XML the hook cannot change. To leave that grant in force until the upgrade is finalised would keep G1's loss until then.
 
-The mark of a lock that yields shares a field with the heir's wait, so that no format changes. A second review found that it outlived its holder and then refused a later handover. It now ends with the holder: `a_guest_that_was_once_given_the_disk_does_not_hinder_a_later_handover`.
+The mark of a lock that yields at first shared a field with the heir's wait. A second review found that it outlived its holder and then refused a later handover. It now has a field of its own: `a_guest_that_was_once_given_the_disk_does_not_hinder_a_later_handover`.
 
 That review also showed another guest writing a migrated guest's plugged disk, which had only been read. The log cannot tell it from the source, so both are refused again, as in 0.4: `no_other_guest_writes_through_the_lock_that_a_migration_has_given_a_plugged_disk`.

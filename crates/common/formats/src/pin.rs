@@ -112,6 +112,10 @@ pub(crate) fn reads(old: &Schema, new: &Schema, conversions: &[Conversion]) -> R
     Comparison { old, new, conversions, outer: "" }.shapes(&old.root, &new.root)
 }
 
+fn option_as_enum(some: &Shape) -> Shape {
+    Shape::Enum(vec![("None".into(), Shape::Tuple(Vec::new())), ("Some".into(), some.clone())])
+}
+
 struct Comparison<'a> {
     old: &'a Schema,
     new: &'a Schema,
@@ -132,6 +136,9 @@ impl Comparison<'_> {
             }
             (Struct(old), Struct(new)) if old.len() == new.len() => self.members(old, new),
             (Enum(old), Enum(new)) if old.len() <= new.len() => self.members(old, new),
+            // An option has the bytes of an enum of two variants.
+            (Option(some), Enum(_)) => self.shapes(&option_as_enum(some), new),
+            (Enum(_), Option(some)) => self.shapes(old, &option_as_enum(some)),
             // Both are varints.
             (Shape::U32, Shape::U64) => Ok(()),
             _ if old == new => Ok(()),

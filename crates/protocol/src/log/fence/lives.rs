@@ -23,6 +23,8 @@ enum Op {
     BeginMigration,
     Complete,
     Cancel,
+    /// A former self that is still connected is killed.
+    KillReplaced,
     /// The destination's machine dies, so the log never hears that it has left.
     LoseDestination,
     /// A tool opens the disk, another guest is given it by mistake, and either may write it at any later time.
@@ -30,7 +32,7 @@ enum Op {
 }
 
 const BEGINNINGS: [Op; 3] = [Start, StartByHand, Plug];
-const STEPS: [Op; 9] = [
+const STEPS: [Op; 10] = [
     Start,
     Write,
     Disconnect,
@@ -38,6 +40,7 @@ const STEPS: [Op; 9] = [
     BeginMigration,
     Complete,
     Cancel,
+    KillReplaced,
     LoseDestination,
     OpenTool,
 ];
@@ -126,11 +129,13 @@ impl World {
             }
             BeginMigration => {
                 self.destination.insert(Process::claim(shard, elsewhere, true)).connect(shard);
+                self.has_lost_destination = false;
             }
             Complete => {
                 self.guest.replace(self.destination.take()?)?.leave(shard);
             }
             Cancel => self.destination.take()?.leave(shard),
+            KillReplaced => self.replaced.iter_mut().find(|it| it.token.is_some())?.leave(shard),
             LoseDestination => {
                 self.destination.take()?;
                 self.has_lost_destination = true;
@@ -151,6 +156,16 @@ impl World {
         let mut shard = self.shard.clone();
         let stray = Process::start(&mut shard, GatewayId(0), Role::Plain);
         let writes = |mut process: Process| process.writes(&mut shard.clone());
+        let writes_once_migrated = |mut source: Process| {
+            // The log need never have heard of a guest that has made no claim.
+            source.role == Role::Claimed && source.token.is_some() && {
+                let shard = &mut shard.clone();
+                let mut destination = Process::claim(shard, GatewayId(2), true);
+                destination.connect(shard);
+                source.leave(shard);
+                destination.writes(shard)
+            }
+        };
         let guest = self.guest.expect("it has begun");
         let is_locked = self.has_lock && guest.token.is_some();
         // A known issue: until it writes, the log cannot tell it from another guest that was given the disk.
@@ -161,6 +176,8 @@ impl World {
             Err("the guest cannot write".into())
         } else if self.replaced.iter().copied().any(writes) {
             Err("a guest that has been replaced writes".into())
+        } else if is_locked && self.replaced.iter().copied().any(writes_once_migrated) {
+            Err("a guest that has been replaced writes once it has been migrated".into())
         } else if is_locked && self.strays.iter().copied().chain([stray]).any(writes) {
             Err("a stray process writes".into())
         } else {

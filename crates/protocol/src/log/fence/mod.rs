@@ -5,7 +5,7 @@
 //! entries, so all members reach the same verdict, and neither a clock nor the manager is involved.
 //!
 //! - A detachment, a rollback and a new era end a token altogether.
-//! - `seats` says which grant may write.
+//! - `seats` says which grant may write, with the help of its `marks`.
 //! - `stamp` and `resends` guard the writers that no seat keeps apart.
 //! - `backlogs` lets a newcomer wait for the writes that gateways hold back.
 //! - `wanted` is what a copy has been told to put into its log.
@@ -13,6 +13,7 @@
 mod backlogs;
 #[cfg(test)]
 mod lives;
+mod marks;
 #[cfg(test)]
 mod model;
 mod resends;
@@ -475,6 +476,9 @@ impl Fences {
         holder: Occupant,
         has_safeguards: bool,
     ) -> Result<(), Failure> {
+        if let Some(seat) = self.seats.listed(id).filter(|_| has_safeguards) {
+            seat.note_replacement(holder.number());
+        }
         if has_safeguards && id == SeatId::NONE {
             self.seats.fence_older_than(holder.number());
         }
@@ -503,6 +507,10 @@ impl Fences {
             self.occupant(seat, grant)
                 .into_iter()
                 .for_each(|it| it.leave(oldest, path, is_dated.then_some(now.index)));
+            // A gateway that stops ends no path.
+            if let Some(seat) = self.seats.listed(seat).filter(|_| oldest <= path) {
+                seat.note_departure(grant);
+            }
             if was_answered {
                 self.last_writes.forget(path);
             }

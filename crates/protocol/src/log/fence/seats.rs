@@ -5,6 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::marks::Marks;
 use crate::mutants::{self, Mutant};
 use crate::types::fence::{
     Authority, Client, Fenced, GrantId, SEATS_MAX, SeatId, SeatStatus, Tenant,
@@ -105,9 +106,7 @@ pub(super) struct Seat {
     /// [fenced](Seats::end_sharing) and only keeps anonymous clients out.
     holder: Option<Occupant>,
     heir: Option<Occupant>,
-    /// When the heir first found the holder there with a lock. Until then it is the holder's own grant if that
-    /// has [locked without a claim](Seat::has_unclaimed_lock). The stored format has no other place for that.
-    heir_waits_since: Option<Index>,
+    marks: Marks,
 }
 
 impl Seat {
@@ -162,6 +161,7 @@ impl Seat {
     }
 
     /// A source that still writes when its destination does was resumed, so the migration has been aborted.
+    /// An heir that is [in doubt](Seat::note_departure) must have seen the holder leave.
     pub(super) fn check_handover(
         &mut self,
         now: Index,
@@ -169,9 +169,35 @@ impl Seat {
         has_waited: bool,
     ) -> Result<(), Failure> {
         let is_locked = self.holder.as_ref().is_some_and(Occupant::has_lock);
-        let since = self.heir_waits_since.filter(|_| !self.has_unclaimed_lock());
-        self.heir_waits_since = since.or(is_locked.then_some(now));
-        self.heir_waits_since.map_or(Ok(()), |since| self.check_quiet(grant, since, has_waited))
+        self.marks.heir_waits_since = self.marks.heir_waits_since.or(is_locked.then_some(now));
+        if let Some(since) = self.marks.heir_waits_since {
+            self.check_quiet(grant, since, has_waited)?;
+        }
+        let was_source = |it: &Occupant| !it.tenant.is_connected && it.path > grant;
+        if self.marks.grants.doubted != Some(grant) || self.holder.as_ref().is_some_and(was_source)
+        {
+            return Ok(());
+        }
+        Err(if has_waited { Fenced::Replaced.into() } else { Failure::Held })
+    }
+
+    /// Notes the guests that still run when `grant` takes the seat from them.
+    pub(super) fn note_replacement(&mut self, grant: Index) {
+        for it in self.holder.iter().chain(&self.heir) {
+            if it.tenant.is_connected && it.number() < grant {
+                self.marks.grants.add_replaced(it.number());
+            }
+        }
+    }
+
+    /// Nothing names a migration's source, but it leaves while its destination is connected. If a guest that
+    /// has been replaced does so, the heir may have its memory.
+    pub(super) fn note_departure(&mut self, grant: Index) {
+        if self.marks.grants.take_replaced(grant)
+            && let Some(heir) = self.heir.as_ref().filter(|it| it.tenant.is_connected)
+        {
+            self.marks.grants.doubted = Some(heir.number());
+        }
     }
 
     /// Requires that a process may take the seat.
@@ -197,11 +223,11 @@ impl Seat {
 
     /// Whether the holder is a guest that was given the disk while it ran.
     fn has_unclaimed_lock(&self) -> bool {
-        self.holder.as_ref().is_some_and(|it| Some(it.number()) == self.heir_waits_since)
+        self.holder.as_ref().is_some_and(|it| Some(it.number()) == self.marks.grants.unclaimed)
     }
 
     pub(super) fn note_unclaimed_lock(&mut self) {
-        self.heir_waits_since = self.holder.as_ref().map(Occupant::number);
+        self.marks.grants.unclaimed = self.holder.as_ref().map(Occupant::number);
     }
 
     pub(super) fn give_to(&mut self, holder: Occupant) {
@@ -212,16 +238,13 @@ impl Seat {
 
     fn fence_older_than(&mut self, grant: Index) {
         self.floor = self.floor.max(grant);
-        if self.has_unclaimed_lock() {
-            self.heir_waits_since.take_if(|holder| *holder < grant);
-        }
         for place in [&mut self.holder, &mut self.heir] {
             place.take_if(|it| it.number() < grant);
         }
     }
 
     pub(super) fn promise_to(&mut self, heir: Occupant) {
-        self.heir_waits_since = self.heir_waits_since.filter(|_| self.has_unclaimed_lock());
+        self.marks.heir_waits_since = None;
         self.heir = Some(heir);
     }
 
@@ -408,7 +431,7 @@ impl Validate for Seats {
     fn validate(&self) -> Validity {
         at_most(self.named.len(), SEATS_MAX)?;
         self.all().chain([&self.unlisted]).try_for_each(|seat| {
-            seat_name(&seat.name)?;
+            seat_name(&seat.name).and(seat.marks.validate())?;
             seat.occupants()
                 .try_for_each(|it| it.tenant.validate().and(it.path.max(it.newest).validate()))
         })
