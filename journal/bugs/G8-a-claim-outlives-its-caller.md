@@ -13,4 +13,8 @@ The log does nothing with a claim if a later grant has the seat or is to have it
 
 **Cost.** A claim takes one more round trip. A caller that shuts down its sending side counts as gone.
 
-**What remains.** A caller on another machine whose close never reaches the gateway counts as there, for the 9 s that a claim may wait.
+**Second fix.** A caller over TCP can die with no close reaching the gateway, and counted as there for the 9 s that a claim may wait. A claim over TCP that has waited a second for its date is now not sent.
+The gateway says so, and `twinsite claim` makes it again, which only a live caller can. The test is `a_claim_whose_caller_has_died_unnoticed_fences_no_later_guest`.
+The command of 0.4.0 reports that answer as an error, and has to be repeated.
+
+**What remains.** The caller dies, and its guest is started elsewhere, all within that second. Those are two starts at once, of which either may win.

@@ -6,7 +6,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use bytes::{Buf, BufMut};
@@ -43,8 +43,13 @@ impl<T: Read + Write> Stream for T {}
 impl Gateway<'_> {
     pub fn claim(&self, export: &ExportName, terms: Terms) -> anyhow::Result<Claimed> {
         let claim = || {
-            let mut connection = self.connect()?;
-            let (kind, data) = connection.ask(terms.option(), export.to_string().as_bytes())?;
+            let end = Instant::now() + TIMEOUT;
+            let (kind, data) = loop {
+                let reply = self.connect()?.ask(terms.option(), export.to_string().as_bytes())?;
+                if reply.0 != option_reply::OVERDUE || Instant::now() > end {
+                    break reply;
+                }
+            };
             let text = |from| String::from_utf8_lossy(data.get(from..).unwrap_or_default());
             match kind {
                 option_reply::SERVER => Ok(Claimed::Granted(text(4).parse()?)),

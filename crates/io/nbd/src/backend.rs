@@ -154,6 +154,8 @@ pub enum Refusal {
     Unknown,
     /// The export cannot have a holder, so there is nothing to claim. The text is for the user.
     NothingToClaim(&'static str),
+    /// A claim has waited for so long that its caller has to show that it is still there, by making it again.
+    Overdue,
     /// The text tells the user what to do.
     Other(String),
 }

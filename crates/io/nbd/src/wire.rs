@@ -55,6 +55,8 @@ pub mod option_reply {
     pub const TLS_REQUIRED: u32 = ERROR | 5;
     pub const UNKNOWN: u32 = ERROR | 6;
     pub const TOO_BIG: u32 = ERROR | 9;
+    /// It answers only a claim, and is no part of NBD.
+    pub const OVERDUE: u32 = ERROR | 0x7477_0001;
 }
 
 pub mod info {

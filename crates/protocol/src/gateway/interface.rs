@@ -50,8 +50,9 @@ pub enum Identity {
     Process { seat: Option<String>, record: ProcessRecord },
     /// A host that shows its grant. The connection is a new path, whose first write ends the earlier ones.
     Token { seat: Option<String>, grant: Grant },
-    /// Asks for a grant that another connection will show, and sends no request.
-    Claim { seat: Option<String>, is_handover: bool, locks: bool },
+    /// Asks for a grant that another connection will show, and sends no request. A caller that `is_remote` may die
+    /// unnoticed, so after a wait it is answered `Held`, and has to ask again.
+    Claim { seat: Option<String>, is_handover: bool, locks: bool, is_remote: bool },
     /// Stands for a process that has ended, and only ends all the paths of its grant.
     Ended { seat: Option<String>, grant: Grant },
 }

@@ -259,6 +259,9 @@ fn refused(name: &str, refusal: Refusal) -> ConnectionError {
         }
         Refusal::Unknown => unknown_export(name.as_bytes()),
         Refusal::NothingToClaim(reason) => ConnectionError::Refused(reason.into()),
+        Refusal::Overdue => ConnectionError::Refused(
+            "the volume was slow to answer, and nothing has been claimed; try again".into(),
+        ),
         Refusal::Other(reason) => ConnectionError::Refused(reason),
     }
 }
@@ -289,6 +292,7 @@ impl Replies {
         self.found_export = found.is_ok();
         let kind = match found {
             Err(Refusal::NothingToClaim(_)) => option_reply::POLICY,
+            Err(Refusal::Overdue) => option_reply::OVERDUE,
             _ => option_reply::UNKNOWN,
         };
         found.map_err(|refusal| self.error(kind, &refused(name, refusal).to_string())).ok()

@@ -20,6 +20,9 @@ use crate::types::time::Instant;
 /// waits until the shard has failed it, since a grant that is issued late has fewer rights.
 pub(super) const ANONYMOUS_WAIT: Duration = Duration::from_millis(500);
 
+/// For so long after its claim has arrived, a remote caller counts as there.
+const CLAIM_AGE_MAX: Duration = Duration::from_secs(1);
+
 impl Hosts {
     pub(super) fn connect(&mut self, now: Instant, id: ConnectionId, handshake: Handshake) {
         let greeting = Greeting::new(now, id, handshake);
@@ -124,6 +127,11 @@ impl Hosts {
         if greeting.goes_on_claiming(&answer) {
             return match *greeting {
                 Greeting { has_gone: true, .. } => self.refuse(now, id, Failure::Unavailable),
+                Greeting { began, identity: Identity::Claim { is_remote: true, .. }, .. }
+                    if now.since(began) > CLAIM_AGE_MAX =>
+                {
+                    self.refuse(now, id, Failure::Held)
+                }
                 Greeting { began, .. } => self.ask_shard(now, id, began),
             };
         }

@@ -247,7 +247,12 @@ fn new_process(evidence: &Evidence) -> Identity {
 
 fn claim(world: &mut World, evidence: &Evidence, is_handover: bool) -> Identity {
     let locks = evidence.scenario.locks && world.rng.chance(0.7);
-    Identity::Claim { seat: evidence.connections.seat.clone(), is_handover, locks }
+    Identity::Claim {
+        seat: evidence.connections.seat.clone(),
+        is_handover,
+        locks,
+        is_remote: false,
+    }
 }
 
 fn connections_of(evidence: &Evidence, guest: usize) -> Vec<ConnectionId> {

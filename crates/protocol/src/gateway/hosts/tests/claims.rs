@@ -11,8 +11,12 @@ fn a_claim_that_was_held_up_replaces_a_later_writer_only_if_its_caller_still_wai
         for is_claimed in [true, false] {
             let mut fixture = Fixture::new(Access::Auto);
             fixture.is_served = false;
-            let id =
-                fixture.connect(Identity::Claim { seat: None, is_handover: false, locks: true });
+            let id = fixture.connect(Identity::Claim {
+                seat: None,
+                is_handover: false,
+                locks: true,
+                is_remote: false,
+            });
             for _ in 0..answered {
                 let (tag, command) = fixture.unanswered.remove(0);
                 let result = fixture.judge(command);
@@ -38,11 +42,16 @@ fn a_claim_that_was_held_up_replaces_a_later_writer_only_if_its_caller_still_wai
 }
 
 #[test]
-#[should_panic(expected = "the later guest has been fenced")]
-fn known_issue_a_claim_whose_caller_has_died_unnoticed_fences_a_later_guest() {
+fn a_claim_whose_caller_has_died_unnoticed_fences_no_later_guest() {
     let mut fixture = Fixture::new(Access::Auto);
     fixture.is_served = false;
-    fixture.connect(Identity::Claim { seat: None, is_handover: false, locks: true });
+    let id = fixture.connect(Identity::Claim {
+        seat: None,
+        is_handover: false,
+        locks: true,
+        is_remote: true,
+    });
+    fixture.wait(Duration::from_secs(2));
     // The caller's machine dies here, so its close never arrives.
     let held_up = std::mem::take(&mut fixture.unanswered);
     fixture.is_served = true;
@@ -51,4 +60,5 @@ fn known_issue_a_claim_whose_caller_has_died_unnoticed_fences_a_later_guest() {
     fixture.unanswered = held_up;
     fixture.settle();
     assert_eq!(fixture.write(later), DONE, "the later guest has been fenced");
+    assert_eq!(fixture.socket(id).greeting, Some(Err(Failure::Held)));
 }

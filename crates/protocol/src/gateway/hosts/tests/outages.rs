@@ -86,7 +86,12 @@ fn a_manager_that_was_away_at_first_is_asked_again_before_a_handshake_is_refused
 fn a_claim_needs_the_shard() {
     let mut fixture = Fixture::new(Access::Auto);
     fixture.begin_outage();
-    let id = fixture.connect(Identity::Claim { seat: None, is_handover: false, locks: false });
+    let id = fixture.connect(Identity::Claim {
+        seat: None,
+        is_handover: false,
+        locks: false,
+        is_remote: false,
+    });
     fixture.fail_questions();
     assert_eq!(fixture.socket(id).greeting, Some(Err(Failure::Unavailable)));
 }

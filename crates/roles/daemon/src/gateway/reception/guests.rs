@@ -148,7 +148,12 @@ impl Reception {
         for round in 1..=ROUNDS_MAX {
             let (began, mut grants) = (Instant::now(), Vec::new());
             for Wanted { target, seat, names } in wanted {
-                let claim = Identity::Claim { seat: seat.clone(), is_handover, locks: true };
+                let claim = Identity::Claim {
+                    seat: seat.clone(),
+                    is_handover,
+                    locks: true,
+                    is_remote: false,
+                };
                 grants.push(match self.connect(target, claim, None).await {
                     Ok((_, accepted)) => accepted.grant,
                     Err(Failure::Shared) => None,

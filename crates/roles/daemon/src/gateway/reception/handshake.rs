@@ -24,6 +24,7 @@ pub(super) fn refusal(failure: Failure) -> Refusal {
     let reason = translate::reason(failure);
     match failure {
         Failure::Shared => Refusal::NothingToClaim(reason),
+        Failure::Held => Refusal::Overdue,
         Failure::Unavailable => Refusal::Other(format!(
             "the volume takes no connection now: {reason}; see `twinsite status`, and try again"
         )),
@@ -110,8 +111,9 @@ impl Reception {
     ) -> Result<String, Refusal> {
         let (name, target) = self.resolve(name, caller).await?;
         let seat = seat_of(&name);
-        let (_, Accepted { grant, .. }) =
-            self.connect_as(&target, Identity::Claim { seat, is_handover, locks }).await?;
+        let is_remote = matches!(caller.origin, Origin::Tcp(_));
+        let claim = Identity::Claim { seat, is_handover, locks, is_remote };
+        let (_, Accepted { grant, .. }) = self.connect_as(&target, claim).await?;
         assert!(grant.is_some(), "a claim that is accepted has a grant");
         let granted = ExportName { grant, ..name };
         tracing::info!(host = caller.host, is_handover, locks, "{granted} has been claimed");
