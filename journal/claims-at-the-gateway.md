@@ -29,5 +29,5 @@ Starts use only entries that version 18 has. A gateway that may still go back ha
 
 ## Cost
 - A start takes two more entries for each disk but the last, and the gateway rewrites its file of records once for each disk. A write costs nothing more.
-- The hook calls the gateway for guests that have no volume too. A frozen gateway delays their start by 20 s.
+- The hook calls the gateway for guests that have no volume too. A frozen gateway delays their start by 2 s.
 - The gateway looks in `/proc` four times a second for each process that may have a seat and has no connection.

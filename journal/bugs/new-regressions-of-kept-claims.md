@@ -16,3 +16,17 @@ The last remains for a start from a definition with a grant, whose XML the hook 
 The mark of a lock that yields at first shared a field with the heir's wait. A second review found that it outlived its holder and then refused a later handover. It now has a field of its own: `a_guest_that_was_once_given_the_disk_does_not_hinder_a_later_handover`.
 
 That review also showed another guest writing a migrated guest's plugged disk, which had only been read. The log cannot tell it from the source, so both are refused again, as in 0.4: `no_other_guest_writes_through_the_lock_that_a_migration_has_given_a_plugged_disk`.
+
+## Five more
+| What happened | Cause | Fix | Test |
+|---|---|---|---|
+| A claimed name from a guest's definition could not be plugged in again. | The start had replaced its grant. | For that guest it counts as a plain name. | `a_name_whose_grant_a_start_has_replaced_can_be_plugged_in_again` |
+| A frozen gateway delayed the start of a guest with no volume by 20 s. | The hook announces every guest. | With nothing to claim it waits for 2 s. | `a_guest_with_nothing_to_claim_does_not_wait_out_a_frozen_gateway` |
+
+Three are refusals that stay, because to undo their causes would bring back a loss.
+
+| What happens | What undoing it would lose |
+|---|---|
+| A disk that is unplugged while it has no connection keeps its lock. | The gateway gets nothing from that guest or from an idle one. The idle one would have no lock after a restart (G2). |
+| After a site's loss, the lock of a plugged disk keeps out a guest that the hook has not announced. | That guest looks like a stray tool, which would overwrite a plugged disk (G2). |
+| A guest with a grant in its definition loses its disks when its gateway goes back. | Its start would not fence its former self (G1). |

@@ -21,6 +21,9 @@ pub use self::export::Export;
 /// A gateway that runs answers sooner, even if the volume's group does not serve.
 const TIMEOUT: Duration = Duration::from_secs(20);
 
+/// A guest that has nothing to claim waits for no shard, and must start without the gateway.
+const MENTION_TIMEOUT: Duration = Duration::from_secs(2);
+
 const NEEDS_TLS: &str = "the gateway requires TLS: give --certificates";
 
 const REPLY_MAX: usize = 8 << 10;
@@ -67,8 +70,10 @@ impl Gateway<'_> {
     /// Returns nothing if the gateway is too old to keep a guest's claims.
     pub fn announce(&self, announcement: &Announcement) -> anyhow::Result<Option<Announced>> {
         let announce = || {
-            let (kind, data) =
-                self.connect()?.ask(option::GUEST, &serde_json::to_vec(announcement)?)?;
+            let timeout = if announcement.written.is_empty() { MENTION_TIMEOUT } else { TIMEOUT };
+            let (kind, data) = self
+                .connect_within(timeout)?
+                .ask(option::GUEST, &serde_json::to_vec(announcement)?)?;
             match kind {
                 option_reply::SERVER => {
                     Ok(Some(serde_json::from_slice(data.get(4..).unwrap_or_default())?))
@@ -88,9 +93,13 @@ impl Gateway<'_> {
     }
 
     fn connect(&self) -> anyhow::Result<Connection> {
+        self.connect_within(TIMEOUT)
+    }
+
+    fn connect_within(&self, timeout: Duration) -> anyhow::Result<Connection> {
         let credential = self.certificates.map(Credential::load_folder).transpose()?;
         let mut connection =
-            Connection(dial(self.address).context("no gateway can be reached there")?);
+            Connection(dial(self.address, timeout).context("no gateway can be reached there")?);
         connection.greet()?;
         match credential {
             Some(credential) => connection.start_tls(&credential),
@@ -99,19 +108,19 @@ impl Gateway<'_> {
     }
 }
 
-fn dial(address: &str) -> io::Result<Box<dyn Stream>> {
+fn dial(address: &str, timeout: Duration) -> io::Result<Box<dyn Stream>> {
     if address.contains('/') {
         let socket = UnixStream::connect(address)?;
-        socket.set_read_timeout(Some(TIMEOUT))?;
-        socket.set_write_timeout(Some(TIMEOUT))?;
+        socket.set_read_timeout(Some(timeout))?;
+        socket.set_write_timeout(Some(timeout))?;
         return Ok(Box::new(socket));
     }
     let none = Err(ErrorKind::AddrNotAvailable.into());
     let socket = address.to_socket_addrs()?.fold(none, |tried: io::Result<_>, address| {
-        tried.or_else(|_| TcpStream::connect_timeout(&address, TIMEOUT))
+        tried.or_else(|_| TcpStream::connect_timeout(&address, timeout))
     })?;
-    socket.set_read_timeout(Some(TIMEOUT))?;
-    socket.set_write_timeout(Some(TIMEOUT))?;
+    socket.set_read_timeout(Some(timeout))?;
+    socket.set_write_timeout(Some(timeout))?;
     socket.set_nodelay(true)?;
     Ok(Box::new(socket))
 }
@@ -169,5 +178,24 @@ impl Connection {
             }
             read => Ok(read.map(|()| bytes)?),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use twinsite_api::GuestStep;
+
+    use super::*;
+
+    #[test]
+    fn a_guest_with_nothing_to_claim_does_not_wait_out_a_frozen_gateway() {
+        let frozen = TcpListener::bind("127.0.0.1:0").unwrap();
+        let (address, began) = (&frozen.local_addr().unwrap().to_string(), Instant::now());
+        let (guest, uuid, written, others) = Default::default();
+        let announcement = Announcement { guest, uuid, step: GuestStep::Prepare, written, others };
+        assert!(Gateway { address, certificates: None }.announce(&announcement).is_err());
+        assert!(began.elapsed() < TIMEOUT);
     }
 }

@@ -119,10 +119,20 @@ impl Guests {
         self.of(process).next().is_some()
     }
 
-    /// Gives a process what has been kept for it under this name. That happens once.
+    /// Gives a process what has been kept for it under this name. A claim is given once. It has replaced any
+    /// grant in the name, so from then on that name counts as a plain one.
     pub(in crate::gateway) fn take(&mut self, (process, export): &super::Key) -> Option<Disk> {
         let is_its = |it: &&mut Guest| it.uuid.is_none() || it.process() == Some(*process);
-        self.prepared.iter_mut().rev().filter(is_its).find_map(|it| it.disks.remove(export))
+        self.prepared.iter_mut().rev().filter(is_its).find_map(|guest| {
+            let disk = guest.disks.remove(export)?;
+            if matches!(disk, Disk::Claimed(_) | Disk::Unclaimed)
+                && export.contains('~')
+                && guest.uuid.is_some()
+            {
+                guest.disks.insert(export.clone(), Disk::Unclaimed);
+            }
+            Some(disk)
+        })
     }
 
     pub(super) fn processes(&self) -> impl Iterator<Item = Process> {
@@ -135,5 +145,21 @@ impl Guests {
             Some(process) => !ended.contains(&process),
             None => Process::time_since(it.since) < PROCESS_WAIT,
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_whose_grant_a_start_has_replaced_can_be_plugged_in_again() {
+        let key = (Process { pid: 1, started: u64::MAX }, "v~0000000000000007-0-1".to_owned());
+        let claimed = Disk::Claimed("0000000000000007-0-2".parse().unwrap());
+        let (mut guests, disks) = (Guests::default(), [(key.1.clone(), claimed)].into());
+        guests.keep(Guest::new("db".into(), Some("uuid".into()), false, disks));
+        guests.recognise(key.0, "uuid");
+        let given = [(); 3].map(|()| guests.take(&key));
+        assert_eq!(given, [claimed, Disk::Unclaimed, Disk::Unclaimed].map(Some));
     }
 }
