@@ -6,6 +6,8 @@
 
 **Cause, as read.** A shard that has prepared a rollback refuses requests until it has every other shard's vote ([why](../rollback-and-clones.md)). A guest that connects during an outage is dated by the manager's last report, which may be 0.4 s old, so the log takes it for older than the takeover ([why](../connecting-during-an-outage.md)).
 
-**Open.** No fix has been tried.
+**Fix of the second.** A gateway also dates such a process by the newest entry that the shard had named to it in a handshake. That includes every grant which it has issued, and costs nothing.
 
-**Test.** `shard_lost_in_a_rollback_fails_the_group` and `newer_guest_is_refused_after_an_outage` in `checks/known-issues`, expected to fail.
+**Open.** The first, for which no fix has been tried. And the second if the takeover was at another gateway: nothing that runs during the outage has heard of it, and without a clock it cannot be told from one that follows the connection.
+
+**Test.** `a_process_is_newer_than_all_that_its_gateway_has_greeted_before_an_outage`. `shard_lost_in_a_rollback_fails_the_group` in `checks/known-issues` and `known_issue_a_newer_guest_at_another_gateway_is_refused_after_an_outage` are expected to fail.

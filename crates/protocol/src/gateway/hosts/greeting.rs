@@ -45,6 +45,8 @@ pub(super) enum Fallback {
 pub(super) struct Greeting {
     pub(super) link: Link,
     pub(super) began: Instant,
+    /// An entry that the gateway had heard of by then.
+    pub(super) last_heard: Option<GrantId>,
     applicant: Applicant,
     pub(super) identity: Identity,
     /// The path that its process had open already.
@@ -65,6 +67,7 @@ impl Greeting {
         Greeting {
             link: Link { id, address, certified_host },
             began,
+            last_heard: None,
             applicant: Applicant { attachment, host, seat: identity.seat().cloned() },
             identity,
             joined: None,

@@ -12,7 +12,7 @@ use super::paths::Turn;
 use super::{Hosts, description};
 use crate::gateway::interface::{Accepted, ConnectionId, Handshake, HostEffect, Identity, Voucher};
 use crate::gateway::router::Command;
-use crate::types::fence::{Grant, ProcessRecord};
+use crate::types::fence::{Grant, GrantId, ProcessRecord};
 use crate::types::outcome::{Description, Failure, Outcome};
 use crate::types::time::Instant;
 
@@ -25,8 +25,9 @@ const CLAIM_AGE_MAX: Duration = Duration::from_secs(1);
 
 impl Hosts {
     pub(super) fn connect(&mut self, now: Instant, id: ConnectionId, handshake: Handshake) {
-        let greeting = Greeting::new(now, id, handshake);
+        let mut greeting = Greeting::new(now, id, handshake);
         let link = greeting.link;
+        greeting.last_heard = self.shared.last_heard.get(&link.shard()).copied();
         let grant = greeting.grant().or(greeting.arrival().map(|it| it.grant));
         // Its volume has been deleted, and the name has passed to another.
         if grant.is_some_and(|it| it.volume != link.address.volume) {
@@ -186,6 +187,9 @@ impl Hosts {
     fn take_description(&mut self, now: Instant, id: ConnectionId, description: Description) {
         let greeting = &mut self.greetings[&id];
         let grant = greeting.grant_after(description);
+        let heard = GrantId { era: description.era, number: description.now };
+        let last = self.shared.last_heard.entry(greeting.link.shard()).or_default();
+        *last = heard.or_later(*last);
         // Another of its connections may have got a grant first, so it goes on with the one that is kept.
         if let Some(record) = greeting.arrival() {
             if greeting.has_gone {
@@ -241,7 +245,9 @@ impl Hosts {
         };
         // Without a record it would pass for a new process when it reconnects.
         (greeting.attempt, greeting.fallback) = (Attempt::Recording, Fallback::Given(voucher));
-        let grant = Grant { volume: greeting.link.address.volume, id: voucher.last_fence };
+        // The manager's entry may be a report old.
+        let born = voucher.last_fence.or_later(greeting.last_heard.unwrap_or_default());
+        let grant = Grant { volume: greeting.link.address.volume, id: born };
         let record =
             ProcessRecord { born: Some(grant.id), ..ProcessRecord::new(grant, is_inherited, role) };
         self.shared.effects.push((id, HostEffect::Record(record)));

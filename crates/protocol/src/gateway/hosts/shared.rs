@@ -10,8 +10,8 @@ use crate::gateway::admission::Admission;
 use crate::gateway::interface::{CheckId, ConnectionId, HostEffect, Proof};
 use crate::gateway::router::{Command, RouterInput};
 use crate::gateway::{Tag, VolumeAddress};
-use crate::types::fence::{NameHash, WriterStamp};
-use crate::types::ids::VolumeId;
+use crate::types::fence::{GrantId, NameHash, WriterStamp};
+use crate::types::ids::{GroupId, ShardIndex, VolumeId};
 use crate::types::outcome::Failure;
 use crate::types::time::Instant;
 use crate::types::version::Version;
@@ -25,6 +25,12 @@ pub(super) struct Link {
     pub(super) address: VolumeAddress,
     /// The name in its host's certificate.
     pub(super) certified_host: Option<NameHash>,
+}
+
+impl Link {
+    pub(super) fn shard(self) -> (GroupId, ShardIndex) {
+        (self.address.group, self.address.shard)
+    }
 }
 
 /// A volume that has connections.
@@ -42,6 +48,8 @@ pub(super) struct Shared {
     pub(super) running: Running,
     pub(super) calls: Calls,
     pub(super) paths: Paths,
+    /// The newest entry that each shard has named in a handshake.
+    pub(super) last_heard: Map<(GroupId, ShardIndex), GrantId>,
     pub(super) in_force: Version,
     /// Whether requests are now neither begun nor answered. Their hosts will send them again.
     pub(super) is_stopping: bool,
@@ -61,6 +69,7 @@ impl Shared {
             running: Running::default(),
             calls: Calls::default(),
             paths: Paths::default(),
+            last_heard: Map::default(),
             in_force: Version::FIRST,
             is_stopping: false,
             alarms: BTreeSet::new(),

@@ -38,6 +38,13 @@ pub struct GrantId {
     pub number: Index,
 }
 
+impl GrantId {
+    /// This one, unless `other` is a later one of the same era.
+    pub(crate) fn or_later(self, other: GrantId) -> GrantId {
+        if other.era == self.era { self.max(other) } else { self }
+    }
+}
+
 /// A grant as a host keeps it. It is no secret: attachments decide who may use a volume.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Grant {

@@ -125,6 +125,35 @@ fn a_process_that_is_replaced_before_it_has_a_grant_stays_so_across_a_restart() 
     assert_eq!(fixture.request(again, read_of(1)), DONE);
 }
 
+/// The manager has not heard of the last takeover when a process connects during an outage.
+fn write_after_unreported_takeover(is_same_gateway: bool) {
+    let mut fixture = Fixture::new(Access::Auto);
+    fixture.begin_outage();
+    fixture.is_served = true;
+    let old = fixture.connect(NEW_PROCESS);
+    assert_eq!(fixture.write(old), DONE);
+    fixture.tell(old, HostEvent::Gone { answered: true });
+    if !is_same_gateway {
+        fixture.hosts = Hosts::new(1, Default::default());
+    }
+    fixture.is_served = false;
+    let new = fixture.connect(NEW_PROCESS);
+    fixture.fail_questions();
+    fixture.is_served = true;
+    assert_eq!(fixture.write(new), DONE, "the newer guest is refused");
+}
+
+#[test]
+fn a_process_is_newer_than_all_that_its_gateway_has_greeted_before_an_outage() {
+    write_after_unreported_takeover(true);
+}
+
+#[test]
+#[should_panic(expected = "the newer guest is refused")]
+fn known_issue_a_newer_guest_at_another_gateway_is_refused_after_an_outage() {
+    write_after_unreported_takeover(false);
+}
+
 #[test]
 fn the_connections_of_a_process_end_up_with_one_grant() {
     let mut fixture = Fixture::new(Access::Auto);
