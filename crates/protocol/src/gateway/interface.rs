@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::{Tag, VolumeAddress};
 use crate::types::extent::{Extent, Piece, SECTOR};
 use crate::types::fence::{Attachment, Grant, GrantId, ProcessRecord, Role};
-use crate::types::ids::newtype;
+use crate::types::ids::{VolumeId, newtype};
 use crate::types::outcome::{Failure, Outcome};
 use crate::types::snapshot::Bitmaps;
 use crate::types::time::Instant;
@@ -141,6 +141,8 @@ impl HostRequest {
 pub enum HostEvent {
     /// One [`HostEffect::Greet`] answers it within 10 seconds, plus the wait for a voucher.
     Connected(Box<Handshake>),
+    /// It has been accepted for a snapshot's image of this volume, whose limits apply to it.
+    ReadsSnapshotOf(VolumeId),
     /// The next request has begun to arrive. [`HostEffect::Admitted`] follows, unless
     /// [`Gateway::is_admitted`](super::Gateway::is_admitted) holds at once. The host has been checked
     /// `checks` times since its last reply.

@@ -57,6 +57,8 @@ const FLOWS_PER_TICK: usize = 256;
 #[derive(Default)]
 pub(super) struct Admission {
     rate_limits: RateLimits<Waiter>,
+    /// The volume of each snapshot's image that is open. The two share that volume's limits.
+    images: Map<VolumeId, VolumeId>,
     memory_budget: MemoryBudget,
     flows: Map<FlowKey, FlowState>,
     resuming: bool,
@@ -216,6 +218,19 @@ impl Admission {
         self.rate_limits.set(now, limited);
     }
 
+    pub(super) fn open_image(&mut self, image: VolumeId, of: VolumeId) {
+        self.images.insert(image, of);
+    }
+
+    pub(super) fn close_image(&mut self, image: VolumeId) {
+        self.images.swap_remove(&image);
+    }
+
+    /// The volume whose limits apply.
+    fn payer(&self, volume: VolumeId) -> VolumeId {
+        self.images.get(&volume).copied().unwrap_or(volume)
+    }
+
     /// Returns a permit, or else queues the request for one. `last_admitted` is when its connection
     /// last got one.
     pub(super) fn ask(
@@ -229,14 +244,15 @@ impl Admission {
         let entry = self.flows.entry(FlowKey::of(address, demand));
         let (flow, Demand { writes, since, .. }) = (entry.index(), demand);
         entry.or_insert_with_key(FlowState::new);
-        let since = self.rate_limits.excuse(now, address.volume, since);
+        let since = self.rate_limits.excuse(now, self.payer(address.volume), since);
         let request = Request { address, bytes: charge(demand), writes, since, flow };
         let at_head = if demand.is_exempt { Instant(0) } else { last_admitted.max(request.since) };
         if !(self.resuming || demand.is_exempt)
-            && let Some(start) = self.rate_limits.charge(now, address.volume, demand.bytes)
+            && let Some(start) =
+                self.rate_limits.charge(now, self.payer(address.volume), demand.bytes)
         {
             let waiter = Waiter { connection, request, at_head };
-            self.rate_limits.hold(start, connection, address.volume, waiter);
+            self.rate_limits.hold(start, connection, self.payer(address.volume), waiter);
             return None;
         }
         if self.allows(now, request)
@@ -262,7 +278,7 @@ impl Admission {
     /// Gives back what a request that will not be sent has used of the operator's limits.
     pub(super) fn refund(&mut self, address: VolumeAddress, demand: Demand) {
         if !demand.is_exempt {
-            self.rate_limits.refund(address.volume, demand.bytes);
+            self.rate_limits.refund(self.payer(address.volume), demand.bytes);
         }
     }
 
@@ -309,7 +325,7 @@ impl Admission {
 
     pub(super) fn is_overdue(&self, now: Instant, address: VolumeAddress, demand: Demand) -> bool {
         let flow = self.flows.get(&FlowKey::of(address, demand));
-        let since = self.rate_limits.excuse(now, address.volume, demand.since);
+        let since = self.rate_limits.excuse(now, self.payer(address.volume), demand.since);
         flow.map(|it| it.queue_timeout).unwrap_or_default().has_expired(now, since)
     }
 
@@ -326,7 +342,8 @@ impl Admission {
     pub(super) fn advance(&mut self, now: Instant, permits: &mut Vec<(ConnectionId, Permit)>) {
         let by = if self.resuming { Instant(u64::MAX) } else { now };
         while let Some(Waiter { connection, mut request, .. }) = self.rate_limits.pop_due(by) {
-            request.since = self.rate_limits.excuse(now, request.address.volume, request.since);
+            request.since =
+                self.rate_limits.excuse(now, self.payer(request.address.volume), request.since);
             self.enqueue(now, Waiter { connection, request, at_head: now });
         }
         while let Some(flow) = self.stirred.pop() {

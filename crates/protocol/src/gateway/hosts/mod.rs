@@ -74,6 +74,9 @@ impl Hosts {
     pub(super) fn handle(&mut self, now: Instant, id: ConnectionId, event: HostEvent) {
         match event {
             HostEvent::Connected(handshake) => self.connect(now, id, *handshake),
+            HostEvent::ReadsSnapshotOf(volume) => self.update(now, id, |it, shared| {
+                shared.admission.open_image(it.link.address.volume, volume);
+            }),
             HostEvent::Announced { demand, checks } => {
                 if demand.writes && !self.connections[&id].has_written() {
                     self.finish_earlier_writes(id);
@@ -143,6 +146,7 @@ impl Hosts {
         others.remove(&id);
         if others.is_empty() {
             self.shared.volumes.swap_remove(&address.volume);
+            self.shared.admission.close_image(address.volume);
         }
         if !has_left {
             self.leave(now, address, path, answered);

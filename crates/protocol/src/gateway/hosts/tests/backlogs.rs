@@ -156,3 +156,17 @@ fn a_flush_passes_a_limit() {
     let (mut fixture, holder) = with_limited(NEW_PROCESS);
     assert_eq!(fixture.request(holder, HostRequest::Flush), DONE);
 }
+
+#[test]
+fn a_read_of_a_snapshot_waits_for_the_limit_of_its_volume() {
+    let (mut fixture, _) = with_limited(NEW_PROCESS);
+    let image = VolumeAddress { volume: VolumeId(2), ..ADDRESS };
+    let reader = fixture.connect_to(image, Identity::Anonymous);
+    fixture.tell(reader, HostEvent::ReadsSnapshotOf(VOLUME));
+    let (demand, read) = (read_of(1).demand(fixture.now), fixture.start(reader, read_of(1)));
+    fixture.wait(29 * QUIET);
+    assert_eq!(fixture.deliver(read), None);
+    assert!(!fixture.hosts.is_overdue(fixture.now, reader, demand));
+    fixture.wait(2 * QUIET);
+    assert_eq!(fixture.deliver(read), DONE);
+}

@@ -115,6 +115,9 @@ impl NbdBackend {
             volumes: self.volumes.clone(),
         };
         let accepted = greeted.await.expect("every handshake is answered")?;
+        if snapshot.is_some() {
+            handle.connection.tell(HostEvent::ReadsSnapshotOf(target.address.volume));
+        }
         is_listed().map(|()| (handle, accepted))
     }
 }
