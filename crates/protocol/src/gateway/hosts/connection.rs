@@ -13,14 +13,18 @@ use crate::gateway::Tag;
 use crate::gateway::admission::Permit;
 use crate::gateway::interface::{Accepted, CheckId, Demand, HostEffect, HostRequest};
 use crate::gateway::router::{Command, Cover, RouterInput};
-use crate::types::fence::{BacklogStep, FencingToken, Grant, KEPT_WRITES_MAX};
+use crate::types::fence::{Authority, BacklogStep, FencingToken, Grant, KEPT_WRITES_MAX, SeatId};
 use crate::types::outcome::{Failure, Outcome};
+use crate::types::position::Index;
 use crate::types::time::Instant;
 use crate::types::version::Version;
 
 /// The most writes that a connection with a grant has under way on a shared volume, so that the log would
 /// recognise each if it were sent again. The rest of what the log keeps is for replies that are on their way.
 const SHARED_WRITES_MAX: usize = KEPT_WRITES_MAX / 2;
+
+/// A first write that takes longer to get its date may have waited for another connection's queue.
+const PROMPT_DATE: Duration = Duration::from_millis(300);
 
 /// How far an announced request has got.
 enum Stage {
@@ -64,6 +68,8 @@ pub(super) struct Connection {
     /// The writes that the log has refused for lack of a seat.
     unseated: Vec<Tag>,
     next: Option<Next>,
+    /// When the request that was announced last had arrived, and when one was last admitted.
+    last_arrived: Instant,
     last_admitted: Instant,
     has_written: bool,
     /// How many of its requests the router has, and how many of those are writes.
@@ -86,6 +92,7 @@ impl Connection {
             grantee: None,
             unseated: Vec::new(),
             next: None,
+            last_arrived: Instant::default(),
             last_admitted: Instant::default(),
             has_written: false,
             requests: 0,
@@ -134,6 +141,20 @@ impl Connection {
 
     pub(super) fn has_written(&self) -> bool {
         self.has_written
+    }
+
+    /// The entry of its handshake, if its first write has been held up while a rival for its seat went on sending.
+    pub(super) fn date_if_outrun_by(&self, now: Instant, rival: &Connection) -> Option<Index> {
+        let Authority::Granted { seat, grant, path } = self.stamps.token().authority else {
+            return None;
+        };
+        let is_rival = match rival.stamps.token().authority {
+            Authority::Granted { seat: its, grant: other, .. } => its == seat && other != grant,
+            _ => seat == SeatId::NONE,
+        };
+        let was_held_up = self.has_written && now.since(self.last_arrived) > PROMPT_DATE;
+        (was_held_up && is_rival && rival.has_written && rival.last_arrived > self.last_arrived)
+            .then_some(path)
     }
 
     pub(super) fn is_admitted(&self) -> bool {
@@ -202,6 +223,7 @@ impl Connection {
         assert!(self.next.replace(next).is_none(), "two requests are announced at once");
         assert!(!(demand.writes && demand.is_glance), "a write is announced as a glance");
         self.has_written |= demand.writes;
+        self.last_arrived = demand.since;
         if demand.is_unseen {
             self.stamps.forget(shared);
         }

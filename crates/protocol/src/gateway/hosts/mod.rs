@@ -35,6 +35,7 @@ use super::router::{Cover, RouterInput};
 use super::{Tag, VolumeAddress};
 use crate::types::fence::{Authority, FenceChange, FencingToken, Grant, GrantId, WriterStamp};
 use crate::types::outcome::{Description, Failure, Outcome};
+use crate::types::position::Index;
 use crate::types::time::Instant;
 use crate::types::version::Version;
 use crate::util::tables::Map;
@@ -205,13 +206,18 @@ impl Hosts {
         &mut self,
         now: Instant,
         tag: Tag,
-        result: Result<Outcome, Failure>,
+        mut result: Result<Outcome, Failure>,
         peer_wait: Duration,
     ) {
         if let Some(Call { asker, turn_of }) = self.shared.calls.finish(tag) {
             match asker {
                 Some((id, Question::Handshake)) => self.take_shards_answer(now, id, result),
                 Some((id, question)) => {
+                    if let (Question::FirstUse, Ok(Outcome::Described(it))) =
+                        (question, &mut result)
+                    {
+                        it.now = self.earlier_first_use(now, id).unwrap_or(it.now);
+                    }
                     self.update(now, id, |it, shared| {
                         it.take_answer(now, shared, question, result)
                     });
@@ -231,6 +237,14 @@ impl Hosts {
         let id = finished.connection;
         self.update(now, id, |it, shared| it.note_done(shared, tag, finished.writes));
         self.shared.effects.push((id, HostEffect::Done { tag, result, is_unserved }));
+    }
+
+    /// The driver announces a first write only after the queues of older connections, which a limit can make
+    /// long. What their hosts have sent meanwhile is no backlog, and must count as later than that first use.
+    fn earlier_first_use(&self, now: Instant, id: ConnectionId) -> Option<Index> {
+        let newcomer = self.connections.get(&id)?;
+        let mut others = self.shared.volumes[&newcomer.link.address.volume].connections.iter();
+        others.find_map(|it| newcomer.date_if_outrun_by(now, &self.connections[it]))
     }
 
     /// The router holds a write until it has what it needs.

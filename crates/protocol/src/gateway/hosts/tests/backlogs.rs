@@ -170,3 +170,18 @@ fn a_read_of_a_snapshot_waits_for_the_limit_of_its_volume() {
     fixture.wait(2 * QUIET);
     assert_eq!(fixture.deliver(read), DONE);
 }
+
+#[test]
+fn a_write_that_has_waited_for_the_holders_queue_is_refused_if_the_holder_has_added_to_that() {
+    for (has_added, expected) in [(true, refused(Fenced::Outrun)), (false, DONE)] {
+        let (mut fixture, holder) = with_limited(NEW_PROCESS);
+        let (stray, arrived) = (fixture.connect(NEW_PROCESS), fixture.now);
+        fixture.wait(40 * QUIET);
+        let since = if has_added { arrived + TICK } else { arrived };
+        let last = fixture.start_since(holder, write_of(SECTOR), since);
+        assert_eq!(fixture.deliver(last), DONE);
+        let write = fixture.start_since(stray, write_of(SECTOR), arrived);
+        fixture.wait(2 * QUIET);
+        assert_eq!(fixture.deliver(write), expected);
+    }
+}
