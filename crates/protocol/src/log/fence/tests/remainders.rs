@@ -279,3 +279,26 @@ fn no_other_guest_writes_through_the_lock_that_a_migration_has_given_a_plugged_d
 fn known_issue_a_source_cannot_begin_to_write_a_plugged_disk_beside_its_destination() {
     write_plugged_disk_beside_an_heir().expect("the source is refused");
 }
+
+/// The log has the same entries if the first guest still runs, and the second is a stray tool.
+#[test]
+#[should_panic(expected = "the successor is refused")]
+fn known_issue_the_lock_of_a_lost_guests_plugged_disk_keeps_out_an_unannounced_guest() {
+    let mut shard = Shard::new(Access::Auto);
+    let (token, first_use) = (shard.start(&local()).1, shard.now());
+    let taker = Taker::Guest { host: None, seat: None, first_use, has_waited: true, born: None };
+    shard.change(FenceChange::Take { token, taker }).unwrap();
+    take_as_stray(&mut shard).expect("the successor is refused");
+}
+
+/// A gateway of 0.4.0 knows a guest by the grant in its name, and not by the claim that was kept for it.
+#[test]
+#[should_panic(expected = "the guest is refused")]
+fn known_issue_a_gateway_that_goes_back_shows_the_grant_that_a_start_has_replaced() {
+    at_version_18(&[|| {
+        let mut shard = Shard::new(Access::Auto);
+        let [named, kept] = [true, false].map(|is_handover| lock(&mut shard, is_handover));
+        shard.open(&local(), kept, true).unwrap();
+        shard.open(&local(), named, false).expect("the guest is refused");
+    }]);
+}
