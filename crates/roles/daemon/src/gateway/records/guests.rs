@@ -10,10 +10,8 @@ use twinsite_protocol::types::fence::Grant;
 /// The most guests, and the most migrations that are expected.
 const GUESTS_MAX: usize = 4096;
 
-/// libvirt prepares a live migration at once. Nothing says that an offline one is over.
-const MIGRATION_WAIT: Duration = Duration::from_secs(60);
-
-/// How long claims are kept for a process that does not come, if the hook does not release them.
+/// How long a migration is expected, and claims are kept for a process that does not come. Other hooks may
+/// delay either step. A start that is taken for a migration is corrected when its process is recognised.
 const PROCESS_WAIT: Duration = Duration::from_secs(3600);
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -140,7 +138,7 @@ impl Guests {
     }
 
     pub(super) fn sweep(&mut self, ended: &[Process]) {
-        self.expected.retain(|_, since| Process::time_since(*since) < MIGRATION_WAIT);
+        self.expected.retain(|_, since| Process::time_since(*since) < PROCESS_WAIT);
         self.prepared.retain(|it| match it.process() {
             Some(process) => !ended.contains(&process),
             None => Process::time_since(it.since) < PROCESS_WAIT,
@@ -151,6 +149,15 @@ impl Guests {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_migration_is_still_expected_after_a_slow_preparation() {
+        let is_old = |since: &u64| Process::time_since(*since) > Duration::from_secs(600);
+        let since = (0..Process::clock()).rev().step_by(100).find(is_old).unwrap_or(0);
+        let mut guests = Guests { expected: [("db".into(), since)].into(), ..Guests::default() };
+        guests.sweep(&[]);
+        assert!(guests.take_expected("db"));
+    }
 
     #[test]
     fn a_name_whose_grant_a_start_has_replaced_can_be_plugged_in_again() {
