@@ -6,6 +6,10 @@
 
 **Cause, as read.** The manager's `state/resync.rs` gives each sending lane an equal part of the cap, whatever it uses. A lane that copies within a site does not count as sending, so it gets an idle lane's part.
 
-**Open.** No fix has been tried.
+**Fix.** The cap is counted for a node. Its lanes tell each other what they have sent (`node/lane_news.rs`), and so use one token bucket (`node/resync/cap.rs`), which needs no manager.
+Between nodes, the manager passes on what a sender that has caught up does not use (`state/cap_shares.rs`). Copying within a site has the cap while nothing crosses the link. Groups that cannot end side by side take turns.
+Until version 19 is in force the lanes do not pool their parts, since an older manager's parts would add up to more than the cap. The new manager then treats each lane as a sender.
 
-**Test.** `capped_drain_never_ends` in `checks/known-issues`, expected to fail. It stages the drain, at half those rates.
+**Cost.** Each lane takes one lock in each tick. A move under a cap now copies at up to the cap, and not at a small part of it.
+
+**Tests.** `a_busy_lane_gets_the_part_of_the_cap_that_the_others_leave` in the simulator's `race/limits.rs`, and those of `state/cap_shares.rs`.

@@ -6,6 +6,8 @@
 
 **Cause, as read.** Each lane's connection has its own deficit, and must earn the whole minimum rate (`pace/path.rs`).
 
-**Open.** No fix has been tried.
+**Fix.** A lane also counts what the node's other lanes have had from that peer. It does so only as far as it gets half of an even share itself, so a single connection that carries next to nothing still fails.
 
-**Test.** `load_splits_a_link_above_the_minimum_rate` in `checks/known-issues`, expected to fail.
+**Cost.** Beside busy lanes, one slow connection of four now fails below 32 KiB/s, and not below 256.
+
+**Test.** `the_lanes_of_a_path_earn_its_minimum_together`.

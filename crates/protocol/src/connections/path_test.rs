@@ -6,13 +6,14 @@
 //! It also asks for that once after a stall has closed a connection.
 //! A [`Message::Ping`] tests another path in the same way, to see at which end the fault lies.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 
 use super::{Connections, Outgoing};
 use crate::pace::PathPace;
-use crate::types::ids::{Incarnation, Peer};
+use crate::types::ids::{Incarnation, NodeId, Peer};
 use crate::types::time::Instant;
 use crate::util::rng::Rng;
 use crate::window::cost;
@@ -52,6 +53,26 @@ impl Connections {
     /// Whether [`Connections::passes_ping`] has become true for some peer since the last call.
     pub(crate) fn take_new_pass(&mut self) -> bool {
         std::mem::take(&mut self.has_new_pass)
+    }
+
+    /// The bytes that have arrived from all the lanes of each node.
+    pub(crate) fn arrived_by_node(&self) -> BTreeMap<NodeId, u64> {
+        let mut arrived = BTreeMap::new();
+        for (peer, state) in &self.peers {
+            if let Peer::Node(lane) = peer {
+                *arrived.entry(lane.disk()).or_default() += state.pace.arrived();
+            }
+        }
+        arrived
+    }
+
+    /// Takes in what has `arrived` from each node at this node's `others` lanes.
+    pub(crate) fn hear_other_lanes(&mut self, others: u64, arrived: impl Fn(NodeId) -> u64) {
+        for (peer, state) in &mut self.peers {
+            if let Peer::Node(lane) = peer {
+                state.pace.hear_other_lanes(others, || arrived(lane.disk()));
+            }
+        }
     }
 
     /// Notes that a log entry has been numbered and committed over the present connection.

@@ -21,7 +21,7 @@ impl Idleness {
         match event {
             Event::Tick
             | Event::Message(_, Message::Heartbeat(_))
-            | Event::Local(NodeInput::FreeSpace(_)) => {}
+            | Event::Local(NodeInput::FreeSpace(_) | NodeInput::OtherLanes(_)) => {}
             _ => self.note_work(now),
         }
     }

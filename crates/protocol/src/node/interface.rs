@@ -1,6 +1,8 @@
 //! What passes between a node and the process that drives it.
 
-use super::{Diverged, Record};
+use std::sync::Arc;
+
+use super::{Diverged, LaneNews, Record};
 use crate::types::ids::{GroupId, Lsn, NodeId, VolumeId, WitnessId, newtype};
 use crate::types::layout::{InvalidLayout, Layout, ResyncLimit};
 use crate::types::store::{Answer, KeptId, QueryId, StoreOp};
@@ -53,8 +55,8 @@ pub enum NodeInput {
     Shutdown,
     /// The node's resync limit, from the manager. The node journals it.
     ResyncLimit(ResyncLimit),
-    /// The best bid of the node's other lanes has changed.
-    RivalResync(Option<super::ResyncBid>),
+    /// The latest [news](super::Node::lane_news) of each of the node's other lanes.
+    OtherLanes(Vec<Arc<LaneNews>>),
     /// Keep dialling these nodes, instead of those of the last such input, so that their paths are measured.
     Probe(Vec<NodeId>),
     /// How many more bytes staging may take. Until it is told, the node assumes plenty.

@@ -13,6 +13,7 @@ mod durable_state;
 mod idleness;
 mod interface;
 mod lacking;
+mod lane_news;
 mod other_shards;
 mod peers;
 mod proposer_client;
@@ -30,6 +31,7 @@ use std::time::Duration;
 pub use self::durable_state::{DurableState, Record, Step};
 use self::idleness::Idleness;
 pub use self::interface::{GiveUpId, NodeInput, NodeOptions, NodeOutput, OrderRefused};
+pub use self::lane_news::LaneNews;
 use self::replica::Replica;
 pub use self::resync::{Diverged, KeptStep, ResyncBid, StagedSnapshots, StagingStep};
 use self::shared::{Cx, Shared};
@@ -127,11 +129,6 @@ impl Node {
     /// The gateways' requests since the last call, by volume.
     pub fn take_traffic(&mut self, now: Instant) -> TrafficSample {
         self.traffic.take(now)
-    }
-
-    /// What the node's other lanes must be told, as [`NodeInput::RivalResync`].
-    pub fn resync_bid(&self) -> Option<ResyncBid> {
-        self.shared.resync.bid()
     }
 
     fn status_of(&self, now: Instant, group: GroupId) -> Option<ReplicaStatus> {
@@ -331,6 +328,10 @@ impl Node {
         for group in self.shared.resync.quiesce_limiter.take_waiting() {
             self.wake(now, group);
         }
+        let Shared { resync, space, touched, .. } = &mut self.shared;
+        for group in resync.tick(now).into_iter().chain(space.room.tick(now, space.staging.free)) {
+            touched.push(group);
+        }
         if let Some(shutdown) = &mut self.shutdown {
             shutdown.pass_over_stragglers(now);
         }
@@ -359,6 +360,7 @@ impl Node {
             NodeInput::InForce(version) => {
                 if version > self.shared.in_force {
                     self.shared.in_force = version;
+                    self.shared.resync.note_in_force(version);
                     self.follow_layouts_again(now);
                 }
             }
@@ -396,7 +398,7 @@ impl Node {
             NodeInput::DiskStalled(stalled) => self.shared.connections.withdraw(now, stalled),
             NodeInput::ResyncLimit(limit) => self.limit_resync(now, limit),
             NodeInput::Probe(nodes) => self.probe(now, nodes),
-            NodeInput::RivalResync(bid) => self.shared.resync.set_rival(bid),
+            NodeInput::OtherLanes(lanes) => self.hear_other_lanes(now, &lanes),
             NodeInput::Shutdown => self.shutdown = Some(Shutdown::of(self.durable_state.groups())),
             NodeInput::FreeSpace(bytes) => self.shared.space.staging.free = bytes,
             NodeInput::NearlyFull(is) => {

@@ -82,6 +82,11 @@ pub(crate) struct PathPace {
     due: u64,
     /// The bytes that have arrived since the last tick.
     bytes: u64,
+    /// The bytes that have ever arrived on this lane, and on the node's others as last heard.
+    arrived: u64,
+    arrived_elsewhere: Option<u64>,
+    /// How many bytes of this lane's have not yet let those of other lanes count.
+    unmatched: u64,
 }
 
 impl PathPace {
@@ -108,6 +113,25 @@ impl PathPace {
 
     pub(crate) fn note_arrival(&mut self, bytes: u64) {
         self.bytes += bytes;
+        self.arrived += bytes;
+        self.unmatched = RATE_MIN.min(self.unmatched + bytes);
+    }
+
+    pub(crate) fn arrived(&self) -> u64 {
+        self.arrived
+    }
+
+    /// The lanes of two nodes share one path, so what has `arrived` on the `others` counts too. That
+    /// holds only as far as this lane gets half of an even share, or a connection that alone carries
+    /// next to nothing would never fail.
+    pub(crate) fn hear_other_lanes(&mut self, others: u64, arrived: impl FnOnce() -> u64) {
+        let arrived = (!self.pace.deficit.is_zero() || self.backlog.is_some()).then(arrived);
+        let before = std::mem::replace(&mut self.arrived_elsewhere, arrived);
+        let new = arrived.zip(before).map_or(0, |(now, before)| now.saturating_sub(before));
+        let per_own_byte = 2 * others + 1;
+        let counted = new.min(self.unmatched * per_own_byte);
+        self.unmatched -= counted.div_ceil(per_own_byte);
+        self.bytes += counted;
     }
 
     pub(crate) fn note_stall(&mut self) {
@@ -234,6 +258,25 @@ mod tests {
             path.tick(Instant(0) + TICK * ticks, TICK, Some(0));
             assert!(!path.has_failed());
         }
+    }
+
+    /// Whether a lane fails that carries `own` bytes a second, while three others carry `others` in all.
+    fn fails_beside_other_lanes(own: u64, others: u64) -> bool {
+        let mut path = PathPace::default();
+        path.note_announced(Instant(0), u64::MAX);
+        (1..2400).any(|ticks| {
+            path.note_arrival(own / 40);
+            path.hear_other_lanes(3, || others / 40 * u64::from(ticks));
+            path.tick(Instant(0) + TICK * ticks, TICK, Some(0));
+            path.has_failed()
+        })
+    }
+
+    #[test]
+    fn the_lanes_of_a_path_earn_its_minimum_together() {
+        assert!(!fails_beside_other_lanes(RATE_MIN / 3, RATE_MIN));
+        assert!(fails_beside_other_lanes(RATE_MIN / 6, RATE_MIN / 2), "the path is too slow");
+        assert!(fails_beside_other_lanes(RATE_MIN / 32, 100 * RATE_MIN), "this lane alone is");
     }
 
     /// Whether ten connections of a second each make the path fail.

@@ -37,3 +37,21 @@ pub enum Basis {
     /// Whatever the joiner's store holds, which is found out by comparing.
     Store,
 }
+
+/// The space that a source asks its joiner to keep for the rest of an attempt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoomWanted {
+    pub bytes: u64,
+    /// Whether the attempt is not coming closer to its end, so that other groups may have the space.
+    pub gives_way: bool,
+}
+
+/// A joiner's answer to [`RoomWanted`], which counts what the group needs in all the node's lanes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RoomVerdict {
+    Granted,
+    /// The group fits, but must wait for others.
+    Queued,
+    /// The group would not fit even alone.
+    TooLittle,
+}

@@ -24,7 +24,9 @@ use crate::types::ids::{
 use crate::types::layout::Placement;
 use crate::types::outcome::{Failure, Outcome};
 use crate::types::position::{Index, Position, RequestId, View};
-use crate::types::resync::{Attempt, Basis, ChunkId, ResumePoint, StagingId};
+use crate::types::resync::{
+    Attempt, Basis, ChunkId, ResumePoint, RoomVerdict, RoomWanted, StagingId,
+};
 use crate::types::scrub::LostSectors;
 use crate::types::snapshot::{Bitmaps, SnapshotMark};
 use crate::types::stages::NodeTimes;
@@ -651,4 +653,9 @@ pub enum ResyncMessage {
     Delayed,
     MapPartStored,
     Sealed(Seal),
+
+    /// From the source, before it sends data and when its need changes. It wants none while paused.
+    Reserve(Option<RoomWanted>),
+    /// From the joiner, whenever its verdict on that changes.
+    Reserved(RoomVerdict),
 }

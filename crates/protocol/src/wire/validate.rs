@@ -265,6 +265,8 @@ impl Validate for ResyncMessage {
             | ResyncMessage::Delayed
             | ResyncMessage::MapPartStored
             | ResyncMessage::Readmit(_)
+            | ResyncMessage::Reserve(_)
+            | ResyncMessage::Reserved(_)
             | ResyncMessage::Room(_)
             | ResyncMessage::Unrelated
             | ResyncMessage::Sealed(_) => Ok(()),

@@ -5,6 +5,7 @@ use std::ops::Range;
 use twinsite_protocol::node::NodeInput;
 use twinsite_protocol::types::ids::Site;
 use twinsite_protocol::types::scrub::{Completeness, LostSectors};
+use twinsite_protocol::types::status::ResyncState;
 
 use crate::cluster::{A, B, Cluster, SPARE_A, SPARE_B};
 
@@ -113,6 +114,20 @@ fn lost_sectors_need_no_room_at_a_joiner() {
     cluster.restart(A);
     cluster.await_members(&[A, SPARE_B]);
     assert!(cluster.holds(SPARE_B, 0..8, 1));
+}
+
+#[test]
+fn a_comparison_finds_the_whole_need_of_a_joiner_that_has_no_room() {
+    let mut cluster = Cluster::in_sync();
+    (0..8).for_each(|part| cluster.write(Site::A, part * DATA.end..(part + 1) * DATA.end, 1));
+    cluster.tell(SPARE_A, NodeInput::FreeSpace(1 << 20));
+    cluster.place(&[SPARE_A, B], &[A]);
+    let needed = |cluster: &Cluster| match cluster.status(A)?.resyncs.first()?.state {
+        ResyncState::NoRoom { needed, .. } => Some(needed),
+        _ => None,
+    };
+    cluster.run_until("the lack of room is reported", |it| needed(it).is_some());
+    assert_eq!(needed(&cluster), Some(64 << 20));
 }
 
 #[test]

@@ -27,6 +27,14 @@ pub struct Resync {
     pub short_of_space: Vec<SpaceShortage>,
 }
 
+impl Resync {
+    /// Whether it needs the operator, or has over a second of copying left and is not gaining on that.
+    pub fn has_no_end_in_sight(&self) -> bool {
+        let is_behind = self.bytes_per_second.is_some_and(|rate| self.remaining_bytes > rate);
+        self.state.needs_the_operator() || is_behind && self.seconds_left.is_none()
+    }
+}
+
 /// The phase of a resync. If a group's copies are in different phases, the one that is listed last
 /// here is shown.
 #[derive(

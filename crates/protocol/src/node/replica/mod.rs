@@ -434,6 +434,7 @@ impl Replica {
     pub(super) fn dissolve(&mut self, cx: &mut Cx) {
         self.leave_view(cx);
         self.sources.stop(cx);
+        cx.shared.space.room.release(cx.group);
         self.other_shards.connect(cx, false, false);
         self.peers.part_with(cx, |_| true);
         self.proposer_client.withdraw(cx);
@@ -562,6 +563,7 @@ impl Replica {
                 }
                 message @ (ResyncMessage::Begin { .. }
                 | ResyncMessage::AskRoom
+                | ResyncMessage::Reserve(_)
                 | ResyncMessage::Deleted(_)
                 | ResyncMessage::Survey { .. }
                 | ResyncMessage::Chunk { .. }

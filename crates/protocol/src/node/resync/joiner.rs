@@ -9,6 +9,7 @@ use super::diverged_export::{
 };
 use super::kept::KeptExport;
 use super::matching_blocks::BlockSearch;
+use super::scheduler::Importance;
 use super::{Staging, StagingStep, digest_compare};
 use crate::membership::Image;
 use crate::node::Step;
@@ -17,13 +18,14 @@ use crate::node::replica::Purpose;
 use crate::node::shared::Cx;
 use crate::types::config::Timeline;
 use crate::types::extent::{BLOCK, Piece};
-use crate::types::ids::{Lsn, NodeId, VolumeId};
+use crate::types::ids::{Lsn, NodeId, Peer, VolumeId};
 use crate::types::position::Index;
-use crate::types::resync::{Attempt, Basis, ChunkId, ResumePoint};
+use crate::types::resync::{Attempt, Basis, ChunkId, ResumePoint, RoomVerdict, RoomWanted};
 use crate::types::scrub::LostSectors;
 use crate::types::status::Unsaved;
 use crate::types::store::{Answer, KeptId, LostSum};
 use crate::types::time::Instant;
+use crate::types::version::Version;
 use crate::window::cost;
 use crate::wire::message::{GroupMessage, ResyncMessage};
 
@@ -104,6 +106,9 @@ struct CurrentAttempt {
     /// Since when the first answer has waited for the export.
     waiting_since: Option<Instant>,
     has_told_of_delay: bool,
+    /// The room that the source wants, and the verdict that it has been told.
+    wanted: Option<RoomWanted>,
+    verdict: Option<RoomVerdict>,
 }
 
 /// The state of a replica as the target of a resync.
@@ -230,6 +235,9 @@ impl Joiner {
                 cx.record_and_wait(Step::Staging(StagingStep::Release(order)));
             }
             current.stage_chunks(cx);
+            current.claim_room(cx);
+        } else {
+            cx.shared.space.room.release(cx.group);
         }
         match cx.durable.staging.as_ref().is_some_and(Staging::is_abandoned) {
             true => self.search.get_or_insert_with(|| Box::new(LayerSearch::new(cx))).advance(cx),
@@ -327,6 +335,14 @@ impl Joiner {
             ResyncMessage::AskRoom => {
                 let room = cx.shared.space.staging.available_to(cx.now, from);
                 return send(cx, from, attempt, ResyncMessage::Room(room));
+            }
+            ResyncMessage::Reserve(wanted) => {
+                current.wanted = wanted;
+                if wanted.is_none() {
+                    current.verdict = None;
+                    cx.shared.space.room.release(cx.group);
+                }
+                return;
             }
             // The joiner deletes a volume when the source's log says so, but not when a layout
             // does. The members might never act on the layout, and the source would then not resend
@@ -439,6 +455,22 @@ impl Joiner {
 }
 
 impl CurrentAttempt {
+    /// Keeps the group's claim to room up to date, and tells the source of a new verdict. The claim of
+    /// an earlier attempt stands until this one has made its own.
+    fn claim_room(&mut self, cx: &mut Cx) {
+        let space = &mut cx.shared.space;
+        if !cx.shared.connections.is_up(Peer::Node(self.source)) {
+            self.wanted = None;
+            space.room.release(cx.group);
+        }
+        let Some(wanted) = self.wanted else { return };
+        let claim = (wanted, Importance::of(cx.durable));
+        let verdict = space.room.claim(cx.now, cx.group, claim, space.staging.free);
+        if self.verdict.replace(verdict) != Some(verdict) {
+            send(cx, self.source, self.attempt, ResyncMessage::Reserved(verdict));
+        }
+    }
+
     /// Stages the chunks that have arrived, as far as one that would replace staged data with lost
     /// sectors before that has been saved.
     fn stage_chunks(&mut self, cx: &mut Cx) {
@@ -456,7 +488,9 @@ impl CurrentAttempt {
                 self.unstaged.pop_front().expect("it was just seen");
             let (source, at) = (self.source, ResumePoint { attempt: self.attempt, chunk: id });
             self.diverged_export.add(cx, id, volume, &pieces);
-            cx.shared.space.staging.reserve(cx.now, source, needs);
+            if cx.shared.in_force < Version::SAFEGUARDS {
+                cx.shared.space.staging.reserve(cx.now, source, needs);
+            }
             let room = cx.shared.space.staging.available_to(cx.now, source);
             let step = Step::Staging(StagingStep::Chunk { source, at, volume: image, pieces });
             self.answers.push_back((cx.record_and_wait(step), ResyncMessage::Staged { id, room }));
@@ -545,6 +579,8 @@ impl CurrentAttempt {
             staged_salvage: Salvage::default(),
             waiting_since: None,
             has_told_of_delay: false,
+            wanted: None,
+            verdict: None,
         })
     }
 }

@@ -21,7 +21,8 @@
 //! before it, into a staged layer of its own ([`staged_snapshots`]).
 //!
 //! The [`scheduler`] orders a node's resyncs, a [`throttle`] limits their share of the link, and
-//! [`lockstep`] keeps the shards of a group at about the same stage.
+//! [`lockstep`] keeps the shards of a group at about the same stage. The joiner's [`room`] goes to
+//! whole groups.
 //!
 //! # Why it is safe
 //!
@@ -43,6 +44,7 @@
 mod abandoned;
 mod allowance;
 mod auto_converge;
+mod cap;
 mod digest_compare;
 mod diverged_export;
 mod joiner;
@@ -54,7 +56,9 @@ mod path;
 mod probe_rtt;
 mod quiesce_limiter;
 mod reservations;
+mod room;
 mod scheduler;
+mod setbacks;
 mod source;
 mod sources;
 mod staged_snapshots;
@@ -69,8 +73,9 @@ pub(super) use self::joiner::Joiner;
 pub(super) use self::kept::Kept;
 pub use self::kept::KeptStep;
 pub(super) use self::reservations::SpaceReservations;
+pub(super) use self::room::{Room, RoomClaims};
 pub use self::scheduler::ResyncBid;
-pub(super) use self::scheduler::Scheduler;
+pub(super) use self::scheduler::{Scheduler, SchedulerNews};
 pub(super) use self::source::SourceQuery;
 pub(super) use self::sources::Sources;
 pub use self::staged_snapshots::StagedSnapshots;

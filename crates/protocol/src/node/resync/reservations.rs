@@ -2,6 +2,7 @@
 //!
 //! Two sources that were each offered all the free space could fill it between them, and both stop
 //! half way. So the space that an earlier source still needs is not offered to a later one.
+//! That is done only until version 19 is in force, when [`room`](super::room) takes over.
 
 use std::time::Duration;
 

@@ -1,6 +1,6 @@
 //! The order in which a node runs its resyncs, and the limits that they share.
 //!
-//! Three limits apply. The operator's rate cap is a token bucket. A window bounds the bytes that
+//! Three limits apply. The operator's [`Cap`] is a token bucket. A window bounds the bytes that
 //! have been read and not yet staged, and so adapts to the disks. The throttle of each [`Path`]
 //! adapts to the link.
 //!
@@ -11,20 +11,18 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use super::cap::{Cap, CapUse};
 use super::path::Path;
 use super::probe_rtt::ProbeRtt;
 use super::quiesce_limiter::QuiesceLimiter;
+use super::setbacks::{Progress, Setbacks};
 use crate::connections::Connections;
-use crate::types::ids::{GroupId, NodeId, Peer};
+use crate::node::durable_state::DurableReplica;
+use crate::types::ids::{GroupId, NodeId, Peer, Site};
 use crate::types::layout::ResyncLimit;
 use crate::types::time::Instant;
+use crate::types::version::Version;
 use crate::window::Window;
-
-/// The depth of the rate cap's token bucket, as time at the capped rate.
-const CAP_BURST: Duration = Duration::from_millis(50);
-
-/// If the rate cap has delayed nothing for this long, it is not what limits the resyncs.
-const SLACK_AFTER: Duration = Duration::from_secs(1);
 
 /// After a pause the lanes only bid for this long, since they hear of its end one after another.
 const BIDDING: Duration = Duration::from_millis(200);
@@ -38,31 +36,66 @@ const FOREGROUND_HOLD: Duration = Duration::from_secs(5);
 pub(super) enum Rank {
     /// The shard is frozen, so hosts are waiting.
     Frozen,
-    /// Ordered by the operator's priority, and then by the bytes left to copy per million bytes of
-    /// volume: first for the whole group, then for this joiner.
-    Live(Reverse<i32>, u64, u64),
+    /// Ordered by the group's rank, and then by this joiner's bytes left per million bytes of volume.
+    Live(GroupRank, u64),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct GroupRank {
+    pub(super) is_set_back: bool,
+    pub(super) importance: Importance,
+    /// The bytes left to copy per million bytes of volume.
+    pub(super) share: u64,
+}
+
+/// How much a group's resync matters. The lowest matters most.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Importance {
+    /// Whether both sites have every shard, as during a move, so that no write is at risk.
+    is_mirrored: bool,
+    priority: Reverse<i32>,
+}
+
+impl Importance {
+    pub(super) fn of(durable: &DurableReplica) -> Importance {
+        let config = durable.acceptor.active_config.as_ref();
+        let is_mirrored = config.is_some_and(|config| {
+            let has_all = |site| config.is_covered_by(&config.members, |it| it.site == site);
+            Site::BOTH.into_iter().all(has_all)
+        });
+        Importance { is_mirrored, priority: Reverse(durable.layout.resync.priority) }
+    }
 }
 
 /// The first resync that waits for its turn in a lane. The lowest bid is the best.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ResyncBid {
-    rank: (Reverse<i32>, u64),
+    rank: GroupRank,
     group: GroupId,
 }
 
 impl ResyncBid {
+    /// Groups of one rank run side by side, unless the cap has proved too low for that.
     fn beats(self, rank: Rank, group: GroupId) -> bool {
-        matches!(rank, Rank::Live(priority, share, _) if self.rank < (priority, share))
-            && self.group != group
+        let Rank::Live(rank, _) = rank else { return false };
+        self.group != group
+            && (self.rank < rank || rank.is_set_back && self < ResyncBid { rank, group })
     }
+}
+
+/// What a scheduler tells those of the other lanes.
+#[derive(Debug)]
+pub(in crate::node) struct SchedulerNews {
+    bid: Option<ResyncBid>,
+    cap: CapUse,
+    progress: Vec<(GroupId, Progress)>,
 }
 
 /// The queue and the limits of all the resyncs for which a node is the source.
 pub(in crate::node) struct Scheduler {
     pub(super) limit: ResyncLimit,
-    /// The bytes in the rate cap's token bucket, and when it was last refilled.
-    tokens: (i64, Instant),
-    last_held_by_cap: Option<Instant>,
+    pub(super) cap: Cap,
+    pub(super) setbacks: Setbacks,
     last_mirrored_write: Option<Instant>,
     /// The bytes of hosts' writes sent over the link since the throttles were last told.
     live_bytes: u64,
@@ -83,8 +116,8 @@ impl Scheduler {
     pub(in crate::node) fn new(now: Instant, limit: ResyncLimit) -> Scheduler {
         Scheduler {
             limit,
-            tokens: (0, now),
-            last_held_by_cap: None,
+            cap: Cap::new(now, limit.bytes_per_second),
+            setbacks: Setbacks::default(),
             last_mirrored_write: None,
             live_bytes: 0,
             probe_rtt: ProbeRtt::default(),
@@ -104,12 +137,13 @@ impl Scheduler {
             self.bidding_until = now + BIDDING;
         }
         self.limit = limit;
+        self.cap.set_own_rate(limit.bytes_per_second);
     }
 
     pub(in crate::node) fn bid(&self) -> Option<ResyncBid> {
         self.queue.iter().find_map(|&(rank, group)| match rank {
             Rank::Frozen => None,
-            Rank::Live(priority, share, _) => Some(ResyncBid { rank: (priority, share), group }),
+            Rank::Live(rank, _) => Some(ResyncBid { rank, group }),
         })
     }
 
@@ -117,8 +151,27 @@ impl Scheduler {
         self.queue.is_empty() && self.window.in_flight() == 0 && self.quiesce_limiter.is_idle()
     }
 
-    pub(in crate::node) fn set_rival(&mut self, rival: Option<ResyncBid>) {
-        (self.has_other_lanes, self.rival) = (true, rival);
+    pub(in crate::node) fn note_in_force(&mut self, version: Version) {
+        self.cap.is_pooled = version >= Version::SAFEGUARDS;
+    }
+
+    pub(in crate::node) fn news(&self) -> SchedulerNews {
+        SchedulerNews { bid: self.bid(), cap: self.cap.own_use(), progress: self.setbacks.news() }
+    }
+
+    pub(in crate::node) fn hear_other_lanes<'a>(
+        &mut self,
+        now: Instant,
+        lanes: impl Iterator<Item = &'a SchedulerNews> + Clone,
+    ) {
+        (self.has_other_lanes, self.rival) = (true, lanes.clone().filter_map(|it| it.bid).min());
+        self.cap.hear_other_lanes(now, lanes.clone().map(|it| it.cap));
+        self.setbacks.hear_other_lanes(lanes.flat_map(|it| it.progress.iter().copied()));
+    }
+
+    /// Returns the groups whose rank has changed.
+    pub(in crate::node) fn tick(&mut self, now: Instant) -> Vec<GroupId> {
+        self.setbacks.tick(now, &self.cap)
     }
 
     pub(super) fn enqueue(&mut self, group: GroupId, rank: Rank) {
@@ -141,27 +194,10 @@ impl Scheduler {
     /// Whether the window, the rate cap and the other lanes allow another read. A frozen shard heeds
     /// only the window, and may use the window's reserve.
     pub(super) fn may_read(&mut self, now: Instant, rank: Rank, group: GroupId) -> bool {
-        let (allowed, as_of) = &mut self.tokens;
-        *allowed = self.limit.bytes_per_second.map_or(i64::MAX / 2, |rate| {
-            let bytes_in = |span: Duration| (rate as f64 * span.as_secs_f64()).ceil() as i64;
-            allowed.saturating_add(bytes_in(now.since(*as_of))).min(bytes_in(CAP_BURST))
-        });
-        *as_of = now;
-        if *allowed <= 0 {
-            self.last_held_by_cap = Some(now);
-        }
+        let is_allowed = self.cap.allows_a_read(now);
         let frozen = rank == Rank::Frozen;
         let yields = now < self.bidding_until || self.rival.is_some_and(|it| it.beats(rank, group));
-        self.window.has_room_for(frozen) && (*allowed > 0 && !yields || frozen)
-    }
-
-    pub(super) fn is_held_by_cap(&self, now: Instant) -> bool {
-        self.last_held_by_cap.is_some_and(|at| now.since(at) < SLACK_AFTER)
-    }
-
-    /// Counts bytes against the cap, or gives them back if negative.
-    pub(super) fn charge(&mut self, bytes: i64) {
-        self.tokens.0 = self.tokens.0.saturating_sub(bytes);
+        self.window.has_room_for(frozen) && (is_allowed && !yields || frozen)
     }
 
     pub(super) fn path(&mut self, joiner: NodeId) -> &mut Path {

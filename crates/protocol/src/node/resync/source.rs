@@ -1,6 +1,5 @@
 //! The source's side of one attempt to resync one joiner.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -9,7 +8,7 @@ use super::digest_compare::{DigestCompare, next_link};
 use super::lockstep::ShardLockstep;
 use super::map_transfer::MapTransfer;
 use super::path::QueuedChunk;
-use super::scheduler::Rank;
+use super::scheduler::{GroupRank, Importance, Rank};
 use super::throttle::Urgency;
 use super::unread_extents;
 use crate::dirty::DirtyLogStep;
@@ -25,11 +24,12 @@ use crate::types::config::Seal;
 use crate::types::extent::{BLOCK, Extent, Piece};
 use crate::types::ids::{NodeId, VolumeId};
 use crate::types::position::Index;
-use crate::types::resync::{Attempt, ChunkId, ResumePoint, StagingId};
+use crate::types::resync::{Attempt, ChunkId, ResumePoint, RoomVerdict, RoomWanted, StagingId};
 use crate::types::status::ResyncState;
 use crate::types::store::{Answer, LostSum, Query};
 use crate::types::time::Instant;
 use crate::types::validate::{ITEMS_MAX, PART_MAX, SUMS_MAX};
+use crate::types::version::Version;
 use crate::window::cost;
 use crate::wire::message::{GroupMessage, ResyncMessage, ViewNonce};
 
@@ -55,6 +55,9 @@ const RESTAGED_MAX: u64 = 1 << 30;
 
 /// A resync that the scheduler has not run for this long is reported as queued.
 const QUEUED_AFTER: Duration = Duration::from_millis(500);
+
+/// A resync that has been ready for this long is not about to be admitted, and lets others have its room.
+const ADMISSION_WAIT: Duration = Duration::from_secs(10);
 
 /// Why a source sent a query to the store.
 pub(in crate::node) enum SourceQuery {
@@ -99,6 +102,7 @@ pub(super) struct Source {
     pub(super) attempt: Attempt,
     phase: Phase,
     urgency: Urgency,
+    pub(super) importance: Importance,
     /// The total size of the shard's volumes, in bytes.
     shard_bytes: u64,
     /// Whether the joiner also needs space to save its diverged blocks.
@@ -108,11 +112,14 @@ pub(super) struct Source {
     /// The bytes that the last chunk had checksums of. Such blocks count as zeros in the dirty map,
     /// but take space if the joiner finds them, and the next chunk may have as many.
     summed_bytes: u64,
-    /// Set while the resync is paused by the operator, or the joiner lacks space.
+    /// Set while the resync is paused by the operator, or the joiner has no space for it.
     blocked_by: Option<ResyncState>,
     /// Whether the joiner has been sent a sector as lost that another member may still have.
     has_unconfirmed: bool,
     ask_space_at: Instant,
+    /// The room that the joiner has been asked to keep, and its verdict.
+    claim: Option<(RoomWanted, RoomVerdict)>,
+    converged_since: Option<Instant>,
     /// A joiner whose disk is full is not admitted, even with nothing to stage.
     pub(super) joiner_is_full: bool,
     /// Copying goes on to a joiner whose disk or path is too slow, and so shows when that is over.
@@ -156,6 +163,7 @@ impl Source {
             attempt: Attempt(cx.shared.rng.next_u32()),
             phase: Phase::Handshake,
             urgency: Urgency::Background,
+            importance: Importance::of(cx.durable),
             shard_bytes: cx.durable.log.size(),
             joiner_exports: false,
             joiner_set_aside: 0,
@@ -163,6 +171,8 @@ impl Source {
             blocked_by: None,
             has_unconfirmed: false,
             ask_space_at: cx.now,
+            claim: None,
+            converged_since: None,
             joiner_is_full: false,
             joiner_is_held_out: false,
             snapshots: cx.durable.log.snapshots().version(),
@@ -194,7 +204,14 @@ impl Source {
     /// Ends the attempt, and releases its share of the resync window.
     pub(super) fn stop(self, cx: &mut Cx) {
         let costs = self.reading.iter().chain(&self.sent).map(|pending| pending.cost);
-        cx.shared.resync.window.cancel(costs.chain(self.comparison.map(|_| COMPARISON_COST)).sum());
+        cx.shared
+            .resync
+            .window
+            .cancel(costs.chain(self.comparison.as_ref().map(|_| COMPARISON_COST)).sum());
+        // Another attempt follows at once if this one is outdated or was thawed, and it keeps the room.
+        if self.claim.is_some() && !self.is_outdated(cx) && !self.is_sealing() {
+            self.send(cx, ResyncMessage::Reserve(None));
+        }
         if !self.sent.is_empty() {
             cx.shared.resync.cancel(self.joiner, cx.group);
         }
@@ -231,11 +248,19 @@ impl Source {
     pub(super) fn state(&self, now: Instant, dirty_log: &DirtyLog) -> ResyncState {
         let not_run_lately = self.last_turn.is_none_or(|turn| now.since(turn) > QUEUED_AFTER);
         let only_freeze_is_left = self.auto_converge.is_converged() && !self.is_yielding();
-        self.blocked_by.unwrap_or(match dirty_log.next_to_compare() {
+        let blocked_by = self.blocked_by.filter(|_| !self.only_compares(dirty_log));
+        blocked_by.unwrap_or(match dirty_log.next_to_compare() {
             _ if self.is_idle() && not_run_lately && !only_freeze_is_left => ResyncState::Queued,
             Some(_) => ResyncState::Comparing,
             None => ResyncState::Copying,
         })
+    }
+
+    /// A comparison takes no room, and goes on without any, since it shows how much is needed.
+    fn only_compares(&self, dirty_log: &DirtyLog) -> bool {
+        self.blocked_by.is_some_and(|it| it != ResyncState::Paused)
+            && !self.joiner_is_full
+            && dirty_log.next_to_compare().is_some()
     }
 
     fn is_idle(&self) -> bool {
@@ -265,7 +290,7 @@ impl Source {
         Some(Backlog { waiting: queued || self.blocked_by.is_some(), pressing, ..self.work(cx) })
     }
 
-    fn work(&self, cx: &Cx) -> Backlog {
+    pub(super) fn work(&self, cx: &Cx) -> Backlog {
         let dirty_log = self.dirty_log(cx);
         let (left, comparing) = (dirty_log.data_bytes(), dirty_log.next_to_compare().is_some());
         Backlog { comparing, left, protects: self.shard_bytes, ..Backlog::default() }
@@ -336,7 +361,7 @@ impl Source {
         if self.blocked_by.is_some()
             || self.joiner_is_held_out
             || self.is_yielding()
-            || cx.shared.resync.is_held_by_cap(cx.now)
+            || cx.shared.resync.cap.is_reached(cx.now)
         {
             self.auto_converge.release_writes();
         }
@@ -409,37 +434,73 @@ impl Source {
         all.saturating_sub(self.joiner_set_aside).max(all.min(least))
     }
 
+    /// Tells the joiner what room to keep, if that has changed by more than a little. Any change counts
+    /// when the source is about to ask for the free space, so that a refusal does not rest on an old need.
+    fn claim_room(&mut self, cx: &mut Cx) {
+        self.converged_since =
+            self.auto_converge.is_converged().then(|| self.converged_since.unwrap_or(cx.now));
+        let gives_way = self.is_yielding()
+            || self.is_delayed()
+            || cx.shared.resync.setbacks.has(cx.group)
+            || self.converged_since.is_some_and(|since| cx.has_passed(since + ADMISSION_WAIT));
+        let wanted = RoomWanted { bytes: self.space_needed(cx), gives_way };
+        let is_news = |(told, verdict): (RoomWanted, RoomVerdict)| {
+            let is_exact = verdict != RoomVerdict::Granted && cx.now >= self.ask_space_at;
+            let step = if is_exact { 0 } else { PART_MAX.max(told.bytes / 64) };
+            told.gives_way != gives_way || told.bytes.abs_diff(wanted.bytes) > step
+        };
+        if cx.shared.in_force >= Version::SAFEGUARDS && self.claim.is_none_or(is_news) {
+            self.claim = Some((wanted, self.claim.map_or(RoomVerdict::Queued, |(_, it)| it)));
+            self.send(cx, ResyncMessage::Reserve(Some(wanted)));
+        }
+    }
+
     fn find_blocker(&mut self, cx: &mut Cx) -> Option<ResyncState> {
         if cx.shared.resync.limit.paused || cx.durable.layout.resync.paused {
+            if self.claim.take().is_some() {
+                self.send(cx, ResyncMessage::Reserve(None));
+            }
             return Some(ResyncState::Paused);
         }
+        self.claim_room(cx);
         let (needed, free) = match self.joiner_is_full {
             true => (self.space_needed(cx).max(BLOCK), 0),
             false => (self.space_needed(cx), cx.shared.resync.path(self.joiner).room),
         };
-        if needed <= free {
-            return None;
-        }
+        let blocker = match self.claim.filter(|_| needed > 0).map(|(_, verdict)| verdict) {
+            _ if needed > free => ResyncState::NoRoom { needed, free },
+            Some(RoomVerdict::TooLittle) => ResyncState::NoRoom { needed, free },
+            Some(RoomVerdict::Queued) => ResyncState::Queued,
+            Some(RoomVerdict::Granted) | None => return None,
+        };
         if cx.has_passed(self.ask_space_at) {
             self.ask_space_at = cx.now + ASK_SPACE_PERIOD;
             cx.wake_at(self.ask_space_at);
             self.send(cx, ResyncMessage::AskRoom);
         }
-        Some(ResyncState::NoRoom { needed, free })
+        Some(blocker)
     }
 
     /// The attempt's rank in the scheduler's queue, if it has something to read.
     pub(super) fn rank(&self, cx: &Cx) -> Option<Rank> {
         let dirty_log = self.dirty_log(cx);
         let comparing = dirty_log.next_to_compare().is_some();
-        let has_work = dirty_log.dirty.bytes() > 0 || (comparing && self.comparison.is_none());
+        let may_copy = self.blocked_by.is_none();
+        let may_compare = comparing && (may_copy || self.only_compares(dirty_log));
+        let has_work =
+            may_copy && dirty_log.dirty.bytes() > 0 || may_compare && self.comparison.is_none();
         let own = GroupBacklog::of([Some(self.work(cx))]);
         let group = self.group_backlog().unwrap_or(own);
         let rank = match self.urgency {
             Urgency::Frozen => Rank::Frozen,
-            _ => Rank::Live(Reverse(cx.durable.layout.resync.priority), group.share, own.share),
+            _ => {
+                let is_set_back = cx.shared.resync.setbacks.has(cx.group);
+                let rank =
+                    GroupRank { is_set_back, importance: self.importance, share: group.share };
+                Rank::Live(rank, own.share)
+            }
         };
-        let free = self.blocked_by.is_none() && !self.is_yielding() && !self.is_delayed();
+        let free = !self.is_yielding() && !self.is_delayed();
         (self.phase == Phase::Copying && free && has_work && !self.is_outdated(cx)).then_some(rank)
     }
 
@@ -518,7 +579,7 @@ impl Source {
         let id = self.last_chunk;
         let cost = cost(extents.iter().map(|extent| extent.len).sum::<u64>().min(budget));
         cx.shared.resync.window.take(cost);
-        cx.shared.resync.charge(cost as i64);
+        cx.shared.resync.cap.charge(cost as i64);
         self.record(cx, DirtyLogStep::Sent { id, kind, volume, extents: extents.clone() });
         self.query(
             cx,
@@ -592,14 +653,9 @@ impl Source {
         pending.payload = pieces.iter().map(Piece::payload).sum();
         let bytes =
             pending.payload + self.summed_bytes + 16 * (1 + pieces.len() + sums.len()) as u64;
-        cx.shared.resync.charge(bytes as i64 - pending.cost as i64);
-        let message = self.wrap(ResyncMessage::Chunk {
-            id,
-            volume,
-            pieces,
-            sums,
-            needs: self.space_needed(cx),
-        });
+        cx.shared.resync.cap.charge(bytes as i64 - pending.cost as i64);
+        let needs = self.space_needed(cx);
+        let message = self.wrap(ResyncMessage::Chunk { id, volume, pieces, sums, needs });
         let chunk = QueuedChunk { group: cx.group, message, bytes, urgency: self.urgency };
         let site = cx.durable.layout.placement_of(self.joiner).map(|placement| placement.site);
         let path = cx.shared.resync.path(self.joiner);
@@ -632,6 +688,9 @@ impl Source {
                 self.send_begin(cx);
             }
             (_, ResyncMessage::Room(room)) => cx.shared.resync.path(self.joiner).room = room,
+            (_, ResyncMessage::Reserved(verdict)) => {
+                self.claim = self.claim.map(|(wanted, _)| (wanted, verdict))
+            }
             (Phase::Copying, ResyncMessage::Surveyed(theirs)) => {
                 self.expects_blank = theirs.blocks.is_empty();
                 if let Some(query) = self.comparison.as_mut().and_then(|it| it.hear(theirs)) {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::auto_converge::PROGRESS_TIMEOUT;
 use super::lockstep;
+use super::scheduler::Importance;
 use super::source::{Source, SourceQuery};
 use crate::membership::{Announcement, Backlog};
 use crate::node::durable_state::DurableReplica;
@@ -65,6 +66,7 @@ impl Sources {
     /// witness reissue the configuration.
     pub(in crate::node) fn stop(&mut self, cx: &mut Cx) {
         cx.shared.resync.quiesce_limiter.release(cx.group);
+        cx.shared.resync.setbacks.forget(cx.group);
         let stopped = std::mem::take(self);
         (self.cooldown_until, self.failures) = (stopped.cooldown_until, stopped.failures);
         stopped.running.into_values().for_each(|source| source.stop(cx));
@@ -145,6 +147,7 @@ impl Sources {
                 self.running.extend(view_nonce.map(|it| (joiner, Source::start(cx, joiner, it))));
             }
             if let Some(source) = self.running.get_mut(&joiner) {
+                source.importance = Importance::of(cx.durable);
                 source.joiner_is_full = peer.full_since.is_some();
                 source.joiner_is_held_out = peer.is_held_out(cx.shared);
                 let mut lockstep = source.lockstep.take().unwrap_or_default();
@@ -197,6 +200,14 @@ impl Sources {
         {
             cx.shared.resync.enqueue(cx.group, rank);
         }
+        match self.running.is_empty() {
+            true if has_ended => {}
+            true => cx.shared.resync.setbacks.forget(cx.group),
+            false => {
+                let left = self.left(cx);
+                cx.shared.resync.setbacks.note_left(cx.group, left);
+            }
+        }
         let offers = self.offers();
         let backlog = self.running.values().filter_map(|source| source.backlog(cx)).min();
         let backlog = backlog.map(|backlog| lockstep::quantize(backlog, self.backlog));
@@ -214,7 +225,15 @@ impl Sources {
                 return cx.shared.resync.enqueue(cx.group, rank);
             }
             source.take_turn(cx);
+            let (left, resync) = (self.left(cx), &mut cx.shared.resync);
+            resync.setbacks.note_turn(cx.now, cx.group, left, &resync.cap);
         }
+    }
+
+    /// The bytes of data that all joiners lack, unless a comparison may find more.
+    fn left(&self, cx: &Cx) -> Option<u64> {
+        let mut work = self.running.values().map(|source| source.work(cx));
+        work.try_fold(0, |sum: u64, it| (!it.comparing).then(|| sum.saturating_add(it.left)))
     }
 
     /// Whether auto-converge requires new writes to wait. Only data counts towards its ceiling, so

@@ -70,6 +70,16 @@ fn the_block() -> Answer {
 }
 
 #[test]
+fn a_group_at_risk_goes_before_a_move_of_any_priority() {
+    as_survivor(|cx, _| {
+        let at_risk = scheduler::Importance::of(cx.durable);
+        cx.durable.acceptor.active_config = Some(Config::first(&cx.durable.layout));
+        cx.durable.layout.resync.priority = i32::MAX;
+        assert!(at_risk < scheduler::Importance::of(cx.durable));
+    });
+}
+
+#[test]
 fn queued_chunks_are_dropped_when_their_attempt_ends() {
     as_survivor(|cx, _| {
         let view_nonce = cx.shared.new_view_nonce();

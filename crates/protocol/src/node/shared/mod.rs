@@ -17,7 +17,7 @@ pub(super) use self::requests::Written;
 use self::requests::{DivergedSaves, Queries};
 use super::durable_state::{DurableReplica, Record, Step};
 use super::replica::Purpose;
-use super::resync::{Diverged, Scheduler, SpaceReservations};
+use super::resync::{Diverged, Room, Scheduler, SpaceReservations};
 use super::{NodeOptions, NodeOutput};
 use crate::connections::Connections;
 use crate::pace::{DiskVerdict, Pauses};
@@ -88,6 +88,8 @@ pub(super) struct DiskSpace {
     pub(super) full: bool,
     /// The space that resyncs may use for staging.
     pub(super) staging: SpaceReservations,
+    /// Which groups may use it.
+    pub(super) room: Room,
 }
 
 impl Shared {

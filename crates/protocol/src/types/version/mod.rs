@@ -36,6 +36,8 @@ pub const ADDITIONS: &[Addition] = &[
     (Version::SAFEGUARDS, "Request", "Flush"),
     (Version::SAFEGUARDS, "FenceChange", "Backlog"),
     (Version::SAFEGUARDS, "FenceChange", "DatedClaim"),
+    (Version::SAFEGUARDS, "ResyncMessage", "Reserve"),
+    (Version::SAFEGUARDS, "ResyncMessage", "Reserved"),
 ];
 
 pub type Addition = (Version, &'static str, &'static str);

@@ -40,7 +40,7 @@ pub(crate) struct ResyncTotals {
     pub copied_bytes: u64,
     pub remaining_bytes: u64,
     bytes_per_second: Option<u64>,
-    /// The rate at which the remaining bytes fall, in bytes per second.
+    /// The rate at which the remaining bytes fall, in bytes per second. It is zero if some of them do not.
     gain_per_second: f64,
 }
 
@@ -57,7 +57,10 @@ impl ResyncTotals {
             copied_bytes: sum(|resync| Some(resync.copied_bytes))?,
             remaining_bytes: sum(|resync| Some(resync.remaining_bytes))?,
             bytes_per_second: sum(|resync| resync.bytes_per_second),
-            gain_per_second: resyncs.iter().filter_map(gain).sum(),
+            gain_per_second: match resyncs.iter().any(|it| it.has_no_end_in_sight()) {
+                true => 0.0,
+                false => resyncs.iter().filter_map(gain).sum(),
+            },
         })
     }
 }
@@ -103,6 +106,11 @@ mod tests {
             "copying to site b: 1.0 MiB copied, 1.0 GiB left, 1.0 MiB/s, about 34m 8s to go"
         );
         let queued = Resync { bytes_per_second: None, seconds_left: None, ..copying.clone() };
+        let stalled = [copying.clone(), Resync { seconds_left: None, ..copying.clone() }];
+        assert_eq!(
+            ResyncTotals::of(Site::B, stalled.iter()).unwrap().to_string(),
+            "2 groups to site b: 2.0 GiB left, 2.0 MiB/s"
+        );
         let both = [copying, queued];
         assert_eq!(
             ResyncTotals::of(Site::B, both.iter()).unwrap().to_string(),

@@ -210,7 +210,7 @@ impl Environment<Node> for NodeEnvironment {
             self.complete(completion?, inputs);
         }
         self.shutdown.poll(node, inputs);
-        inputs.extend(self.bidder.poll(cx, node.resync_bid()));
+        inputs.extend(self.bidder.poll(cx, node));
         let first_order = inputs.len();
         self.mailbox.poll(cx, inputs, || {
             Some((node.take_changes(clock::now())?, node.take_traffic(clock::now())))
@@ -239,6 +239,7 @@ impl Environment<Node> for NodeEnvironment {
 
     fn tick(&mut self, _: &mut Vec<NodeInput>) {
         self.written.tick();
+        self.bidder.note_tick();
     }
 
     fn begin_turn(&mut self, now: Instant, node: &Node, network: &mut Network<Message>) {

@@ -163,11 +163,12 @@ impl StatusCapture {
 }
 
 /// Estimates the seconds until all resyncs end: the larger of the slowest group's estimate and the
-/// time that all remaining bytes take at the total rate. `None` if any resync needs the operator.
+/// time that all remaining bytes take at the total rate. `None` if any resync is not advancing.
 fn seconds_left(all: &Resyncs, groups: &[GroupView]) -> Option<u64> {
     let slowest = groups.iter().filter_map(|group| group.resync.as_ref()?.seconds_left).max()?;
     let at_this_pace = all.remaining_bytes.checked_div(all.bytes_per_second)?;
-    let all_can_finish = !all.phases.keys().any(|phase| phase.needs_the_operator());
+    let all_can_finish =
+        !groups.iter().filter_map(|group| group.resync.as_ref()).any(|it| it.has_no_end_in_sight());
     all_can_finish.then_some(slowest.max(at_this_pace))
 }
 

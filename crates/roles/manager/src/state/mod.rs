@@ -1,5 +1,6 @@
 //! The manager's in-memory state. Nothing in this module does I/O.
 
+mod cap_shares;
 mod catalog_health;
 mod counted_time;
 mod directories;
@@ -92,6 +93,7 @@ pub(crate) struct State {
     pub last_known_saved_at: Map<GroupId, Moment>,
     pub resync_control: ResyncControl,
     pub meters: Map<GroupId, RateMeter>,
+    cap_shares: [cap_shares::CapShares; 2],
     pub failure_detector: failure_detector::FailureDetector,
     pub reconfig_debounce: reconfig_debounce::ReconfigDebounce,
     pub metrics: metrics::Measurements,
@@ -133,6 +135,7 @@ impl State {
             last_known_saved_at: Map::default(),
             resync_control: ResyncControl::default(),
             meters: Map::default(),
+            cap_shares: Default::default(),
             failure_detector: Default::default(),
             reconfig_debounce: Default::default(),
             metrics: Default::default(),
@@ -223,7 +226,10 @@ impl State {
                 self.fleet.put(node);
                 self.share_resync_cap();
             }
-            Edit::Put(Record::Version(version)) => self.versions.record(version),
+            Edit::Put(Record::Version(version)) => {
+                self.versions.record(version);
+                self.share_resync_cap();
+            }
             Edit::Put(Record::Roster(roster)) => self.set_roster(roster),
             Edit::Remove(Key::Version | Key::Roster) => unreachable!("these are only replaced"),
             Edit::Put(Record::Gateways(gateways)) => self.set_gateways(gateways),

@@ -1,14 +1,16 @@
 //! Measures running resyncs, and divides the operator's bandwidth cap among the nodes that send.
 
-use std::collections::HashSet;
+use std::collections::BTreeMap;
 
 use twinsite_api::admin::ResyncControl;
 use twinsite_api::sync::NodeOrder;
 use twinsite_protocol::types::ids::{GroupId, Lane, NodeId, Site};
 use twinsite_protocol::types::layout::ResyncLimit;
 use twinsite_protocol::types::status::{ResyncState, ResyncStatus};
+use twinsite_protocol::types::version::Version;
 
 use super::State;
+use super::cap_shares::Stream;
 use super::meter::Reading;
 use super::orders::Subject;
 
@@ -21,6 +23,7 @@ pub(crate) fn reading<'a>(resyncs: impl Iterator<Item = &'a ResyncStatus>) -> Re
     resyncs.fold(Reading::default(), |sum, resync| Reading {
         copied_bytes: sum.copied_bytes.saturating_add(resync.copied_bytes),
         remaining_bytes: sum.remaining_bytes.saturating_add(resync.remaining_bytes),
+        is_comparing: sum.is_comparing || resync.state == ResyncState::Comparing,
     })
 }
 
@@ -34,46 +37,81 @@ impl State {
     /// spent queued or paused does not lower the rate.
     pub(super) fn meter(&mut self, id: GroupId) {
         let copies = self.wanted.get(id).into_iter().flat_map(|group| self.reports.copies(group));
-        let fresh = copies.filter(|copy| copy.is_fresh(self.now));
-        let resyncs: Vec<_> = fresh.flat_map(|copy| &copy.status.resyncs).collect();
-        if resyncs.iter().any(|resync| is_moving(resync)) {
-            self.meters.entry(id).or_default().note(self.now, reading(resyncs.into_iter()));
-        } else {
+        let fresh = Vec::from_iter(copies.filter(|it| it.is_fresh(self.now)).map(|it| it.status));
+        let resyncs = || fresh.iter().flat_map(|copy| &copy.resyncs);
+        if !resyncs().any(is_moving) {
             self.meters.swap_remove(&id);
+            return;
+        }
+        let senders = Vec::from_iter(fresh.iter().map(|it| self.sender_of(it.placement.node)));
+        let meter = self.meters.entry(id).or_default();
+        meter.note(self.now, reading(resyncs()));
+        let mut before = std::mem::take(&mut meter.by_sender);
+        for (sender, _) in
+            senders.iter().zip(&fresh).filter(|(_, it)| it.resyncs.iter().any(is_moving))
+        {
+            meter.by_sender.entry(*sender).or_insert_with(|| {
+                let copies = senders.iter().zip(&fresh).filter(|(it, _)| *it == sender);
+                let mut meter = before.remove(sender).unwrap_or_default();
+                meter.note(self.now, reading(copies.flat_map(|(_, it)| &it.resyncs)));
+                meter
+            });
         }
     }
 
-    /// Sends each lane its part of the cap. The lanes that send across the link split their site's
-    /// cap equally. Every other lane gets the part that it would have if all were sending, so that
-    /// it can start a resync while the manager is down.
+    /// The lanes of a node pool their parts of the cap from version 19 on. Until then each sends by itself.
+    fn sender_of(&self, lane: NodeId) -> NodeId {
+        if self.versions.in_force.get() >= Version::SAFEGUARDS { lane.disk() } else { lane }
+    }
+
+    /// Sends each lane its part of the cap. Those that send [share](super::cap_shares) their site's cap.
+    /// Every other lane gets the part that it would have if all were sending, so that it can start a
+    /// resync while the manager is down.
     pub(super) fn share_resync_cap(&mut self) {
-        let cap = self.resync_control.cap_bytes_per_second;
-        let senders = if cap.is_some() { self.senders() } else { HashSet::new() };
+        let ResyncControl { paused, cap_bytes_per_second: cap } = self.resync_control;
         for site in Site::BOTH {
+            let shares = cap.map(|cap| {
+                let streams = self.streams_from(site);
+                self.cap_shares[site.index()].of(self.now, cap, &streams)
+            });
             let nodes = self.fleet.present().filter(|node| node.site == site);
             let lanes = Vec::from_iter(nodes.flat_map(|node| {
                 (0..self.reports.lanes(node.id)).map(|lane| node.id.with_lane(Lane(lane)))
             }));
-            let sending = lanes.iter().filter(|lane| senders.contains(lane)).count();
-            for lane in &lanes {
-                let parts = if senders.contains(lane) { sending } else { lanes.len() };
-                let bytes_per_second = cap.map(|cap| (cap / parts as u64).max(1));
-                let limit = ResyncLimit { paused: self.resync_control.paused, bytes_per_second };
-                self.orders.tell(*lane, Subject::ResyncLimit, NodeOrder::ResyncLimit(limit));
+            let lanes = Vec::from_iter(lanes.into_iter().map(|it| (self.sender_of(it), it)));
+            for pool in lanes.chunk_by(|one, other| one.0 == other.0) {
+                let share = shares.as_ref().and_then(|shares| shares.get(&pool[0].0));
+                let part = share.map(|share| share / pool.len() as u64);
+                let bytes_per_second =
+                    cap.map(|cap| part.unwrap_or(cap / lanes.len() as u64).max(1));
+                let limit = ResyncLimit { paused, bytes_per_second };
+                for (_, lane) in pool {
+                    self.orders.tell(*lane, Subject::ResyncLimit, NodeOrder::ResyncLimit(limit));
+                }
             }
         }
     }
 
-    /// The lanes that are sending resync data across the link. A silent node may still be sending,
-    /// so old reports count.
-    fn senders(&self) -> HashSet<NodeId> {
-        let groups = self.meters.keys().filter_map(|id| self.wanted.get(*id));
-        let copies = groups.flat_map(|group| self.reports.copies(group)).map(|copy| copy.status);
-        let site_of = |node| self.fleet.get(node).map(|entry| entry.site);
-        let sending = copies.filter(|copy| {
-            let mut moving = copy.resyncs.iter().filter(|resync| is_moving(resync));
-            moving.any(|resync| site_of(resync.joiner) != Some(copy.placement.site))
-        });
-        sending.map(|copy| copy.placement.node).collect()
+    /// What the nodes of a site are sending. A silent node may still be sending, so old reports count.
+    fn streams_from(&self, site: Site) -> Vec<Stream> {
+        let mut streams = BTreeMap::new();
+        for (&group, meter) in &self.meters {
+            let copies = self.wanted.get(group).into_iter().flat_map(|it| self.reports.copies(it));
+            for copy in copies.map(|it| it.status).filter(|it| it.placement.site == site) {
+                let sender = self.sender_of(copy.placement.node);
+                for resync in copy.resyncs.iter().filter(|resync| is_moving(resync)) {
+                    let stream = streams.entry((group, sender)).or_insert_with(|| {
+                        let rate =
+                            meter.by_sender.get(&sender).and_then(|it| it.last_rate(self.now));
+                        Stream { group, sender, crosses_link: false, remaining_bytes: 0, rate }
+                    });
+                    stream.crosses_link |=
+                        self.fleet.get(resync.joiner).is_none_or(|it| it.site != site);
+                    stream.remaining_bytes =
+                        stream.remaining_bytes.saturating_add(resync.remaining_bytes);
+                }
+            }
+        }
+        streams.into_values().collect()
     }
 }

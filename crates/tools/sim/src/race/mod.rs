@@ -3,6 +3,7 @@
 //! Site a goes on alone through a cut, and then the race is on. It measures only what resync costs.
 //! Whether the copies are right is for the seeds with a referee.
 
+mod limits;
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,7 +15,9 @@ use twinsite_protocol::gateway::{
 };
 use twinsite_protocol::node::NodeInput;
 use twinsite_protocol::types::extent::{BLOCK, Content, Extent, Piece};
-use twinsite_protocol::types::ids::{GatewayId, GroupId, NodeId, Peer, ShardIndex, Site, VolumeId};
+use twinsite_protocol::types::ids::{
+    GatewayId, GroupId, Lane, NodeId, Peer, ShardIndex, Site, VolumeId,
+};
 use twinsite_protocol::types::layout::{Layout, Placement, VolumeSpec};
 use twinsite_protocol::types::status::{ReplicaStatus, ResyncStatus};
 
@@ -48,8 +51,9 @@ struct Stream {
 #[derive(Clone, Copy)]
 struct Shard {
     group: u64,
-    /// Which node of each site has it.
-    pair: u32,
+    /// Which node of each site has it, and in which lane.
+    nodes: [u32; 2],
+    lane: Lane,
     mib: u64,
 }
 
@@ -58,7 +62,8 @@ impl Shard {
         Placement {
             shard: index,
             site,
-            node: NodeId(2 * u64::from(self.pair) + site.index() as u64),
+            node: NodeId(2 * u64::from(self.nodes[site.index()]) + site.index() as u64)
+                .with_lane(self.lane),
         }
     }
 }
@@ -74,6 +79,8 @@ struct Race {
     connections: BTreeSet<ConnectionId>,
     /// What each shard's source last said while it had a resync.
     resyncs: BTreeMap<(GroupId, NodeId), ResyncStatus>,
+    /// The blocks that each joiner has staged and not yet admitted.
+    staged: BTreeMap<(GroupId, NodeId), BTreeSet<u64>>,
 }
 
 impl Race {
@@ -92,8 +99,10 @@ impl Race {
         shards: &[Shard],
         during_cut: impl FnOnce(&mut Race, &[(VolumeAddress, u64)]),
     ) -> Race {
+        let lanes = shards.iter().map(|shard| shard.lane.0 + 1).fold(1, u8::max);
+        let topology = Topology { lanes, ..TOPOLOGY };
         let world =
-            World::new(TOPOLOGY, Medium::Narrow(LINK), true, Rng::new(seed), Trace::new(false));
+            World::new(topology, Medium::Narrow(LINK), true, Rng::new(seed), Trace::new(false));
         let (layouts, open, exposed, resyncs) = Default::default();
         let mut race = Race {
             world,
@@ -103,11 +112,15 @@ impl Race {
             writes: 0,
             connections: BTreeSet::new(),
             resyncs,
+            staged: BTreeMap::new(),
         };
         let volumes: Vec<_> =
             (0..).zip(shards).map(|(id, it)| race.add(VolumeId(id), *it)).collect();
-        TOPOLOGY.peers().for_each(|peer| race.world.start(peer));
-        for node in TOPOLOGY.nodes() {
+        topology.peers().for_each(|peer| race.world.start(peer));
+        while !topology.peers().all(|peer| race.world.is_up(peer)) {
+            race.run_for(ms(20));
+        }
+        for node in topology.nodes() {
             race.tell(node, NodeInput::FreeSpace(u64::MAX));
         }
         race.publish();
@@ -124,11 +137,11 @@ impl Race {
         race.publish();
         race.run_for(ms(2000));
 
-        routes_between_sites().for_each(|route| race.world.obstruct(route, Obstacle::Cut));
+        routes_between_sites(topology).for_each(|route| race.world.obstruct(route, Obstacle::Cut));
         race.run_for(ms(3000));
         during_cut(&mut race, &volumes);
         race.run_for(ms(2000));
-        routes_between_sites().for_each(|route| race.world.clear(route, Obstacle::Cut));
+        routes_between_sites(topology).for_each(|route| race.world.clear(route, Obstacle::Cut));
         race
     }
 
@@ -231,6 +244,12 @@ impl Race {
                     self.resyncs.extend(resyncs.into_iter().map(|it| ((group, node), it)));
                 }
             }
+            Notice::Staged(node, image, pieces) => {
+                let blocks =
+                    pieces.iter().filter(|it| it.payload() > 0).flat_map(|it| it.extent().blocks());
+                self.staged.entry((image.group, node)).or_default().extend(blocks);
+            }
+            Notice::Admitted(node, group) => _ = self.staged.remove(&(group, node)),
             _ => {}
         }
     }
@@ -262,8 +281,8 @@ impl Race {
     }
 }
 
-fn routes_between_sites() -> impl Iterator<Item = Route> {
-    let at = |site| TOPOLOGY.peers_at(Some(site));
+fn routes_between_sites(topology: Topology) -> impl Iterator<Item = Route> {
+    let at = move |site| topology.peers_at(Some(site));
     let routes = at(Site::A).flat_map(move |from| at(Site::B).map(move |to| Route { from, to }));
     routes.flat_map(|route| [route, route.back()])
 }

@@ -3,7 +3,7 @@
 
 use twinsite_protocol::node::NodeInput;
 use twinsite_protocol::types::extent::Extent;
-use twinsite_protocol::types::ids::{GroupId, NodeId};
+use twinsite_protocol::types::ids::{GroupId, Lane, NodeId};
 use twinsite_protocol::types::status::ResyncState;
 
 use super::{MIB, Race, Shard, Stream};
@@ -16,7 +16,7 @@ const SEEDS: std::ops::Range<u64> = 0..2;
 const TIMES_MAX: u64 = 8;
 
 fn shard(group: u64, pair: u32, mib: u64) -> Shard {
-    Shard { group, pair, mib }
+    Shard { group, nodes: [pair; 2], lane: Lane(0), mib }
 }
 
 /// Runs until all are in sync, with no group having copied more than `times` its size.

@@ -1,8 +1,10 @@
 //! The life of a process: it starts, takes events, pauses and dies.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use twinsite_protocol::gateway::{GatewayInput, GatewayOutput};
+use twinsite_protocol::node::NodeInput;
 use twinsite_protocol::types::config::TailLimit;
 use twinsite_protocol::types::ids::{GroupId, NodeId, Peer, WitnessId};
 use twinsite_protocol::types::outcome::Failure;
@@ -276,7 +278,21 @@ impl World {
             self.handle(peer, Event::Starved(waited));
         }
         self.report_long_messages(peer);
+        self.pass_lane_news(peer);
         self.deliver(peer, Event::Tick);
+    }
+
+    fn pass_lane_news(&mut self, to: Peer) {
+        let news_of = |lane| match &self.processes[self.topology.index(lane)].program {
+            Some(Program::Node(node)) if lane != to => Some(Arc::new(node.lane_news())),
+            _ => None,
+        };
+        let news = Vec::from_iter(self.topology.process_of(to).into_iter().filter_map(news_of));
+        let process = &mut self.processes[self.topology.index(to)];
+        if let Some(program) = process.program.as_mut().filter(|_| !news.is_empty()) {
+            let input = Input::Node(NodeInput::OtherLanes(news));
+            program.handle(process.clock.read(self.now), Event::Local(input));
+        }
     }
 
     /// These events belong to the batch of the tick that follows them.

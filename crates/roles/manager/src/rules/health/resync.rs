@@ -1,5 +1,7 @@
 //! Derives the progress of a group's resync from the reports of its source copies.
 
+use std::collections::BTreeMap;
+
 use twinsite_api::admin::{Resync, ResyncPhase, SpaceShortage};
 use twinsite_protocol::types::ids::NodeId;
 use twinsite_protocol::types::status::{ReplicaStatus, ResyncState, ResyncStatus};
@@ -11,7 +13,12 @@ impl<'a> GroupHealth<'a> {
     /// The group's resync, summed over its shards. `None` unless a source can reach some copy that
     /// is behind.
     pub(crate) fn resync(&self) -> Option<Resync> {
-        let phases = self.resyncs().filter_map(|resync| Some((phase(resync)?, resync.joiner)));
+        let short_of_space = self.shortages();
+        let shown = |phase| match phase {
+            ResyncPhase::NoRoom if short_of_space.is_empty() => ResyncPhase::Queued,
+            _ => phase,
+        };
+        let phases = self.resyncs().filter_map(|it| Some((shown(phase(it)?), it.joiner)));
         let (state, joiner) = phases.max()?;
         // All of a site's shards rejoin together, so the remaining bytes include the shards that
         // are queued.
@@ -27,7 +34,7 @@ impl<'a> GroupHealth<'a> {
             seconds_left: rate
                 .filter(|_| state == ResyncPhase::Copying)
                 .and_then(|it| it.seconds_left),
-            short_of_space: self.resyncs().filter_map(|resync| self.shortage(resync)).collect(),
+            short_of_space,
         })
     }
 
@@ -37,7 +44,8 @@ impl<'a> GroupHealth<'a> {
 
     /// Whether `node` cannot catch up because its disk is short of space.
     pub(crate) fn has_no_room(&self, node: NodeId) -> bool {
-        self.resyncs().any(|resync| resync.joiner == node && self.shortage(resync).is_some())
+        self.resyncs()
+            .any(|resync| resync.joiner == node && phase(resync) == Some(ResyncPhase::NoRoom))
     }
 
     /// If some lane of `node` is short of space, the bytes that all its lanes have staged and are known
@@ -83,10 +91,25 @@ impl<'a> GroupHealth<'a> {
         sources.flat_map(|copy| &copy.resyncs).filter(|resync| !self.is_member(resync.joiner))
     }
 
-    fn shortage(&self, resync: &ResyncStatus) -> Option<SpaceShortage> {
-        let ResyncState::NoRoom { needed, free } = resync.state else { return None };
-        let node = self.fleet.name(resync.joiner);
-        Some(SpaceShortage { node, needed_bytes: needed, free_bytes: free })
+    /// What each node lacks, over all its lanes. That is not known while one of them is still compared.
+    fn shortages(&self) -> Vec<SpaceShortage> {
+        let mut disks = BTreeMap::<_, (u64, u64)>::new();
+        for resync in self.resyncs() {
+            if let ResyncState::NoRoom { needed, free } = resync.state {
+                let sum = disks.entry(resync.joiner.disk()).or_default();
+                *sum = (sum.0.saturating_add(needed), sum.1.max(free));
+            }
+        }
+        for resync in self.resyncs().filter(|it| it.state == ResyncState::Comparing) {
+            disks.remove(&resync.joiner.disk());
+        }
+        let shortage = |(disk, (needed_bytes, free_bytes))| SpaceShortage {
+            node: self.fleet.name(disk),
+            needed_bytes,
+            free_bytes,
+        };
+        // The lanes of a source learn one after another that the group does not fit.
+        disks.into_iter().map(shortage).filter(|it| it.needed_bytes > it.free_bytes).collect()
     }
 }
 

@@ -1,5 +1,5 @@
 use twinsite_api::admin::{GroupOptions, GroupState::*, ResumeMode, ResyncPhase, SpaceShortage};
-use twinsite_protocol::types::ids::ShardIndex;
+use twinsite_protocol::types::ids::{Lane, ShardIndex};
 use twinsite_protocol::types::status::ResyncState::{Away, Copying, NoRoom, Paused, Queued};
 use twinsite_protocol::types::status::{Exposure, ReplicaState::*, ResyncState, ResyncStatus};
 use twinsite_settings::NodeEntry;
@@ -241,6 +241,31 @@ fn resync_is_summed_over_the_shards() {
         let fixture = fixture(1, 2, "a0 a1").says("a0", Serving).feeding("b0", first);
         let resync = fixture.says("a1", Serving).feeding("b1", second).view().resync.unwrap();
         assert_eq!((resync.remaining_bytes, resync.copied_bytes, resync.to_site), (60, 8, Site::B));
+        assert_eq!((resync.state, resync.short_of_space), (state, short_of_space));
+    }
+}
+
+#[test]
+fn the_room_to_free_is_that_of_all_the_lanes_of_a_node_once_all_are_compared() {
+    let lane = NoRoom { needed: 30, free: 40 };
+    let short = SpaceShortage { node: "b0".into(), needed_bytes: 60, free_bytes: 40 };
+    for (last, state, short_of_space) in [
+        (Queued, ResyncPhase::NoRoom, vec![short]),
+        (ResyncState::Comparing, ResyncPhase::Comparing, vec![]),
+    ] {
+        let fixture = pair("a0").says("a0", Serving);
+        let mut fixture =
+            [lane, lane, last].into_iter().fold(fixture, |it, state| it.feeding("b0", state));
+        for (lane, resync) in (0..).zip(&mut fixture.copies[0].resyncs) {
+            resync.joiner = resync.joiner.with_lane(Lane(lane));
+            let shard = ShardIndex(lane.into());
+            fixture.group.placements.extend((lane > 0).then_some(Placement {
+                shard,
+                site: Site::B,
+                node: resync.joiner,
+            }));
+        }
+        let resync = fixture.with_health(|health| health.resync()).unwrap();
         assert_eq!((resync.state, resync.short_of_space), (state, short_of_space));
     }
 }

@@ -1,0 +1,42 @@
+//! What the lanes of a node tell each other, so that a limit of the node, of its disk or of its link
+//! is counted once, and not for each lane.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use super::Node;
+use super::resync::{ResyncBid, RoomClaims, SchedulerNews};
+use crate::types::ids::NodeId;
+use crate::types::time::Instant;
+
+/// One lane's part in what the lanes share. Each replaces that lane's last, so any may be missed.
+#[derive(Debug)]
+pub struct LaneNews {
+    resyncs: SchedulerNews,
+    room: Arc<RoomClaims>,
+    /// The bytes that have ever arrived from each other node.
+    arrived: BTreeMap<NodeId, u64>,
+}
+
+impl Node {
+    /// The driver passes this to the other lanes, as [`OtherLanes`](super::NodeInput::OtherLanes),
+    /// after each tick and whenever the [bid](Node::resync_bid) has changed.
+    pub fn lane_news(&self) -> LaneNews {
+        LaneNews {
+            resyncs: self.shared.resync.news(),
+            room: self.shared.space.room.claims(),
+            arrived: self.shared.connections.arrived_by_node(),
+        }
+    }
+
+    pub fn resync_bid(&self) -> Option<ResyncBid> {
+        self.shared.resync.bid()
+    }
+
+    pub(super) fn hear_other_lanes(&mut self, now: Instant, lanes: &[Arc<LaneNews>]) {
+        self.shared.resync.hear_other_lanes(now, lanes.iter().map(|it| &it.resyncs));
+        self.shared.space.room.hear_other_lanes(lanes.iter().map(|it| it.room.clone()));
+        let arrived = |node| lanes.iter().filter_map(|it| it.arrived.get(&node)).sum();
+        self.shared.connections.hear_other_lanes(lanes.len() as u64, arrived);
+    }
+}

@@ -1,0 +1,93 @@
+//! The operator's cap on the rate of resyncs, as a token bucket.
+//!
+//! The manager gives each lane a part of the node's share. The lanes pool those: each fills its bucket
+//! at the rate of the whole node, and takes from it what any of them has sent.
+
+use std::time::Duration;
+
+use crate::types::time::Instant;
+
+/// The depth of the bucket, as time at the capped rate.
+const BURST: Duration = Duration::from_millis(50);
+
+/// If the cap has delayed nothing for this long, it is not what limits the resyncs.
+const SLACK_AFTER: Duration = Duration::from_secs(1);
+
+/// What one lane, or several together, put into the pool and take from it.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct CapUse {
+    /// In bytes a second.
+    rate: Option<u64>,
+    /// All that has been sent, as seconds at the node's rate of the time. So what was sent under a
+    /// high cap is no long debt under a low one.
+    spent: f64,
+}
+
+pub(super) struct Cap {
+    own: CapUse,
+    others: CapUse,
+    /// An older manager gives each lane that sends a share of its own, which must not be pooled.
+    pub(super) is_pooled: bool,
+    /// The bytes in the bucket, and when it was last filled.
+    tokens: (i64, Instant),
+    last_held: Option<Instant>,
+}
+
+impl Cap {
+    pub(super) fn new(now: Instant, rate: Option<u64>) -> Cap {
+        let (own, others) = (CapUse { rate, spent: 0.0 }, CapUse::default());
+        Cap { own, others, is_pooled: false, tokens: (0, now), last_held: None }
+    }
+
+    pub(super) fn set_own_rate(&mut self, rate: Option<u64>) {
+        self.own.rate = rate;
+    }
+
+    pub(super) fn own_use(&self) -> CapUse {
+        self.own
+    }
+
+    /// The rate at which the bucket fills, in bytes a second.
+    pub(super) fn rate(&self) -> Option<u64> {
+        let pooled = self.others.rate.filter(|_| self.is_pooled);
+        Some(self.own.rate?.saturating_add(pooled.unwrap_or(0)).max(1))
+    }
+
+    pub(super) fn hear_other_lanes(&mut self, now: Instant, lanes: impl Iterator<Item = CapUse>) {
+        let others = lanes.fold(CapUse::default(), |sum, lane| CapUse {
+            rate: sum.rate.into_iter().chain(lane.rate).reduce(u64::saturating_add),
+            spent: sum.spent + lane.spent,
+        });
+        let spent = others.spent - std::mem::replace(&mut self.others, others).spent;
+        self.fill(now, if self.is_pooled { spent } else { 0.0 });
+    }
+
+    /// Adds the time that has passed, less the seconds that other lanes have `spent` in it.
+    fn fill(&mut self, now: Instant, spent: f64) {
+        let (tokens, as_of) = self.tokens;
+        let tokens = self.rate().map_or(i64::MAX / 2, |rate| {
+            let bytes_in = |seconds: f64| (rate as f64 * seconds).ceil() as i64;
+            let added = bytes_in(now.since(as_of).as_secs_f64() - spent);
+            tokens.saturating_add(added).min(bytes_in(BURST.as_secs_f64()))
+        });
+        self.tokens = (tokens, now);
+    }
+
+    pub(super) fn allows_a_read(&mut self, now: Instant) -> bool {
+        self.fill(now, 0.0);
+        if self.tokens.0 <= 0 {
+            self.last_held = Some(now);
+        }
+        self.tokens.0 > 0
+    }
+
+    pub(super) fn is_reached(&self, now: Instant) -> bool {
+        self.last_held.is_some_and(|at| now.since(at) < SLACK_AFTER)
+    }
+
+    /// Counts bytes against the cap, or gives them back if negative.
+    pub(super) fn charge(&mut self, bytes: i64) {
+        self.tokens.0 = self.tokens.0.saturating_sub(bytes);
+        self.own.spent += self.rate().map_or(0.0, |rate| bytes as f64 / rate as f64);
+    }
+}

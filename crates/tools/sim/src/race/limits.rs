@@ -1,0 +1,195 @@
+//! Once the cut has healed, every group that fits returns to sync, with several lanes, under a cap and
+//! on tight disks.
+
+use std::time::Duration;
+
+use twinsite_protocol::gateway::VolumeAddress;
+use twinsite_protocol::node::NodeInput;
+use twinsite_protocol::types::extent::{BLOCK, Extent};
+use twinsite_protocol::types::ids::{Lane, NodeId, Site};
+use twinsite_protocol::types::layout::ResyncLimit;
+use twinsite_protocol::types::status::ResyncState;
+use twinsite_protocol::types::version::Version;
+
+use super::{MIB, Race, Shard, WRITE};
+use crate::agenda::ms;
+use crate::evidence::sector;
+use crate::rng::Rng;
+
+const LANES: u8 = 4;
+const STEP: Duration = ms(25);
+
+/// A group with a shard in each lane of the given nodes, which has missed `mib` in each.
+fn group(group: u64, nodes: [u32; 2], mib: [u64; LANES as usize]) -> Vec<Shard> {
+    (0..LANES).zip(mib).map(|(lane, mib)| Shard { group, nodes, lane: Lane(lane), mib }).collect()
+}
+
+/// A host that rewrites its volume from end to end, at a fixed rate.
+struct Writer {
+    address: VolumeAddress,
+    size: u64,
+    rate: u64,
+    written: u64,
+    due: u64,
+}
+
+impl Writer {
+    fn write_what_is_due(&mut self, race: &mut Race) {
+        while self.written + WRITE <= self.due {
+            let extent = Extent { offset: self.written % self.size, len: WRITE };
+            race.request(self.address, |tag| sector::fill(tag, extent, sector::Pattern::Plain));
+            self.written += WRITE;
+        }
+    }
+}
+
+struct LimitedRace {
+    race: Race,
+    /// One for each shard.
+    writers: Vec<Writer>,
+    /// The bytes that each node of site b has for staging. An admission gives them back.
+    room: u64,
+}
+
+impl LimitedRace {
+    /// Each node of site a may send `cap` bytes a second.
+    fn begin(seed: u64, shards: &[Shard], cap: Option<u64>, room: u64) -> LimitedRace {
+        let mut writers = Vec::new();
+        let race = Race::begin_with(seed, shards, |race, volumes| {
+            let bytes_per_second = cap.map(|cap| cap / u64::from(LANES));
+            for lane in race.world.topology.nodes() {
+                race.tell(lane, NodeInput::InForce(Version::NEWEST));
+                race.tell(
+                    lane,
+                    NodeInput::ResyncLimit(ResyncLimit { paused: false, bytes_per_second }),
+                );
+                race.tell(lane, NodeInput::FreeSpace(room));
+            }
+            for &(address, size) in volumes {
+                let mut writer = Writer { address, size, rate: 0, written: 0, due: 0 };
+                while writer.due < size {
+                    writer.due += MIB / 4;
+                    writer.write_what_is_due(race);
+                    race.run_for(STEP);
+                }
+                writers.push(writer);
+            }
+        });
+        LimitedRace { race, writers, room }
+    }
+
+    fn step(&mut self) {
+        for writer in &mut self.writers {
+            writer.due += writer.rate * STEP.as_millis() as u64 / 1000;
+            writer.write_what_is_due(&mut self.race);
+        }
+        for lane in self.race.world.topology.nodes_at(Site::B) {
+            let here = self.race.staged.iter().filter(|((_, it), _)| it.shares_disk_with(lane));
+            let staged: u64 = here.map(|(_, blocks)| blocks.len() as u64 * BLOCK).sum();
+            self.race.tell(lane, NodeInput::FreeSpace(self.room.saturating_sub(staged)));
+        }
+        self.race.run_for(STEP);
+    }
+
+    /// Returns how long it took.
+    fn finish(&mut self, group: u64) -> Duration {
+        let began = self.race.world.now;
+        while !self.race.is_in_sync(group) {
+            let (now, resyncs) = (self.race.world.now, &self.race.resyncs);
+            assert!(now < began + ms(120_000), "group {group} never ended: {resyncs:?}");
+            self.step();
+        }
+        self.race.world.now - began
+    }
+}
+
+#[test]
+fn a_busy_lane_gets_the_part_of_the_cap_that_the_others_leave() {
+    let (shards, cap) = (group(0, [0, 0], [16, 1, 1, 1]), 2 * MIB);
+    let mut race = LimitedRace::begin(0, &shards, Some(cap), u64::MAX);
+    for (writer, sixteenths) in race.writers.iter_mut().zip([8, 1, 1, 1]) {
+        writer.rate = cap / 16 * sixteenths;
+    }
+    let allowed = race.finish(0).as_secs_f64() * cap as f64;
+    // A frozen shard does not heed the cap.
+    assert!(race.race.copied(0) <= allowed as u64 + 4 * MIB, "{:?}", race.race.resyncs);
+}
+
+/// In the second case no lane alone outwrites the cap.
+#[test]
+fn a_group_that_outwrites_the_cap_lets_the_others_pass() {
+    for eighths in [[12, 0, 0, 0], [3; 4]] {
+        let shards = [group(0, [0, 0], [8; 4]), group(1, [0, 0], [2; 4])].concat();
+        let mut race = LimitedRace::begin(0, &shards, Some(MIB), u64::MAX);
+        race.race.set_priority(0, 1);
+        race.writers.iter_mut().zip(eighths).for_each(|(it, eighths)| it.rate = MIB / 8 * eighths);
+        race.finish(1);
+        race.writers.iter_mut().for_each(|writer| writer.rate = 0);
+        race.finish(0);
+    }
+}
+
+#[test]
+fn groups_that_fit_one_at_a_time_all_return_and_one_that_does_not_stages_nothing() {
+    let groups = [group(0, [0, 0], [4; 4]), group(1, [1, 0], [2; 4]), group(2, [2, 0], [2; 4])];
+    let mut race = LimitedRace::begin(0, &groups.concat(), None, 9 * MIB);
+    race.finish(1);
+    race.finish(2);
+    assert_eq!(race.race.copied(0), 0);
+    let lacks_room =
+        |state| matches!(state, ResyncState::NoRoom { needed, .. } if needed == 4 * MIB);
+    assert!(race.race.resyncs(0).all(|it| lacks_room(it.state)), "{:?}", race.race.resyncs);
+    race.room = 17 * MIB;
+    race.finish(0);
+}
+
+/// Two groups that each need 4 MiB on two nodes of site b, from opposite nodes of site a.
+fn crosswise() -> Vec<Shard> {
+    let on_two =
+        |id, [one, other]: [u32; 2]| [group(id, [one, 0], [1; 4]), group(id, [other, 1], [1; 4])];
+    [on_two(0, [0, 1]), on_two(1, [1, 0])].concat().concat()
+}
+
+#[test]
+#[should_panic(expected = "group 0 never ended")]
+fn known_issue_two_tight_nodes_that_each_hear_another_group_first_block_both() {
+    let mut race = LimitedRace::begin(0, &crosswise(), None, 5 * MIB);
+    for paused in [true, false] {
+        let limit = ResyncLimit { paused, bytes_per_second: None };
+        for lane in race.race.world.topology.lanes_of(NodeId(2)) {
+            race.race.tell(lane, NodeInput::ResyncLimit(limit));
+        }
+        (0..400).for_each(|_| race.step());
+    }
+    race.finish(0);
+}
+
+#[test]
+fn groups_with_shards_on_the_same_two_tight_nodes_both_return() {
+    let shards = crosswise();
+    for seed in 0..3 {
+        let mut race = LimitedRace::begin(seed, &shards, None, 5 * MIB);
+        race.finish(0);
+        race.finish(1);
+    }
+}
+
+#[test]
+fn every_group_that_fits_returns_to_sync() {
+    for seed in 0..8 {
+        let rng = &mut Rng::new(seed);
+        let mut draw = |id| {
+            let nodes = [rng.below(3) as u32, rng.below(2) as u32];
+            group(id, nodes, [0; 4].map(|_| rng.one_of(&[1, 1, 2, 4])))
+        };
+        let groups = [0, 1, 2, 3].map(&mut draw);
+        let (cap, room) = (rng.one_of(&[None, Some(MIB), Some(4 * MIB)]), rng.within(8..=14));
+        let mut race = LimitedRace::begin(seed, &groups.concat(), cap, room * MIB);
+        race.writers.iter_mut().for_each(|writer| writer.rate = rng.one_of(&[0, 0, WRITE]));
+        // A group needs some room to spare, since a block that is written again is counted again.
+        for shards in groups.iter().filter(|it| it.iter().map(|it| it.mib).sum::<u64>() + 2 <= room)
+        {
+            race.finish(shards[0].group);
+        }
+    }
+}
