@@ -6,6 +6,12 @@
 
 **Cause, as read.** `log/fence/resends.rs` keeps 4,096 parts for each shared volume, with no bound for the shard. All go into one `Seal` message, which `wire/validate.rs` refuses as too long. The source then freezes the shard for another try.
 
-**Open.** No fix has been tried.
+**Fix.** Once they are too many for a seal, the last writes go ahead of it in parts, while hosts go on writing (`node/resync/map_transfer.rs`). During the freeze only what has changed since is sent, as edits
+(`log/fence/resends/edits.rs`). The joiner journals each part, and its sealed log is then the source's, byte for byte.
 
-**Test.** `many_shared_volumes_never_resync` in `checks/known-issues`, expected to fail. CI does not run it: the message's bound is fixed, and to reach it takes 2.4 million requests on 19,200 connections.
+**Rejected.** A bound for the whole shard would forget writes that a host may still resend.
+
+**Cost.** One message and two records of version 19, so the bug stays until an upgrade is finalised. The source keeps a second copy of the last writes during the attempt, and compares the two once before the freeze and twice in it.
+The rest of a volume's fences, such as its seats, still goes with the seal.
+
+**Test.** `the_last_writes_of_many_shared_volumes_reach_the_joiner_whole_in_valid_messages`.

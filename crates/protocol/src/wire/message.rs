@@ -11,6 +11,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::dirty::{MapPart, SealedState};
+use crate::log::fence::LastWritesEdit;
 use crate::log::snapshots::Snapshots;
 use crate::log::{Entry, FenceUpdate, Place, Tail, Write};
 use crate::membership::{Announcement, Report};
@@ -658,4 +659,6 @@ pub enum ResyncMessage {
     Reserve(Option<RoomWanted>),
     /// From the joiner, whenever its verdict on that changes.
     Reserved(RoomVerdict),
+    /// From the source, and answered like a `MapPart`. The attempt's seal then has no last writes.
+    LastWrites(Vec<LastWritesEdit>),
 }

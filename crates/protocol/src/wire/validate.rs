@@ -261,6 +261,9 @@ impl Validate for ResyncMessage {
             | ResyncMessage::Staged { id, room: _ } => id.validate(),
             ResyncMessage::Surveyed(digests) => digests.validate(),
             ResyncMessage::MapPart(part) => part.validate().and(encodable(part)),
+            ResyncMessage::LastWrites(edits) => {
+                edits.iter().try_for_each(Validate::validate).and(encodable(edits))
+            }
             ResyncMessage::AskRoom
             | ResyncMessage::Delayed
             | ResyncMessage::MapPartStored

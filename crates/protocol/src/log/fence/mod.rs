@@ -30,6 +30,7 @@ use serde::{Deserialize, Serialize};
 
 use self::backlogs::Backlogs;
 use self::resends::LastWrites;
+pub use self::resends::edits::LastWritesEdit;
 use self::seats::{Occupant, Seats};
 use self::stamp::Stamp;
 pub(crate) use self::wanted::WantedFences;

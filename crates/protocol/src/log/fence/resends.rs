@@ -4,6 +4,8 @@
 //! bytes for the same sectors may be a repeat, which must not be applied, or a new write, which must.
 //! That matters only if another writer has since written there, and an error is then right for both.
 
+pub(super) mod edits;
+
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
@@ -21,7 +23,7 @@ const GRANTS_MAX: usize = 256;
 /// The grant that has most gives way, so each can keep 16.
 const PARTS_MAX: usize = 16 * GRANTS_MAX;
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 struct Kept {
     path: Index,
     extent: Extent,

@@ -564,6 +564,7 @@ impl Replica {
                 message @ (ResyncMessage::Begin { .. }
                 | ResyncMessage::AskRoom
                 | ResyncMessage::Reserve(_)
+                | ResyncMessage::LastWrites(_)
                 | ResyncMessage::Deleted(_)
                 | ResyncMessage::Survey { .. }
                 | ResyncMessage::Chunk { .. }

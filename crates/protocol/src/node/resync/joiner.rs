@@ -109,6 +109,8 @@ struct CurrentAttempt {
     /// The room that the source wants, and the verdict that it has been told.
     wanted: Option<RoomWanted>,
     verdict: Option<RoomVerdict>,
+    /// Whether the source sends its last writes apart from its seal.
+    has_last_writes: bool,
 }
 
 /// The state of a replica as the target of a resync.
@@ -376,7 +378,15 @@ impl Joiner {
                 (StagingStep::MapPart(part), ResyncMessage::MapPartStored)
             }
             ResyncMessage::Seal(seal, state) if current.unstaged.is_empty() => {
-                (StagingStep::Seal(seal, state), ResyncMessage::Sealed(seal))
+                let step = match current.has_last_writes {
+                    true => StagingStep::SealWithLastWrites(seal, state),
+                    false => StagingStep::Seal(seal, state),
+                };
+                (step, ResyncMessage::Sealed(seal))
+            }
+            ResyncMessage::LastWrites(edits) => {
+                let is_first = !std::mem::replace(&mut current.has_last_writes, true);
+                (StagingStep::LastWrites { is_first, edits }, ResyncMessage::MapPartStored)
             }
             _ => return,
         };
@@ -581,6 +591,7 @@ impl CurrentAttempt {
             has_told_of_delay: false,
             wanted: None,
             verdict: None,
+            has_last_writes: false,
         })
     }
 }

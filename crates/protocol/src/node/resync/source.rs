@@ -383,6 +383,9 @@ impl Source {
         if self.urgency == Urgency::Frozen && is_complete {
             let seal = Seal(cx.shared.rng.next_u64());
             self.phase = Phase::Sealing(seal);
+            if let Some(rest) = self.map_transfer.rest_of_last_writes(&cx.durable.log) {
+                self.send(cx, rest);
+            }
             let state = cx.durable.sealed_state_after(self.joiner, &self.map_transfer);
             self.send(cx, ResyncMessage::Seal(seal, Box::new(state)));
         }
@@ -395,9 +398,12 @@ impl Source {
         let is_due = is_complete || !self.map_transfer.has_begun;
         if is_due && self.auto_converge.is_converged() && self.map_transfer.is_idle() {
             self.map_transfer.plan(cx.durable, self.joiner);
+            if cx.shared.in_force >= Version::SAFEGUARDS {
+                self.map_transfer.plan_last_writes(&cx.durable.log);
+            }
         }
         if let Some(part) = self.map_transfer.next_part() {
-            self.send(cx, ResyncMessage::MapPart(Box::new(part)));
+            self.send(cx, part);
         }
     }
 

@@ -18,6 +18,8 @@ use super::map_transfer::{MapTransfer, SEALED_MAP_MAX};
 use super::staged_snapshots::StagedSnapshots;
 use crate::dirty::blocks::DirtyBlocks;
 use crate::dirty::{DirtyMap, MapPart, SealedState};
+use crate::log::Log;
+use crate::log::fence::LastWritesEdit;
 use crate::log::snapshots::Snapshots;
 use crate::mutants::{self, Mutant};
 use crate::node::durable_state::DurableReplica;
@@ -52,6 +54,10 @@ pub enum StagingStep {
     Follow(Snapshots),
     /// Frees a snapshot of the old image that has been deleted.
     Release(SnapshotOrder),
+    /// Stores some of the last writes of the source's log. The first of an attempt replaces all earlier ones.
+    LastWrites { is_first: bool, edits: Vec<LastWritesEdit> },
+    /// Like `Seal`, for a state whose log is to get the last writes that have been stored.
+    SealWithLastWrites(Seal, Box<SealedState>),
 }
 
 /// How many attempts' resume points a layer remembers. A source with an older resume point must
@@ -81,6 +87,7 @@ pub(in crate::node) struct Staging {
     pub(super) set_aside_bytes: u64,
     /// The parts of other replicas' dirty maps that have arrived.
     inherited: BTreeMap<NodeId, DirtyBlocks>,
+    /// Before a seal, its log holds the last writes that have arrived, and nothing else.
     sealed: Option<Box<SealedState>>,
     pub(super) snapshots: StagedSnapshots,
     /// The sectors of the image that the [search](super::abandoned) of an abandoned layer is reading,
@@ -134,6 +141,15 @@ impl Staging {
         }
     }
 
+    fn unseal(&mut self) {
+        self.sealed.take_if(|state| !state.log.has_only_last_writes());
+    }
+
+    fn take_last_writes(&mut self) -> Log {
+        self.unseal();
+        self.sealed.take().map(|state| state.log).unwrap_or_default()
+    }
+
     fn advance_to(&mut self, resume_point: ResumePoint) {
         self.resume_points.pop_back_if(|end| end.attempt == resume_point.attempt);
         self.resume_points.push_back(resume_point);
@@ -150,7 +166,12 @@ impl DurableReplica {
             StagingStep::Chunk { pieces, .. } => in_range(pieces.iter().map(Piece::extent))?,
             StagingStep::MapPart(part) => part.validate()?,
             StagingStep::Follow(snapshots) => snapshots.validate()?,
-            StagingStep::Seal(_, state) => state.validate()?,
+            StagingStep::Seal(_, state) | StagingStep::SealWithLastWrites(_, state) => {
+                state.validate()?
+            }
+            StagingStep::LastWrites { edits, .. } => {
+                edits.iter().try_for_each(Validate::validate)?
+            }
             StagingStep::Delete(_) | StagingStep::Discard | StagingStep::Release(_) => {}
         }
         require(self.staging.is_some(), "staging has not begun")
@@ -172,7 +193,7 @@ impl DurableReplica {
             (StagingStep::Chunk { source, at, volume, pieces }, Some(staging)) => {
                 staging.advance_to(*at);
                 staging.fed_by = Some(*source);
-                staging.sealed = None;
+                staging.unseal();
                 staging.lost_from.extend(pieces.iter().any(Piece::is_lost).then_some(*source));
                 for piece in pieces {
                     staging.bytes = staging.bytes.saturating_add(piece.payload());
@@ -193,11 +214,11 @@ impl DurableReplica {
                 changes.push(staging.snapshots.stage(volume, pieces));
             }
             (StagingStep::Follow(snapshots), Some(staging)) => {
-                staging.sealed = None;
+                staging.unseal();
                 staging.follow(snapshots, group, changes);
             }
             (StagingStep::MapPart(part), Some(staging)) => {
-                staging.sealed = None;
+                staging.unseal();
                 if part.is_first {
                     staging.inherited.remove(&part.absent);
                     let placement = self.layout.placement_of(part.absent);
@@ -205,13 +226,28 @@ impl DurableReplica {
                 }
                 staging.inherited.entry(part.absent).and_modify(|it| it.extend(&part.blocks));
             }
-            (StagingStep::Seal(seal, state), Some(staging)) => {
+            (StagingStep::LastWrites { is_first, edits }, Some(staging)) => {
+                let mut log = if *is_first { Log::default() } else { staging.take_last_writes() };
+                log.edit_last_writes(edits);
+                let (timeline, (at_risk, dirty_logs, partial)) =
+                    (self.timeline, Default::default());
+                staging.sealed =
+                    Some(Box::new(SealedState { timeline, log, at_risk, dirty_logs, partial }));
+            }
+            (
+                StagingStep::Seal(seal, state) | StagingStep::SealWithLastWrites(seal, state),
+                Some(staging),
+            ) => {
                 staging.follow(state.log.snapshots(), group, changes);
-                staging.sealed = Some(state.clone());
+                let mut state = state.clone();
+                if matches!(step, StagingStep::SealWithLastWrites(..)) {
+                    state.log.take_last_writes_from(staging.take_last_writes());
+                }
+                staging.sealed = Some(state);
                 self.acceptor.take_seal(*seal);
             }
             (StagingStep::Delete(volume), Some(staging)) => {
-                staging.sealed = None;
+                staging.unseal();
                 staging.volumes.remove(volume);
                 staging.snapshots.remove_volume(*volume);
                 let snapshots = self.log.snapshots().images_of(*volume);
@@ -379,7 +415,10 @@ impl DurableReplica {
                 partial.push(*absent);
             }
         }
-        let (timeline, log, at_risk) = (self.timeline, self.log.clone(), self.at_risk.clone());
+        let (timeline, mut log, at_risk) = (self.timeline, self.log.clone(), self.at_risk.clone());
+        if transfer.has_last_writes() {
+            log.take_last_writes_from(Log::default());
+        }
         SealedState { timeline, log, at_risk, dirty_logs, partial }
     }
 }

@@ -9,7 +9,7 @@ use crate::membership::AcceptorStep;
 use crate::node::replica::Purpose;
 use crate::node::shared::{Cx, Shared};
 use crate::node::{DurableState, NodeOptions, Record, Step};
-use crate::types::config::{Config, Timeline};
+use crate::types::config::{Config, Seal, Timeline};
 use crate::types::extent::{BLOCK, Content};
 use crate::types::ids::{GroupId, Lsn, NodeId, ShardIndex, Site, VolumeId};
 use crate::types::layout::{Layout, Placement, Resume, WhenStale};
@@ -76,6 +76,49 @@ fn a_group_at_risk_goes_before_a_move_of_any_priority() {
         cx.durable.acceptor.active_config = Some(Config::first(&cx.durable.layout));
         cx.durable.layout.resync.priority = i32::MAX;
         assert!(at_risk < scheduler::Importance::of(cx.durable));
+    });
+}
+
+/// Hosts go on writing, and chunks arrive, between the parts and the seal.
+#[test]
+fn the_last_writes_of_many_shared_volumes_reach_the_joiner_whole_in_valid_messages() {
+    as_survivor(|cx, _| {
+        let (mut source, mut transfer) = (cx.durable.clone(), map_transfer::MapTransfer::default());
+        source.log.note_shared_writes(VOLUME, 0, 4096);
+        (1..600).for_each(|volume| source.log.copy_fences(VOLUME, VolumeId(volume)));
+        let seal = |state| ResyncMessage::Seal(Seal(1), Box::new(state));
+        assert!(seal(source.sealed_state(OTHER)).validate().is_err(), "they fit in a seal");
+
+        transfer.plan_last_writes(&source.log);
+        let mut messages = Vec::new();
+        while let Some(part) = transfer.next_part() {
+            messages.push(part);
+            transfer.handle_stored();
+        }
+        for volume in (0..700_u64).step_by(25) {
+            source.log.note_shared_writes(VolumeId(volume), 1 + volume, 1 + volume);
+        }
+        messages.extend(transfer.rest_of_last_writes(&source.log));
+        messages.push(seal(source.sealed_state_after(OTHER, &transfer)));
+
+        let mut stage = |step| cx.durable.stage(&step, &mut Vec::new());
+        stage(StagingStep::Begin { id: StagingId(1), committed: Index(1) });
+        for (nth, message) in (0..).zip(messages) {
+            message.validate().unwrap();
+            let at = ResumePoint { attempt: Attempt(1), chunk: ChunkId(nth) };
+            stage(StagingStep::Chunk { source: OTHER, at, volume: VOLUME, pieces: Vec::new() });
+            stage(match message {
+                ResyncMessage::LastWrites(edits) => {
+                    StagingStep::LastWrites { is_first: nth == 0, edits }
+                }
+                ResyncMessage::Seal(seal, state) => StagingStep::SealWithLastWrites(seal, state),
+                _ => unreachable!("no other is sent"),
+            });
+        }
+        cx.durable.admit_staged(&mut Vec::new());
+        let [ours, theirs] =
+            [&cx.durable.log, &source.log].map(|it| postcard::to_stdvec(it).unwrap());
+        assert!(ours == theirs, "the logs differ");
     });
 }
 

@@ -38,6 +38,9 @@ pub const ADDITIONS: &[Addition] = &[
     (Version::SAFEGUARDS, "FenceChange", "DatedClaim"),
     (Version::SAFEGUARDS, "ResyncMessage", "Reserve"),
     (Version::SAFEGUARDS, "ResyncMessage", "Reserved"),
+    (Version::SAFEGUARDS, "ResyncMessage", "LastWrites"),
+    (Version::SAFEGUARDS, "StagingStep", "LastWrites"),
+    (Version::SAFEGUARDS, "StagingStep", "SealWithLastWrites"),
 ];
 
 pub type Addition = (Version, &'static str, &'static str);

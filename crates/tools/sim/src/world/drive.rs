@@ -135,9 +135,12 @@ impl World {
                 trace!(self, "record", "{} {} {record:?}", Name::from(node), lsn.0);
                 self.notices.push_back(Notice::Did(Peer::Node(node), Mark::of("record", &record)));
                 self.notices.extend(match &record {
-                    Record::Step(group, Step::Staging(StagingStep::Seal(seal, _))) => {
-                        Some(Notice::Sealed(node, *group, *seal))
-                    }
+                    Record::Step(
+                        group,
+                        Step::Staging(
+                            StagingStep::Seal(seal, _) | StagingStep::SealWithLastWrites(seal, _),
+                        ),
+                    ) => Some(Notice::Sealed(node, *group, *seal)),
                     Record::Step(group, Step::Acceptor(step)) if **step == AcceptorStep::Unseal => {
                         Some(Notice::Unsealed(node, *group))
                     }
