@@ -11,3 +11,5 @@
 **Test.** `a_schedule_prunes_during_a_split_but_leaves_the_absent_site_a_snapshot`.
 
 **Cost.** During a split each schedule keeps one more snapshot. It still gives way if the survivor has no space free.
+
+**A step back.** An independent test of upgrades took the manager back to 0.4.0 during the cut. That has this bug, and erased the snapshot that had been kept. It is open: only the nodes could refuse, and they may go back too.

@@ -12,3 +12,6 @@ Taking the host out of the set needs no field, but a later `hosts remove` would 
 **Test.** `a_host_that_was_detached_from_all_of_its_set_stays_out_until_it_is_added_again`.
 
 **Cost.** `group attach` no longer lets such a host back in.
+
+**A step back.** An independent test of upgrades had 0.4.0's manager change the set, which dropped the field, and the host got new volumes again. It is now stored only in `shut_out`, so that 0.4.0 takes it for no member.
+The test is `a_host_stays_out_although_an_older_manager_drops_the_list_of_those_that_are`.
