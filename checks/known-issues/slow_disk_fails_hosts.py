@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""The syncs of one disk of four begin to take 0.3 s, at the site that is not preferred. Hosts' requests still fail
-15 s later, if that node's folder is in memory. CONTROL=1 puts it under /var/tmp, and slows it as much."""
+"""The syncs of one disk of four begin to take 0.3 s, at the site that is not preferred. No request may fail
+15 s later, even if that node's folder is in memory. CONTROL=1 puts it under /var/tmp, and slows it as much."""
 
 import json
 import shutil

@@ -87,8 +87,6 @@ expected_to_fail! {
     no_hole_is_ignored: Always,
     tombstones_are_never_dropped: Always,
     slow_disk_fails_hosts: ByTiming,
-    slow_link_fails_writes_before_it_is_left: ByTiming,
-    small_writes_on_a_full_link_fail_large_ones: ByTiming,
     one_cut_pair_keeps_a_site_out: ByTiming,
     shard_lost_in_a_rollback_fails_the_group: ByTiming,
     newer_guest_is_refused_after_an_outage: ByTiming,
