@@ -266,7 +266,10 @@ fn carried_in(seconds: u64, small: u64, latency: impl Fn(u64) -> u64) -> u64 {
             small == 0 && now % HEARTBEAT == 0
         });
         while let Some((_, sent)) = in_flight.pop_front_if(|(due, _)| *due <= now) {
-            window.complete(Instant(now), BULK_PART, sent, Queueing::default());
+            let queued = Instant(now).since(sent).saturating_sub(Duration::from_millis(2));
+            let outbound = if small > 0 { queued } else { Duration::ZERO };
+            let queueing = Queueing { outbound, ..Queueing::default() };
+            window.complete(Instant(now), BULK_PART, sent, queueing);
             carried += BULK_PART;
         }
         if small > 0 {
