@@ -345,6 +345,8 @@ fn a_repeat_is_noticed_however_many_writes_its_host_had_queued() {
     let host = fixture.connect(NEW_PROCESS);
     let content = Content::Data(vec![7; SECTOR as usize].into());
     let mut queue = (0..300).map(|it| Piece { offset: it * SECTOR, content: content.clone() });
+    // This lifts the flow's window, which a long load would have widened.
+    fixture.hosts.set_resuming(true);
     while fixture.socket(host).announced.is_none()
         && let Some(piece) = queue.next()
     {
