@@ -16,4 +16,6 @@ So that hosts can still read it, the manager refuses a purge that a shard would 
 
 **Cost.** The manager's replies have a header with its time. Under a manager of 0.4.0, a sequencer whose clock is behind keeps such data that much longer. From version 19 a copy's status has a date for each locked volume, and a rollback leaves a deleted volume's fences alone, since they date its deletion.
 
+**Review.** An independent review could not purge a volume that had been deleted before a locked snapshot, after a rollback under version 18. Such volumes are now left to the manager.
+
 **What remains.** If the backup itself records the volume as purged or the group as deleted, or the upgrade has not been finalised, the data stays on the nodes until the lock ends, but hosts cannot open it.

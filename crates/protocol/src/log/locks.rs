@@ -7,12 +7,20 @@ use crate::types::time::WallTime;
 use crate::types::version::Version;
 
 impl Log {
+    /// Under version 18 a rollback hides when a volume was deleted. Only the manager can judge those volumes.
+    pub(super) fn misdates_deletions(&self) -> bool {
+        self.version() < Version::SAFEGUARDS && self.rollbacks.has_any()
+    }
+
     /// The latest lock of a snapshot that has the volume, and was taken before that was deleted.
     pub(crate) fn lock_of_volume(&self, volume: VolumeId) -> Option<WallTime> {
         if self.locks.is_empty() {
             return None;
         }
         let deleted_at = self.fences.get(&volume).and_then(|it| it.deleted_at());
+        if deleted_at.is_some() && self.misdates_deletions() {
+            return None;
+        }
         let holders = self.snapshots.holders_of(volume);
         let holders = holders.filter(|(taken_at, _)| deleted_at.is_none_or(|at| *taken_at < at));
         holders.filter_map(|(_, order)| self.locks.get(&order)).max().copied()
@@ -26,5 +34,39 @@ impl Log {
             locks.extend(self.volumes.keys().filter_map(entry));
         }
         locks
+    }
+}
+
+#[test]
+fn a_lock_keeps_no_volume_that_was_deleted_before_its_snapshot_even_after_a_rollback() {
+    use super::Entry;
+    use super::rollback::{Rollback, RollbackStep};
+    use crate::types::fence::{FencePolicy, Presence};
+    use crate::types::snapshot::{SnapshotId, SnapshotMark};
+
+    let [to, keeps] =
+        [2, 4].map(|it| SnapshotMark { order: SnapshotOrder(it), id: SnapshotId(it) });
+    let (volume, presence) = (VolumeId(0), Presence { serial: 1, named: None });
+    for version in [Version::SNAPSHOTS, Version::SAFEGUARDS] {
+        let (mut log, shards) = (Log::default(), Default::default());
+        let rollback = Rollback { keeps, to, shards, revision: 1, volumes: vec![volume] };
+        for entry in [
+            Entry::Version(version),
+            Entry::Resize { volume, size: 4096 },
+            Entry::Fence {
+                volume,
+                policy: Box::new(FencePolicy { presence, ..Default::default() }),
+            },
+            Entry::Snapshot(to),
+            Entry::LockSnapshot(to.order, WallTime(9)),
+            Entry::Rollback(RollbackStep::Prepare(Box::new(rollback))),
+            Entry::Rollback(RollbackStep::Commit(keeps)),
+            Entry::Version(Version::SAFEGUARDS),
+        ] {
+            log.append(entry);
+            log.apply_next();
+            assert_eq!(log.lock_of_volume(volume), None);
+        }
+        assert!(log.rollbacks.has_any() && !log.locks.is_empty());
     }
 }

@@ -38,6 +38,9 @@ impl Log {
     /// Applies the entry that has just been committed.
     pub(super) fn raise_version(&mut self, to: Version) {
         let to = self.version().max(to);
+        if to >= Version::SAFEGUARDS && self.misdates_deletions() {
+            self.fences.values_mut().for_each(|it| it.forget_when_deleted());
+        }
         self.version = match std::mem::take(&mut self.version) {
             LogVersion::WithAuthors(_, authors) => LogVersion::WithAuthors(to, authors),
             _ if to < Version::SAFEGUARDS => LogVersion::Raised(to),

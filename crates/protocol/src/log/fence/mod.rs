@@ -86,6 +86,14 @@ impl Fences {
         Fences { policy, inherited_writer, format_12: Some(Box::new(old)), ..Fences::default() }
     }
 
+    /// Has a deleted volume count as deleted from the start. It refuses every token until it is
+    /// undeleted, which ends them all again.
+    pub(crate) fn forget_when_deleted(&mut self) {
+        if self.policy.presence.is_deleted() {
+            self.ended = Index(0);
+        }
+    }
+
     /// The entry that deleted the volume, or a later one, if it is deleted.
     pub(crate) fn deleted_at(&self) -> Option<Index> {
         self.policy.presence.is_deleted().then_some(self.ended)
