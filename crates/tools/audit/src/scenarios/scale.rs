@@ -7,7 +7,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use super::LINK;
 use crate::history::{Duty, GroupId, Rule, Site, VolumeId};
-use crate::record::{Client, Load, MIB, Pattern, Recorder, Request, eventually};
+use crate::record::{Client, Load, MIB, Pattern, Request, eventually};
 use crate::stage::{At, CROWD_SECTORS, Plan, Stage};
 
 /// A handshake takes a round trip, which in a cut goes to the witness. One at a time would take minutes.
