@@ -38,8 +38,6 @@ pub(crate) struct RateMeter {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Rate {
     pub bytes_per_second: u64,
-    /// Whether the remaining bytes have fallen in the window.
-    pub is_gaining: bool,
     pub seconds_left: Option<u64>,
 }
 
@@ -81,7 +79,6 @@ impl RateMeter {
         let left = (gained > 0.0).then(|| latest.remaining_bytes as f64 * seconds / gained);
         Some(Rate {
             bytes_per_second: (copied / seconds) as u64,
-            is_gaining: left.is_some(),
             seconds_left: left
                 .filter(|_| now >= self.unsteady_until)
                 .map(|left| left.ceil() as u64),

@@ -10,7 +10,7 @@ use twinsite_protocol::types::status::{ResyncState, ResyncStatus};
 use twinsite_protocol::types::version::Version;
 
 use super::State;
-use super::cap_shares::Stream;
+use super::cap_shares::{self, Stream};
 use super::meter::Reading;
 use super::orders::Subject;
 
@@ -70,10 +70,7 @@ impl State {
     pub(super) fn share_resync_cap(&mut self) {
         let ResyncControl { paused, cap_bytes_per_second: cap } = self.resync_control;
         for site in Site::BOTH {
-            let shares = cap.map(|cap| {
-                let streams = self.streams_from(site);
-                self.cap_shares[site.index()].of(self.now, cap, &streams)
-            });
+            let shares = cap.map(|cap| cap_shares::of(cap, &self.streams_from(site)));
             let nodes = self.fleet.present().filter(|node| node.site == site);
             let lanes = Vec::from_iter(nodes.flat_map(|node| {
                 (0..self.reports.lanes(node.id)).map(|lane| node.id.with_lane(Lane(lane)))
@@ -103,7 +100,7 @@ impl State {
                     let stream = streams.entry((group, sender)).or_insert_with(|| {
                         let rate =
                             meter.by_sender.get(&sender).and_then(|it| it.last_rate(self.now));
-                        Stream { group, sender, crosses_link: false, remaining_bytes: 0, rate }
+                        Stream { sender, crosses_link: false, remaining_bytes: 0, rate }
                     });
                     stream.crosses_link |=
                         self.fleet.get(resync.joiner).is_none_or(|it| it.site != site);
