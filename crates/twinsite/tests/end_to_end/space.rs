@@ -66,7 +66,7 @@ fn a_copy_that_is_out_frees_a_deleted_volume_and_keeps_its_old_image_of_the_othe
     lab.control("heal").succeeds();
     lab.wait_for_resync_state("g", "no-room");
 
-    lab.admin("volume delete junk --purge").succeeds();
+    lab.admin("volume delete junk").succeeds();
     eventually("the space is free", || lab.stored_bytes("b-node-0") < 8 * MIB);
     lab.control("kill a-node-0").succeeds();
     eventually("site b is promoted", || {

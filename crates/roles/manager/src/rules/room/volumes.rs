@@ -28,9 +28,9 @@ pub(super) fn candidates(disk: &Disk) -> Vec<(VolumeId, u64)> {
             group.kept_volumes().filter(|it| it.0.spec.shard == placement.shard)
         {
             let stored = state.usage.freed_by_purge(placement.node, group.id, volume.spec.id);
-            // A joiner need no longer stage it.
+            // A joiner also need no longer stage it.
             let unstaged = state.used_by_volume(group, volume).filter(|_| !is_member);
-            let bytes = stored.max(unstaged.unwrap_or(0));
+            let bytes = stored.saturating_add(unstaged.unwrap_or(0));
             if bytes > 0
                 && erasure::may_purge_unasked(state, group, volume)
                 && takes_orders(state, group)
