@@ -6,10 +6,11 @@
 
 It had three relatives. A clock that had been ahead since the manager started shortened a new lock, which is a loss. A schedule dated its lock by a clock that was ahead. And a restore lengthened locks by all the time that there had ever been no manager.
 
-**Fix.** All of them asked one clock for the date. Nodes now send theirs with each call, and a lock's length is measured from the median. It then runs down on the count alone, and a backup carries what is left of it.
+**Fix.** All of them asked one clock for the date. Nodes now send theirs with each call, and a lock's length is measured from the median of the manager's and the two sites'. It then runs down on the count alone, and a backup carries what is left of it.
 The count is still needed for every erasure, so a step of all the clocks together ends no lock.
 
-**Rejected.** The caller's clock. It is one clock too, and a schedule, an adoption or a program that uses the API has none to give.
+**Rejected.** One vote for each node. A review showed that a single slow node then won while it was the only one heard (`the_clocks_of_one_site_never_decide_the_date`).
+And the caller's clock. It is one clock too, and a schedule, an adoption or a program that uses the API has none to give.
 
 **Tests.** `a_clock_that_is_wrong_from_the_start_changes_the_length_of_no_lock` and `a_clock_that_is_ahead_does_not_date_a_schedules_lock`.
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use twinsite_protocol::types::ids::NodeId;
+use twinsite_protocol::types::ids::{NodeId, Site};
 use twinsite_protocol::types::time::WallTime;
 
 use super::State;
@@ -37,7 +37,7 @@ impl State {
         self.reports.starts.entry(node).or_insert(Start { first: latest, latest }).latest = latest;
     }
 
-    /// The median of the clocks of this manager and the nodes, so that one wrong clock changes no lock's length.
+    /// The median of the clocks of this manager and the two sites, so that one wrong clock changes no lock's length.
     pub(crate) fn agreed_date(&self) -> WallTime {
         self.median(clock::wall_time(), |it| it.latest)
     }
@@ -53,13 +53,23 @@ impl State {
         Reading { wall: dates[1], counted }
     }
 
-    /// Of two in the middle it takes the earlier, by which data is kept longer.
+    /// A site's clock is the middle one of its nodes'. If only one site has been heard, the clock that is
+    /// nearer to the count wins.
     fn median(&self, own: WallTime, start: fn(&Start) -> WallTime) -> WallTime {
-        let nodes = self.fleet.present().filter_map(|node| self.reports.starts.get(&node.id));
-        let mut dates =
-            Vec::from_iter(nodes.map(|it| clock::after(start(it), self.now)).chain([own]));
-        dates.sort();
-        let median = dates[(dates.len() - 1) / 2];
+        let of_site = |site| {
+            let nodes = self.fleet.present().filter(|node| node.site == site);
+            let starts = nodes.filter_map(|node| self.reports.starts.get(&node.id));
+            let mut dates = Vec::from_iter(starts.map(|it| clock::after(start(it), self.now)));
+            dates.sort();
+            dates.get(dates.len() / 2).copied()
+        };
+        let count = self.count_at_start.map_or(own, |it| WallTime(it.after(self.now).0));
+        let median = match Site::BOTH.map(of_site) {
+            [Some(a), Some(b)] => own.clamp(a.min(b), a.max(b)),
+            [a, b] => {
+                std::cmp::min_by_key(own, a.or(b).unwrap_or(own), |it| it.0.abs_diff(count.0))
+            }
+        };
         if median.0.abs_diff(own.0) <= TOLERANCE_MS { own } else { median }
     }
 
@@ -132,8 +142,27 @@ fn ends(group: &Group) -> impl Iterator<Item = Counted> {
 }
 
 #[test]
+fn the_clocks_of_one_site_never_decide_the_date() {
+    let node = |id| twinsite_settings::NodeEntry {
+        id: NodeId(id),
+        name: String::new(),
+        site: if id < 3 { Site::A } else { Site::B },
+        address: String::new(),
+        rack: None,
+        host: None,
+    };
+    let (began, mut state) = (clock::wall_time(), State::new(Vec::new(), Vec::new()));
+    state.fleet = super::Fleet::new((0..4).map(node).collect());
+    state.count_at_start = Some(Counted(began.0));
+    for (id, date) in (0..).zip([WallTime(1), WallTime(1), WallTime(1), began]) {
+        state.hear_date(NodeId(id), date);
+        assert!(state.agreed_date().min(state.steady_time().wall) >= began);
+    }
+}
+
+#[test]
 fn a_catalog_without_a_count_goes_on_from_its_last_change() {
-    use twinsite_protocol::types::ids::{ShardIndex, Site};
+    use twinsite_protocol::types::ids::ShardIndex;
 
     let (hour, name) = (Duration::from_secs(3600), || "v".parse().unwrap());
     let mut group = Group::new(name(), Site::A, Default::default(), Vec::new());
