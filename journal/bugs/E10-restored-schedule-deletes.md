@@ -13,4 +13,4 @@ Setting or removing a schedule raises the revision.
 
 **Cost.** Spared snapshots count towards a group's 64, so a schedule that keeps over 31 stops until it is set again.
 
-[A later fix](new-restored-schedule-stops.md) spares nothing if the nodes show the schedules to be unchanged.
+**What remains** is [in a later entry](new-restored-schedule-stops.md).

@@ -7,11 +7,8 @@ And a schedule that was removed while its group was unheard came back unnoticed 
 
 **Cause.** Nothing outside the catalog knew which schedules were in force.
 
-**Fix.** The layout has a digest of their rules. An old record's schedules go on as before if a member's digest matches, and spare their snapshots otherwise.
-A command that ends or changes a rule succeeds only once a node has the new digest. If none can be reached, the change is made, and the error says that it could be lost.
+**Fix of the second.** A command that ends or changes a rule first waits for the group to be heard, and succeeds only once a node has the new revision. If none can be reached, the change is made, and the error says that it could be lost.
+A first version also accepted an unchanged revision, which another review showed to reveal nothing. The two tests of E10 expect that error.
 
-A layout's settings can gain no field without new formats for the nodes' state, their messages and their reports. So the digest's 24 bits are the nanoseconds of the scrub period, which nodes of 0.4.0 keep and report too.
-
-**Tests.** `a_restored_schedule_that_the_nodes_confirm_goes_on_in_a_group_that_is_nearly_full`, and the two of E10, which now also expect that error.
-
-**Cost.** A scrub's period is up to 17 ms longer. A schedule that has changed since the backup still spares its snapshots, and stops at 64.
+**The first is open** (`known_issue_a_restored_schedule_fills_its_group_and_stops`). An attempt put a digest of the rules in the layout, and let a restored schedule go on if a member's matched. It passed the original case.
+But a layout's settings can gain no field without new formats for the nodes' state, messages and reports, so the digest lay in the nanoseconds of the scrub period. It was taken out, since that would have been a hidden stored format for ever.

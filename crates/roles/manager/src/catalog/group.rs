@@ -378,7 +378,7 @@ impl Group {
             given_up_volumes,
             fences: fences.filter(|(_, fence)| !fence.is_default()).collect(),
             verify: self.verify,
-            scrub_period: self.scrub_period() + self.schedules_digest(),
+            scrub_period: self.scrub_period(),
             resync: ResyncPolicy { priority: self.priority, paused: self.resync_paused },
             vacating: self.vacating.clone(),
             snapshots: self.withholding_deferred(self.snapshot_orders()),

@@ -6,7 +6,6 @@ use serde::{Deserialize, Serialize};
 use twinsite_api::admin::ScheduleRule;
 use twinsite_protocol::types::ids::GroupId;
 use twinsite_protocol::types::time::WallTime;
-use twox_hash::XxHash3_64;
 
 use super::{Group, LOCK_MAX, Snapshot};
 use crate::clock::{Counted, Reading};
@@ -75,28 +74,6 @@ impl Schedule {
         let Turn { began, every_seconds } = snapshot.turn.unwrap_or_else(uncounted);
         let period = Duration::from_secs(every_seconds.min(self.rule.every_seconds));
         began.after(period * self.rule.keep.into())
-    }
-}
-
-impl Group {
-    /// A digest of the schedules' rules, by which the nodes show whether an old catalog's are still in force.
-    /// It is zero while there are none, or one is in doubt. A layout has no field for it, so it is the
-    /// nanoseconds of the scrub period, which is otherwise whole seconds.
-    pub(crate) fn schedules_digest(&self) -> Duration {
-        let mut sparing =
-            self.kept_snapshots().filter(|it| it.is_spared).flat_map(|it| &it.schedule);
-        if self.schedules.is_empty() || sparing.any(|it| self.schedules.contains_key(it)) {
-            return Duration::ZERO;
-        }
-        let rules = Vec::from_iter(self.schedules.iter().map(|(name, it)| (name, it.rule)));
-        let hash = XxHash3_64::oneshot(&serde_json::to_vec(&rules).expect("rules are plain data"));
-        Duration::from_nanos(1 + hash % (1 << 24))
-    }
-
-    /// Whether a layout with this scrub period shows that the schedules are unchanged.
-    pub(crate) fn has_schedules_of(&self, scrub_period: Duration) -> bool {
-        let digest = self.schedules_digest().subsec_nanos();
-        digest != 0 && digest == scrub_period.subsec_nanos()
     }
 }
 

@@ -1,6 +1,6 @@
 //! Sets, lists and removes the schedules by which [`super::housekeeping`] takes snapshots.
 
-use std::collections::HashMap;
+use std::time::Duration;
 
 use twinsite_api::Name;
 use twinsite_api::admin::{Bulk, Outcomes, ScheduleView, SetSchedule};
@@ -9,7 +9,7 @@ use twinsite_protocol::types::snapshot::SNAPSHOTS_MAX;
 use twinsite_protocol::types::version::Version;
 
 use super::{bulk, record};
-use crate::catalog::{Edit, Group, Schedule, check_rule};
+use crate::catalog::{Edit, Schedule, check_rule};
 use crate::clock;
 use crate::error::Error;
 use crate::manager::Manager;
@@ -24,7 +24,7 @@ pub(crate) fn list(state: &State, group: Option<&Name>) -> Result<Vec<ScheduleVi
 }
 
 /// Changes all the groups or none. They need not serve. But only its nodes can reveal a catalog that has
-/// lost the end of a rule, so that is confirmed only once a node has the new digest.
+/// lost the end of a rule, so that is confirmed only once a node has a new revision.
 pub(crate) async fn set(manager: Manager, bulk: Bulk<SetSchedule>) -> Result<Outcomes, Error> {
     manager.state().versions.require(Version::SNAPSHOTS, "snapshots")?;
     let SetSchedule { name, rule } = bulk.request;
@@ -45,7 +45,9 @@ pub(crate) async fn set(manager: Manager, bulk: Bulk<SetSchedule>) -> Result<Out
     let event = format!("schedule {name} {deed} for {}", some_of(done.iter().map(Name::as_str)));
     let edit = move |state: &State, group: &Name| {
         let known = state.wanted.founded_group(group)?;
-        let mut group = revisions::next(state, known).unwrap_or_else(|_| known.clone());
+        let next = revisions::next(state, known).ok();
+        let raised = (known.name.clone(), next.as_ref().map(|it| it.revision));
+        let mut group = next.unwrap_or_else(|| known.clone());
         let own = group.snapshots.iter_mut().filter(|it| it.schedule.as_ref() == Some(&name));
         own.for_each(|it| it.is_spared = false);
         match (rule, group.schedules.remove(&name)) {
@@ -59,7 +61,7 @@ pub(crate) async fn set(manager: Manager, bulk: Bulk<SetSchedule>) -> Result<Out
             }
         }
         match group.schedules.values().map(|it| usize::from(it.rule.keep)).sum() {
-            ..=KEPT_MAX => Ok(Edit::from(group)),
+            ..=KEPT_MAX => Ok((Edit::from(group), raised)),
             kept => Err(Error::Malformed(format!(
                 "the schedules of group {} would keep {kept} snapshots, and {KEPT_MAX} is the most",
                 group.name
@@ -67,35 +69,37 @@ pub(crate) async fn set(manager: Manager, bulk: Bulk<SetSchedule>) -> Result<Out
         }
     };
     let groups = done.clone();
-    let plan = move |state: &State| {
-        Ok((groups.iter().map(|group| edit(state, group)).collect::<Result<_, _>>()?, ()))
-    };
-    let revisions_before =
-        HashMap::<_, _>::from_iter(manager.state().wanted.groups().map(|it| (it.id, it.revision)));
-    manager.edit(plan).await?;
-    record(&manager, done.first().filter(|_| done.len() == 1), event);
+    let plan = move |state: &State| groups.iter().map(|group| edit(state, group)).collect();
     let _fast_reports = manager.request_fast_reports();
-    let first_unreached = |state: &State, groups: &[Name]| {
-        let is_unreached = |group: &&Group| {
-            let digest = group.schedules_digest().subsec_nanos();
-            !state.reports.copies(group).any(|it| {
-                Some(&it.status.layout_revision) >= revisions_before.get(&group.id)
-                    && it.status.settings.scrub_period.subsec_nanos() == digest
-            })
-        };
-        groups
-            .iter()
-            .filter_map(|it| state.wanted.find(it))
-            .find(is_unreached)
-            .map(|it| it.name.clone())
+    let can_raise = |state: &State| {
+        let mut groups = replaced.iter().filter_map(|it| state.wanted.find(it));
+        groups.all(|it| revisions::current(state, it).is_ok()).then_some(())
     };
-    for (groups, patience) in [(&done, REPORT_TTL), (&replaced, manager.command_timeout())] {
-        manager
-            .wait_until(patience, |state| first_unreached(state, groups).is_none().then_some(()))
-            .await;
-    }
-    if let Some(group) = first_unreached(&manager.state(), &replaced) {
+    manager.wait_until(manager.command_timeout(), can_raise).await;
+    let mut raised: Vec<Raised> = manager.edit(plan).await?;
+    record(&manager, done.first().filter(|_| done.len() == 1), event);
+    await_nodes(&manager, &raised, REPORT_TTL).await;
+    raised.retain(|(group, _)| replaced.contains(group));
+    if let Some(group) = await_nodes(&manager, &raised, manager.command_timeout()).await {
         return Err(Error::ScheduleUnconfirmed(group));
     }
     Ok(Outcomes { done, failed: Vec::new() })
+}
+
+/// A group, with its new revision if it has got one.
+type Raised = (Name, Option<u64>);
+
+/// Returns the first group of which no node has the new revision in time.
+async fn await_nodes(manager: &Manager, groups: &[Raised], patience: Duration) -> Option<Name> {
+    let is_at_a_node = |state: &State, (name, revision): &Raised| {
+        let mut copies =
+            state.wanted.find(name).into_iter().flat_map(|it| state.reports.copies(it));
+        revision.is_some_and(|new| copies.any(|it| it.status.layout_revision >= new))
+    };
+    let are_all_sent = |state: &State| {
+        groups.iter().all(|it| it.1.is_none() || is_at_a_node(state, it)).then_some(())
+    };
+    manager.wait_until(patience, are_all_sent).await;
+    let state = manager.state();
+    groups.iter().find(|it| !is_at_a_node(&state, it)).map(|(name, _)| name.clone())
 }

@@ -117,7 +117,7 @@ pub(super) fn with_layout_of(
         resync_paused: resync.paused,
         ..group.clone()
     };
-    if group.scrub_period().as_secs() != scrub_period.as_secs() {
+    if group.scrub_period() != scrub_period {
         group.scrub_period_seconds = Some(scrub_period.as_secs());
     }
     group.options.when_stale = when_stale;
@@ -135,11 +135,7 @@ pub(super) fn with_layout_of(
         volume.mark_unconfirmed();
         volume.spec.shard = volume.spec.shard.min(last_shard);
     }
-    // A copy that is out may have missed the change.
-    let is_member = copy.state != ReplicaState::Out && config.has(copy.placement.node);
-    let are_schedules_current = is_member && group.has_schedules_of(scrub_period);
     group.mark_snapshots_unconfirmed();
-    group.snapshots.iter_mut().for_each(|it| it.is_spared &= !are_schedules_current);
     group.withdraw_rollback();
     group.note_missed_restores(config);
     group.check().is_ok().then_some(group)
