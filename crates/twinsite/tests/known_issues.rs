@@ -82,7 +82,6 @@ expected_to_fail! {
     both_sites_dip_one_returns: Always,
     site_returns_while_witness_down: ByTiming,
     survivor_loses_witness_then_site_returns: Always,
-    attaching_a_large_group_fills_etcd: ByTiming,
     node_outgrows_its_memory: ByTiming,
     no_hole_is_ignored: Always,
     tombstones_are_never_dropped: Always,
@@ -93,13 +92,9 @@ expected_to_fail! {
     lost_volume_takes_its_groups_snapshots_with_it: ByTiming,
     failed_command_is_carried_out: ByTiming,
     snapshot_reader_reconnects_to_a_namesake: ByTiming,
-    clock_that_is_ahead_shortens_a_lock: ByTiming,
-    removed_schedule_comes_back: ByTiming,
     replugged_disk_is_fenced: ByTiming,
     lock_outlasts_a_guest_with_a_claimed_name: ByTiming,
     half_a_snapshot_is_ready: ByTiming,
-    split_stops_schedules: ByTiming,
-    first_clock_lengthens_locks: ByTiming,
 }
 
 #[test]
