@@ -24,12 +24,12 @@ It used to keep a read's too, so that its flushes still failed after an attachme
 **Cost.** On a busy lab the median flush took 0.05 to 0.07 ms in place of 0.02, and in one run of eight 0.38. A write pays nothing.
 A flush now waits through a failover, and fails at a site that does not serve. So a guest with unflushed writes cannot be migrated or saved from there until it serves again: it may have been replaced.
 
-**Second fix.** QEMU sends no flush for a disk that has had no write since the last, so an idle guest that had been replaced could still be migrated. libvirt calls no hook at the source, and the XML does not name it.
-But a source leaves while its destination is connected. A seat now remembers the last eight guests that were replaced while they ran. If one of those leaves beside a connected heir, that heir takes the seat only once the holder has left too.
-The model in `log/fence/lives.rs` migrates every replaced guest after every step. See also `a_replaced_guest_with_nothing_to_flush_stays_fenced_when_it_is_migrated`.
-If you kill a replaced guest during its successor's migration, the destination thus cannot write until its source has gone.
+**An attempt that was undone.** We believed that QEMU sends no flush for a disk that has had no write since the last. So a seat remembered its replaced guests, and doubted any heir that was connected when one of them left.
+An independent review showed that QEMU 7.2 sends every flush over NBD, so that such a migration already fails at its source. It tried no other version.
+It also showed that to end a replaced guest during its successor's post-copy migration gave the successor `EIO`, and that two handovers in a row escaped the doubt. None of this was released.
+The test is `the_end_of_a_replaced_guest_does_not_hinder_its_successors_post_copy_migration`. The model in `log/fence/lives.rs` still migrates every replaced guest after every step, now with the source's flush.
 
 To make every heir wait for the holder to leave would stop each post-copy migration, whose source stays.
 
-**What remains.** Both fixes need the upgrade to be finalised. A replaced source that stays for over a second after its destination's first write looks like that post-copy migration: `known_issue_a_replaced_guest_can_be_migrated_if_its_source_stays`.
-Saved memory that is restored is a start, and so takes the disks.
+**What remains.** The fix needs the upgrade to be finalised. A replaced client that sends no flush can be migrated, since nothing names a migration's source: `known_issue_a_replaced_guest_that_sends_no_flush_can_be_migrated`.
+The log has the same entries then as in that sound post-copy migration. Saved memory that is restored is a start, and so takes the disks.

@@ -4,7 +4,7 @@
 //! guest must be able to write, and neither its former selves nor a process that was started by mistake.
 
 use self::Op::*;
-use super::tests::{Shard, late_taker, leave, local};
+use super::tests::{Shard, VOLUME, late_taker, leave, local};
 use crate::types::fence::{Access, FenceChange, FencingToken, GrantId, Role, Taker};
 use crate::types::ids::GatewayId;
 
@@ -75,6 +75,12 @@ impl Process {
         if let Some(token) = self.token.take() {
             shard.change(leave(token, token, true)).unwrap();
         }
+    }
+
+    /// QEMU completes a migration only if this succeeds at the source.
+    fn flushes(&mut self, shard: &mut Shard) -> bool {
+        let token = self.connect(shard);
+        shard.log.check_flush(VOLUME, token).is_ok()
     }
 
     fn writes(&mut self, shard: &mut Shard) -> bool {
@@ -162,8 +168,9 @@ impl World {
                 let shard = &mut shard.clone();
                 let mut destination = Process::claim(shard, GatewayId(2), true);
                 destination.connect(shard);
+                let has_flushed = source.flushes(shard);
                 source.leave(shard);
-                destination.writes(shard)
+                has_flushed && destination.writes(shard)
             }
         };
         let guest = self.guest.expect("it has begun");

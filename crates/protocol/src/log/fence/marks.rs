@@ -3,41 +3,15 @@
 use serde::{Deserialize, Serialize};
 
 use crate::types::position::Index;
-use crate::types::validate::{Validate, Validity, at_most};
-
-const REPLACED_MAX: usize = 8;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(from = "StoredMarks", into = "StoredMarks")]
 pub(super) struct Marks {
     /// When the heir first found the holder there with a lock.
     pub(super) heir_waits_since: Option<Index>,
-    pub(super) grants: MarkedGrants,
-}
-
-/// It is empty before version 19.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct MarkedGrants {
-    /// The last guest that was given the disk while it ran, and so locked it without a claim.
+    /// The last guest that was given the disk while it ran, and so locked it without a claim. There is
+    /// none before version 19.
     pub(super) unclaimed: Option<Index>,
-    /// The last heir whose source seems to have been a guest that had been replaced.
-    pub(super) doubted: Option<Index>,
-    /// The last that were replaced while they were connected, and have not left since.
-    replaced: Vec<Index>,
-}
-
-impl MarkedGrants {
-    pub(super) fn add_replaced(&mut self, grant: Index) {
-        if self.replaced.len() == REPLACED_MAX {
-            self.replaced.remove(0);
-        }
-        self.replaced.push(grant);
-    }
-
-    /// Says whether it had been replaced.
-    pub(super) fn take_replaced(&mut self, grant: Index) -> bool {
-        self.replaced.extract_if(.., |it| *it == grant).count() > 0
-    }
 }
 
 /// Version 18 has the first two, as an option.
@@ -45,31 +19,25 @@ impl MarkedGrants {
 enum StoredMarks {
     None,
     HeirWaitsSince(Index),
-    All(Option<Index>, MarkedGrants),
+    All(Option<Index>, Index),
 }
 
 impl From<Marks> for StoredMarks {
-    fn from(Marks { heir_waits_since, grants }: Marks) -> StoredMarks {
-        match grants == MarkedGrants::default() {
-            true => heir_waits_since.map_or(StoredMarks::None, StoredMarks::HeirWaitsSince),
-            false => StoredMarks::All(heir_waits_since, grants),
+    fn from(Marks { heir_waits_since, unclaimed }: Marks) -> StoredMarks {
+        match unclaimed {
+            None => heir_waits_since.map_or(StoredMarks::None, StoredMarks::HeirWaitsSince),
+            Some(grant) => StoredMarks::All(heir_waits_since, grant),
         }
     }
 }
 
 impl From<StoredMarks> for Marks {
     fn from(stored: StoredMarks) -> Marks {
-        let (heir_waits_since, grants) = match stored {
+        let (heir_waits_since, unclaimed) = match stored {
             StoredMarks::None => Default::default(),
-            StoredMarks::HeirWaitsSince(since) => (Some(since), MarkedGrants::default()),
-            StoredMarks::All(since, grants) => (since, grants),
+            StoredMarks::HeirWaitsSince(since) => (Some(since), None),
+            StoredMarks::All(since, grant) => (since, Some(grant)),
         };
-        Marks { heir_waits_since, grants }
-    }
-}
-
-impl Validate for Marks {
-    fn validate(&self) -> Validity {
-        at_most(self.grants.replaced.len(), REPLACED_MAX)
+        Marks { heir_waits_since, unclaimed }
     }
 }

@@ -485,9 +485,6 @@ impl Fences {
         holder: Occupant,
         has_safeguards: bool,
     ) -> Result<(), Failure> {
-        if let Some(seat) = self.seats.listed(id).filter(|_| has_safeguards) {
-            seat.note_replacement(holder.number());
-        }
         if has_safeguards && id == SeatId::NONE {
             self.seats.fence_older_than(holder.number());
         }
@@ -516,10 +513,6 @@ impl Fences {
             self.occupant(seat, grant)
                 .into_iter()
                 .for_each(|it| it.leave(oldest, path, is_dated.then_some(now.index)));
-            // A gateway that stops ends no path.
-            if let Some(seat) = self.seats.listed(seat).filter(|_| oldest <= path) {
-                seat.note_departure(grant);
-            }
             if was_answered {
                 self.last_writes.forget(path);
             }

@@ -161,7 +161,6 @@ impl Seat {
     }
 
     /// A source that still writes when its destination does was resumed, so the migration has been aborted.
-    /// An heir that is [in doubt](Seat::note_departure) must have seen the holder leave.
     pub(super) fn check_handover(
         &mut self,
         now: Index,
@@ -170,34 +169,9 @@ impl Seat {
     ) -> Result<(), Failure> {
         let is_locked = self.holder.as_ref().is_some_and(Occupant::has_lock);
         self.marks.heir_waits_since = self.marks.heir_waits_since.or(is_locked.then_some(now));
-        if let Some(since) = self.marks.heir_waits_since {
-            self.check_quiet(grant, since, has_waited)?;
-        }
-        let was_source = |it: &Occupant| !it.tenant.is_connected && it.path > grant;
-        if self.marks.grants.doubted != Some(grant) || self.holder.as_ref().is_some_and(was_source)
-        {
-            return Ok(());
-        }
-        Err(if has_waited { Fenced::Replaced.into() } else { Failure::Held })
-    }
-
-    /// Notes the guests that still run when `grant` takes the seat from them.
-    pub(super) fn note_replacement(&mut self, grant: Index) {
-        for it in self.holder.iter().chain(&self.heir) {
-            if it.tenant.is_connected && it.number() < grant {
-                self.marks.grants.add_replaced(it.number());
-            }
-        }
-    }
-
-    /// Nothing names a migration's source, but it leaves while its destination is connected. If a guest that
-    /// has been replaced does so, the heir may have its memory.
-    pub(super) fn note_departure(&mut self, grant: Index) {
-        if self.marks.grants.take_replaced(grant)
-            && let Some(heir) = self.heir.as_ref().filter(|it| it.tenant.is_connected)
-        {
-            self.marks.grants.doubted = Some(heir.number());
-        }
+        self.marks
+            .heir_waits_since
+            .map_or(Ok(()), |since| self.check_quiet(grant, since, has_waited))
     }
 
     /// Requires that a process may take the seat.
@@ -223,11 +197,11 @@ impl Seat {
 
     /// Whether the holder is a guest that was given the disk while it ran.
     fn has_unclaimed_lock(&self) -> bool {
-        self.holder.as_ref().is_some_and(|it| Some(it.number()) == self.marks.grants.unclaimed)
+        self.holder.as_ref().is_some_and(|it| Some(it.number()) == self.marks.unclaimed)
     }
 
     pub(super) fn note_unclaimed_lock(&mut self) {
-        self.marks.grants.unclaimed = self.holder.as_ref().map(Occupant::number);
+        self.marks.unclaimed = self.holder.as_ref().map(Occupant::number);
     }
 
     pub(super) fn give_to(&mut self, holder: Occupant) {
@@ -431,7 +405,7 @@ impl Validate for Seats {
     fn validate(&self) -> Validity {
         at_most(self.named.len(), SEATS_MAX)?;
         self.all().chain([&self.unlisted]).try_for_each(|seat| {
-            seat_name(&seat.name).and(seat.marks.validate())?;
+            seat_name(&seat.name)?;
             seat.occupants()
                 .try_for_each(|it| it.tenant.validate().and(it.path.max(it.newest).validate()))
         })

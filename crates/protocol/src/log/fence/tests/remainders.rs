@@ -188,28 +188,28 @@ fn known_issue_a_destination_that_reads_a_header_and_has_no_handover_is_refused(
 }
 
 #[test]
-fn a_replaced_guest_with_nothing_to_flush_stays_fenced_when_it_is_migrated() {
-    migrate_replaced_guest(true);
-}
-
-/// The log has the same entries if the holder is the source, and stays for a post-copy migration.
-#[test]
 #[should_panic(expected = "the replaced guest has taken over")]
-fn known_issue_a_replaced_guest_can_be_migrated_if_its_source_stays() {
-    migrate_replaced_guest(false);
-}
-
-fn migrate_replaced_guest(source_leaves: bool) {
+fn known_issue_a_replaced_guest_that_sends_no_flush_can_be_migrated() {
     let mut shard = Shard::new(Access::Auto);
     let (_, replaced) = writer(&mut shard);
     lock(&mut shard, false);
     writer(&mut shard);
     let heir = lock(&mut shard, true);
     let destination = shard.open(&local(), heir, true).unwrap();
-    if source_leaves {
-        shard.change(leave(replaced, replaced, true)).unwrap();
-    }
+    shard.change(leave(replaced, replaced, true)).unwrap();
     assert!(take_by_claim(&mut shard, destination).is_err(), "the replaced guest has taken over");
+}
+
+#[test]
+fn the_end_of_a_replaced_guest_does_not_hinder_its_successors_post_copy_migration() {
+    let mut shard = Shard::new(Access::Auto);
+    let (_, replaced) = writer(&mut shard);
+    lock(&mut shard, false);
+    writer(&mut shard);
+    let heir = lock(&mut shard, true);
+    let destination = shard.open(&local(), heir, true).unwrap();
+    shard.change(leave(replaced, replaced, true)).unwrap();
+    take_by_claim(&mut shard, destination).expect("the destination is refused");
 }
 
 #[test]
