@@ -25,12 +25,11 @@ Beside a backlog, a process's first use waits about 0.3 s and the time to write 
 No look ahead is long enough, and each made the limit weaker: every process that opened the volume let a queue of the holder's pass free.
 
 **Second fix.** Any wait under a limit is reported. A holder that sends any new request while a newcomer waits is at work, and the log counts that as a write (`BacklogStep::AtWork`).
-What passes the limit is a loan. Each later request of that connection also pays for one that passed, and until all are paid for, nothing more passes and the holder counts as at work.
+What passes the limit is a loan. Each later request of that connection also pays for one that passed.
 To charge the whole queue at once would have stopped the other volumes of a limited group for as long.
-The test is `newcomers_take_neither_the_disk_nor_the_limit_from_a_holder_whose_waits_are_short`.
+The test is `a_holder_whose_waits_are_short_keeps_its_disk_and_pays_for_what_newcomers_let_pass`.
 
 It costs three entries a second for each writer that a limit slows. A holder that only reads, as fast as its limit lets it, now keeps its disk against a process that makes no claim.
-So may one that freezes while it owes a loan, until its queue has been written.
 
-**What remains.** A connection can be one queue ahead of its limit.
+**What remains.** A connection can be one queue ahead of its limit for each newcomer. To allow only one loan at a time [kept a frozen guest's successor out](new-frozen-debtor-keeps-its-successor-out.md).
 A backlog that the link itself cannot carry in 3 s still refuses the successor, which is safe. An anonymous writer is reported only under a limit, since reports would add to an overload.

@@ -6,7 +6,7 @@
 
 **Cause.** A connection's first write waits for the queues of older connections before the state machine hears of it. Its first use was dated after that, so all that the guest had sent meanwhile passed for an old backlog.
 
-**Fix.** If a rival for its seat has sent a request during that wait, the first use is dated by the handshake.
+**Fix.** If a rival for its seat has sent a request and [had a write taken](new-replaced-reader-fences-a-newcomer.md) during that wait, the first use is dated by the handshake.
 
 **Test.** `a_write_that_has_waited_for_the_holders_queue_is_refused_if_the_holder_has_added_to_that`.
 

@@ -46,8 +46,6 @@ struct Hurry {
     began: Instant,
     /// When the last request ended, if there has been none since.
     idle_since: Option<Instant>,
-    /// Whether the last loan is still owed. The host then counts as at work, and nothing passes.
-    is_refused: bool,
 }
 
 /// The requests that have passed a limit. Each later request also pays for one of them, so that the
@@ -75,10 +73,6 @@ impl Loan {
     pub(super) fn note_admission(&mut self) {
         self.is_paying = false;
     }
-
-    fn is_owed(&self) -> bool {
-        self.requests > 0 || self.is_paying
-    }
 }
 
 /// What a connection has under way.
@@ -98,15 +92,14 @@ fn step(token: FencingToken, step: BacklogStep) -> Command {
 impl Backlog {
     /// Whether a newcomer waits for a request that has been here `since` that time.
     pub(super) fn hurries(&self, since: Instant) -> bool {
-        self.hurry.as_ref().is_some_and(|it| since <= it.began && !it.is_refused)
+        self.hurry.as_ref().is_some_and(|it| since <= it.began)
     }
 
     pub(super) fn take_answer(&mut self, now: Instant, failure: Option<Failure>) {
         (self.is_asking, self.next_report) = (false, now + REPORT_AFTER);
         match failure {
             Some(Failure::Held) => {
-                let is_refused = self.loan.is_owed();
-                self.hurry = Some(Hurry { began: now, idle_since: None, is_refused });
+                self.hurry = Some(Hurry { began: now, idle_since: None });
             }
             Some(Failure::Shared | Failure::Fenced(_)) => {
                 (self.reported, self.next_report) = (None, now + UNSEATED_REPORT_AFTER);
@@ -126,10 +119,7 @@ impl Backlog {
             return;
         }
         let held_since = next_since.filter(|_| is_held_back && self.hurry.is_none());
-        let is_at_work = self
-            .hurry
-            .as_ref()
-            .is_some_and(|it| next_since.is_some_and(|since| it.is_refused || since > it.began));
+        let is_at_work = self.hurry.as_ref().is_some_and(|it| next_since > Some(it.began));
         let due = match (&mut self.hurry, held_since) {
             (Some(_), _) if is_at_work => Some(now),
             (Some(hurry), _) => {

@@ -71,6 +71,8 @@ pub(super) struct Connection {
     /// When the request that was announced last had arrived, and when one was last admitted.
     last_arrived: Instant,
     last_admitted: Instant,
+    /// When the log last took one of its writes.
+    last_landed: Instant,
     has_written: bool,
     /// How many of its requests the router has, and how many of those are writes.
     requests: usize,
@@ -94,6 +96,7 @@ impl Connection {
             next: None,
             last_arrived: Instant::default(),
             last_admitted: Instant::default(),
+            last_landed: Instant::default(),
             has_written: false,
             requests: 0,
             writes: 0,
@@ -143,7 +146,7 @@ impl Connection {
         self.has_written
     }
 
-    /// The entry of its handshake, if its first write has been held up while a rival for its seat went on sending.
+    /// The entry of its handshake, if its first write has been held up while the holder of its seat went on sending.
     pub(super) fn date_if_outrun_by(&self, now: Instant, rival: &Connection) -> Option<Index> {
         let Authority::Granted { seat, grant, path } = self.stamps.token().authority else {
             return None;
@@ -153,8 +156,8 @@ impl Connection {
             _ => seat == SeatId::NONE,
         };
         let was_held_up = self.has_written && now.since(self.last_arrived) > PROMPT_DATE;
-        (was_held_up && is_rival && rival.has_written && rival.last_arrived > self.last_arrived)
-            .then_some(path)
+        let went_on = rival.last_landed.min(rival.last_arrived) > self.last_arrived;
+        (was_held_up && is_rival && went_on).then_some(path)
     }
 
     pub(super) fn is_admitted(&self) -> bool {
@@ -296,6 +299,10 @@ impl Connection {
         if demand.writes && self.checks.has_doubt() {
             shared.to_router.push(RouterInput::Doubt(tag));
         }
+    }
+
+    pub(super) fn note_landed(&mut self, now: Instant) {
+        self.last_landed = now;
     }
 
     pub(super) fn note_done(&mut self, shared: &mut Shared, tag: Tag, writes: bool) {

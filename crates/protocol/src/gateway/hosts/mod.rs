@@ -235,7 +235,12 @@ impl Hosts {
         let result = result.map_err(|failure| finished.refusal.unwrap_or(failure));
         let is_unserved = matches!(result, Err(Failure::Unavailable)) && finished.was_awaited;
         let id = finished.connection;
-        self.update(now, id, |it, shared| it.note_done(shared, tag, finished.writes));
+        self.update(now, id, |it, shared| {
+            if finished.writes && result.is_ok() {
+                it.note_landed(now);
+            }
+            it.note_done(shared, tag, finished.writes);
+        });
         self.shared.effects.push((id, HostEffect::Done { tag, result, is_unserved }));
     }
 
