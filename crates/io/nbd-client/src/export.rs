@@ -17,6 +17,9 @@ const MALFORMED: &str = "the gateway's reply is malformed";
 /// The most bytes that one request maps.
 const MAP_MAX: u64 = (1 << 32) - (1 << 20);
 
+/// The most bytes that one request reads. Under a limit, each request of a guest waits for two of these.
+const READ_MAX: usize = 256 << 10;
+
 pub struct Export {
     connection: Connection,
     pub size: u64,
@@ -46,6 +49,7 @@ impl Gateway<'_> {
             let facts =
                 connection.negotiate(option::GO, &[counted(export), vec![0; 2]].concat())?;
             let size = facts.iter().find_map(|it| it.strip_prefix(&info::EXPORT.to_be_bytes()));
+            let connection = self.make_patient(connection);
             Ok(Export { size: size.context(MALFORMED)?.try_get_u64()?, connection, flag })
         };
         open().with_context(|| format!("cannot open {export} at {}", self.address))
@@ -89,12 +93,18 @@ impl Export {
     pub fn read(&mut self, ranges: &[Range<u64>]) -> Result<Vec<Vec<u8>>> {
         let mut buffers =
             Vec::from_iter(ranges.iter().map(|it| vec![0; (it.end - it.start) as usize]));
-        let (requests, mut received) =
-            (ranges.iter().map(|it| (command::READ, it.clone(), &[][..])), 0);
+        let (mut parts, mut received) = (Vec::new(), 0);
+        for (bytes, buffer) in ranges.iter().zip(&mut buffers) {
+            parts.extend(bytes.clone().step_by(READ_MAX).zip(buffer.chunks_mut(READ_MAX)));
+        }
+        let requests = Vec::from_iter(
+            parts.iter().map(|(at, part)| (command::READ, *at..at + part.len() as u64, &[][..])),
+        );
         self.exchange(requests, |request, kind, mut body| {
-            let at = body.try_get_u64()?.wrapping_sub(ranges[request].start) as usize;
+            let (start, buffer) = &mut parts[request];
+            let at = body.try_get_u64()?.wrapping_sub(*start) as usize;
             let len = if kind == chunk::HOLE { body.try_get_u32()? as usize } else { body.len() };
-            match (kind, buffers[request].get_mut(at..at.saturating_add(len))) {
+            match (kind, buffer.get_mut(at..at.saturating_add(len))) {
                 (chunk::DATA, Some(part)) => part.copy_from_slice(body),
                 (chunk::HOLE, Some(_)) => {}
                 _ => bail!(MALFORMED),

@@ -1,6 +1,7 @@
 //! A blocking NBD client of a gateway, which makes claims and copies exports.
 
 mod export;
+mod patient;
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
@@ -11,6 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use bytes::{Buf, BufMut};
 use rustls::{ClientConnection, StreamOwned};
+use socket2::{SockRef, TcpKeepalive};
 use twinsite_api::{Announced, Announcement, ExportName};
 use twinsite_identity::{Credential, Identity, Role, server_name};
 use twinsite_nbd::Terms;
@@ -122,6 +124,9 @@ fn dial(address: &str, timeout: Duration) -> io::Result<Box<dyn Stream>> {
     socket.set_read_timeout(Some(timeout))?;
     socket.set_write_timeout(Some(timeout))?;
     socket.set_nodelay(true)?;
+    // A gateway whose machine has restarted answers new connections, and says nothing on this one.
+    let keepalive = TcpKeepalive::new().with_time(timeout).with_interval(timeout);
+    SockRef::from(&socket).set_tcp_keepalive(&keepalive)?;
     Ok(Box::new(socket))
 }
 
