@@ -27,7 +27,7 @@ No look ahead is long enough, and each made the limit weaker: every process that
 **Second fix.** Any wait under a limit is reported. A holder that sends any new request while a newcomer waits is at work, and the log counts that as a write (`BacklogStep::AtWork`).
 What passes the limit is a loan. Each later request of that connection also pays for one that passed.
 To charge the whole queue at once would have stopped the other volumes of a limited group for as long.
-The test is `a_holder_whose_waits_are_short_keeps_its_disk_and_pays_for_what_newcomers_let_pass`.
+The test is `newcomers_take_neither_the_disk_nor_the_limit_from_a_holder_whose_waits_are_short`.
 
 It costs three entries a second for each writer that a limit slows. A holder that only reads, as fast as its limit lets it, now keeps its disk against a process that makes no claim.
 

@@ -92,65 +92,66 @@ fn a_limited_holder_keeps_its_disk_however_much_it_reads_between_its_writes() {
     }
 }
 
-/// Each of the holder's reads waits for 0.1 s, and it always has `depth` of them queued. One newcomer follows
-/// another for 30 s, and all are refused. Returns how many reads pass in `seconds`.
-fn reads_beside_newcomers(depth: usize, seconds: u32) -> usize {
-    let (mut fixture, holder) = with_limited(NEW_PROCESS);
-    let own = IoLimit { bytes_per_second: None, requests_per_second: 10.try_into().ok() };
-    let limits = VolumeLimits { own, ..Default::default() };
-    fixture.hosts.admission().set_limits(fixture.now, vec![(ADDRESS, limits)]);
-    let (mut arrivals, began) = (vec![fixture.now; depth], fixture.now);
-    let (mut passed, mut newcomer, mut refusals) = (0, None, 0);
-    while fixture.now < began + seconds * QUIET {
-        for sent in Vec::from_iter(fixture.sent.keys().copied()) {
-            fixture.deliver(sent);
-        }
-        if fixture.socket(holder).announced.is_none() {
-            arrivals.push(fixture.now + TICK);
-            passed += 1;
-            fixture.start_since(holder, read_of(1), arrivals[passed]);
-        }
-        if newcomer.is_none() && fixture.now < began + 30 * QUIET {
-            let id = fixture.connect_elsewhere();
-            newcomer = Some(fixture.start_write(id));
-        }
-        if let Some(answer) = newcomer.and_then(|write| fixture.answers.get(&write)) {
-            assert_eq!(Some(*answer), refused(Fenced::Outrun));
-            (newcomer, refusals) = (None, refusals + 1);
-        }
-        fixture.wait(TICK);
-    }
-    assert!(refusals > 10, "{refusals} were refused");
-    passed
-}
-
+/// Each of the holder's reads waits for 0.1 s, and it always has `depth` of them queued.
 #[test]
-fn a_holder_whose_waits_are_short_keeps_its_disk_and_pays_for_what_newcomers_let_pass() {
+fn newcomers_take_neither_the_disk_nor_the_limit_from_a_holder_whose_waits_are_short() {
     for depth in [1, 8] {
-        let passed = reads_beside_newcomers(depth, 300);
-        assert!(passed <= 3005 + depth, "{passed} have passed");
+        let (mut fixture, holder) = with_limited(NEW_PROCESS);
+        let own = IoLimit { bytes_per_second: None, requests_per_second: 10.try_into().ok() };
+        let limits = VolumeLimits { own, ..Default::default() };
+        fixture.hosts.admission().set_limits(fixture.now, vec![(ADDRESS, limits)]);
+        let (mut arrivals, end) = (vec![fixture.now; depth], fixture.now + 30 * QUIET);
+        let (mut passed, mut newcomer, mut refusals) = (0, None, 0);
+        while fixture.now < end {
+            for sent in Vec::from_iter(fixture.sent.keys().copied()) {
+                fixture.deliver(sent);
+            }
+            if fixture.socket(holder).announced.is_none() {
+                arrivals.push(fixture.now + TICK);
+                passed += 1;
+                fixture.start_since(holder, read_of(1), arrivals[passed]);
+            }
+            let write = *newcomer.get_or_insert_with(|| {
+                let id = fixture.connect_elsewhere();
+                fixture.start_write(id)
+            });
+            if let Some(answer) = fixture.answers.get(&write) {
+                assert_eq!(Some(*answer), refused(Fenced::Outrun));
+                (newcomer, refusals) = (None, refusals + 1);
+            }
+            fixture.wait(TICK);
+        }
+        assert!(refusals > 10 && passed <= 305 + depth, "{refusals} refused, {passed} passed");
     }
 }
 
+/// Two new processes read in turn, each while the holder has 20 writes queued. Returns each, with how many
+/// of those landed.
+fn read_twice(fixture: &mut Fixture, holder: ConnectionId) -> [(ConnectionId, usize); 2] {
+    [(); 2].map(|()| {
+        fixture.start_write(holder);
+        let queued = &mut Some((19, fixture.now));
+        fixture.wait(2 * QUIET);
+        let reader = fixture.connect_elsewhere();
+        let (answer, landed) = fixture.race((reader, read_of(1)), holder, queued);
+        assert_eq!(answer, DONE);
+        (reader, landed)
+    })
+}
+
 #[test]
-#[should_panic(expected = "ahead of its limit")]
+#[should_panic(expected = "over one queue has passed")]
 fn known_issue_a_stream_of_newcomers_lets_a_holder_run_ahead_of_its_limit() {
-    for depth in [1, 8] {
-        assert!(reads_beside_newcomers(depth, 30) <= 305 + depth, "it is ahead of its limit");
-    }
+    let (mut fixture, holder) = with_limited(NEW_PROCESS);
+    let [(_, first), (_, second)] = read_twice(&mut fixture, holder);
+    assert!(first + second <= 20, "over one queue has passed");
 }
 
 #[test]
 fn a_writer_that_freezes_while_it_owes_a_loan_is_succeeded() {
     let (mut fixture, holder) = with_limited(NEW_PROCESS);
-    let [_tool, successor] = [(); 2].map(|()| {
-        fixture.start_write(holder);
-        let queued = &mut Some((19, fixture.now));
-        fixture.wait(2 * QUIET);
-        let reader = fixture.connect_elsewhere();
-        assert_eq!(fixture.race((reader, read_of(1)), holder, queued), (DONE, 20));
-        reader
-    });
+    let [_, (successor, landed)] = read_twice(&mut fixture, holder);
+    assert_eq!(landed, 20);
     let queued = &mut Some((0, fixture.now));
     assert_eq!(fixture.race((successor, write_of(SECTOR)), holder, queued), (DONE, 0));
 }
