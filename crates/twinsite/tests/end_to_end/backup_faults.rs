@@ -172,6 +172,29 @@ fn a_restore_names_no_volume_that_has_changed_since_it_was_filled() {
 }
 
 #[test]
+fn a_restored_volume_has_its_access_although_a_second_run_has_shared_its_draft() {
+    let lab = Lab::with_volume("1MiB");
+    lab.admin("volume set v --access exclusive").succeeds();
+    lab.admin("volume create w --group g --size 32MiB").succeeds();
+    lab.fill("a", "w", 0, 32 * MIB);
+    update(&lab);
+    lab.admin("group limit g --bandwidth 512KiB/s").succeeds();
+    let mut restore = lab.admin(&restore_command(&lab)).spawn().unwrap();
+    let drafts = || {
+        let mut volumes = lab.report("volume list")["volumes"].as_array().unwrap().clone();
+        volumes.retain(|it| it["name"].as_str().unwrap().starts_with("restoring-"));
+        volumes
+    };
+    eventually("the second is being filled", || drafts().len() == 2);
+    let first = drafts().into_iter().find(|it| it["access"] == "exclusive").unwrap();
+    lab.admin(&format!("volume set {} --access shared", first["name"].as_str().unwrap()))
+        .succeeds();
+    lab.admin("group limit g --bandwidth 1GiB/s").succeeds();
+    assert!(restore.wait().unwrap().success());
+    assert_eq!(lab.report("volume show v2")["access"], "exclusive");
+}
+
+#[test]
 fn a_prune_and_a_reader_wait_for_each_other() {
     let lab = Lab::with_volume("16MiB");
     for point in 1..=8 {

@@ -25,6 +25,7 @@ fn a_node_under_maintenance_is_no_fault_and_is_rebuilt_only_once_its_time_is_up(
     lab.admin(&format!("maintenance begin {at_b} --dry-run")).fails_saying("would be refused");
 
     lab.control(&format!("kill {at_a}")).succeeds();
+    lab.admin("group switchover g --site a").fails_saying("nothing was changed");
     lab.wait_alone_at("g", "b");
     let data = lab.fill("a", "v", 0, MIB);
     lab.admin("maintenance begin witness").fails_saying("g could stop");

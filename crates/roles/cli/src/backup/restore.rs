@@ -141,9 +141,16 @@ pub(super) fn run(
             "volume {draft} has been changed meanwhile (run this again, and if that does not help, delete it first)"
         );
     }
-    for (name, draft, ..) in &plan {
-        let renamed = client.rename_volume(draft, name.clone());
-        renamed.with_context(|| format!("cannot name volume {name} (run this again to go on)"))?;
+    for (name, draft, image, _) in &plan {
+        let renamed = client
+            .rename_volume(draft, name.clone())
+            .with_context(|| format!("cannot name volume {name} (run this again to go on)"))?;
+        // A second run may have shared the draft again. It cannot reach the volume by its new name.
+        if renamed.access != image.access {
+            client.set_volume(name, &SetVolume { access: image.access }).with_context(|| {
+                format!("volume {name} is still shared; see `twinsite volume set`")
+            })?;
+        }
     }
     Ok(Restored { restored, written_bytes })
 }

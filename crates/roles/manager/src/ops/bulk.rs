@@ -93,8 +93,10 @@ pub(crate) async fn switch_over(
     manager: Manager,
     bulk: Bulk<Switchover>,
 ) -> Result<Outcomes, Error> {
+    let (_fast_reports, began) = (manager.request_fast_reports(), manager.now());
     let switch = |name: Name| async {
-        let outcome = preference::switch_over(&manager, name.clone(), bulk.request.site).await;
+        let outcome =
+            preference::switch_over(&manager, name.clone(), bulk.request.site, began).await;
         (name, outcome)
     };
     Ok(outcomes(each(groups(&manager, bulk.names)?, switch).await, |name| [name]))

@@ -188,6 +188,17 @@ pub(crate) async fn remove(
     name: Name,
     RemoveNode { accept_data_loss, stolen }: RemoveNode,
 ) -> Result<Nodes, Error> {
+    let id = find(&manager.state(), &name)?.id;
+    let mut after = Moment::ZERO;
+    // As in `check`, the other copies may have failed a moment ago.
+    if !accept_data_loss && manager.state().failure_detector.is_lost(id) {
+        after = manager.now() + with_drift(LEASE);
+        let is_decided = |state: &State| {
+            let is_spare = |moment| spare::require_spare(state, id, &name, moment).is_ok();
+            (!is_spare(Moment::ZERO) || is_spare(after)).then_some(())
+        };
+        manager.wait_until(with_drift(LEASE) + 2 * REPORT_TTL, is_decided).await;
+    }
     change(&manager, format!("{name} removed"), move |state| {
         let node = find(state, &name)?;
         let is_lost = state.failure_detector.is_lost(node.id);
@@ -195,7 +206,7 @@ pub(crate) async fn remove(
             if !is_lost {
                 require_empty(state, node.id, name.clone())?;
             }
-            spare::require_spare(state, node.id, &name, Moment::ZERO)?;
+            spare::require_spare(state, node.id, &name, after)?;
         }
         crate::rules::erasure::require_locked_elsewhere(state, node.id)?;
         let revision = next_removal_revision(state, node.id);

@@ -5,6 +5,7 @@ use std::time::Duration;
 use twinsite_api::Name;
 use twinsite_api::admin::{EventKind, GroupState};
 use twinsite_protocol::types::ids::Site;
+use twinsite_protocol::types::time::{LEASE, with_drift};
 
 use super::{await_witness, reason, record};
 use crate::catalog::{Edit, Group};
@@ -12,7 +13,7 @@ use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::health::GroupHealth;
 use crate::rules::{preference, revisions};
-use crate::state::State;
+use crate::state::{Moment, REPORT_TTL, State};
 
 const PERIOD: Duration = Duration::from_secs(1);
 
@@ -41,7 +42,21 @@ async fn follow_writers(manager: &Manager) -> Result<(), Error> {
 }
 
 /// Unlike `group set --prefer`, this orders nothing that could not take effect now, and leaves `auto` on.
-pub(super) async fn switch_over(manager: &Manager, name: Name, site: Site) -> Result<(), Error> {
+/// A site that was lost just before the command `began` shows only in reports from a lease later.
+pub(super) async fn switch_over(
+    manager: &Manager,
+    name: Name,
+    site: Site,
+    began: Moment,
+) -> Result<(), Error> {
+    let after = began + with_drift(LEASE);
+    let is_heard = |state: &State| {
+        let group = state.wanted.find(&name);
+        group.is_none_or(|it| GroupHealth::gathered_after(state, it, after).serves()).then_some(())
+    };
+    if manager.wait_until(with_drift(LEASE) + 2 * REPORT_TTL, is_heard).await.is_none() {
+        return Err(Error::Unsettled { reason: reason(manager, &name), group: name });
+    }
     await_witness(manager, &name).await;
     let planned = name.clone();
     let plan = move |state: &State| {

@@ -619,6 +619,25 @@ fn a_lost_node_with_the_only_current_copy_is_removed_only_if_the_loss_is_accepte
     lab.client.remove_node_with_its_data(&node).unwrap();
 }
 
+#[test]
+fn a_lost_node_is_not_removed_on_the_word_of_a_survivor_that_has_just_died() {
+    let mut lab = Deployment::new(2);
+    lab.client.drain_node(&name("a-node-1")).unwrap();
+    lab.create_group("g", GroupOptions::default()).unwrap();
+    lab.create_volume("v", MIB).unwrap();
+    lab.arbitrate(&[Site::B], Rule::Preference);
+    let survivor = lab.world().only_group().config.members[0].node;
+    let lost = |lab: &Deployment| {
+        lab.client.nodes().unwrap().nodes.into_iter().find(|it| it.name == "a-node-0").unwrap()
+    };
+    lab.nodes.remove(&lost(&lab).id);
+    lab.settings.repair_after_seconds = Some(1);
+    lab.restart_manager(SHORT);
+    eventually(Liveness::Lost, || lost(&lab).presence);
+    lab.nodes.remove(&survivor);
+    assert_refused(lab.client.remove_node(&name("a-node-0")), "only current copy of group g");
+}
+
 /// The operator believes that the node's disk is gone, but the node has returned, or is another.
 #[test]
 fn accepting_the_loss_of_a_disk_does_not_remove_a_node_that_serves_the_only_current_copy() {
