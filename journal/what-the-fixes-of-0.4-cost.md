@@ -31,3 +31,17 @@ The seeds were 9210 to 9213.
 | CPU time a write there, µs | 62.1, 65.8, 65.9, 65.7 | 64.7, 65.5, 62.0, 65.8 |
 
 The hypervisor took at most 0.8 cores. No cost shows beyond the spread of the runs.
+
+## Against `39972331`
+That adds the fixes of the window for large writes and of the journal's batches (W1, W4, W5), and of limits (G4). The seeds were 9220 to 9222, with no warm-up, so the release's first run again paid for untouched memory.
+
+| Case | `a975e638` | With the fixes |
+|---|---|---|
+| `peak` at 200,000: p99, ms | 5,385, 22.41, 6.06 | 5.13, 7.61, 4.56 |
+| The floor's p99, ms | 6.75, 4.65, 2.29 | 2.31, 5.00, 2.06 |
+| CPU time a write, µs | 126.5, 95.0, 96.8 | 96.2, 95.5, 96.3 |
+| `peak` at 400,000: thousands carried | 268, 236, 244 | 283, 263, 297 |
+| Cores that the hypervisor took there | 1.25, 3.69, 1.75 | 0.42, 1.29, 0.20 |
+| `survivor`: thousands carried | 208, 197, 196 | 213, 192, 209 |
+
+No cost shows. The hypervisor took more from the release's runs, so they show no gain either.
