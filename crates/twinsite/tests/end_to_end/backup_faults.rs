@@ -178,7 +178,7 @@ fn a_restored_volume_has_its_access_although_a_second_run_has_shared_its_draft()
     lab.admin("volume create w --group g --size 32MiB").succeeds();
     lab.fill("a", "w", 0, 32 * MIB);
     update(&lab);
-    lab.admin("group limit g --bandwidth 512KiB/s").succeeds();
+    lab.admin("group limit g --bandwidth 1MiB/s").succeeds();
     let mut restore = lab.admin(&restore_command(&lab)).spawn().unwrap();
     let drafts = || {
         let mut volumes = lab.report("volume list")["volumes"].as_array().unwrap().clone();

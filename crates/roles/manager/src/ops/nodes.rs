@@ -206,6 +206,7 @@ pub(crate) async fn remove(
             if !is_lost {
                 require_empty(state, node.id, name.clone())?;
             }
+            spare::require_spare(state, node.id, &name, Moment::ZERO)?;
             spare::require_spare(state, node.id, &name, after)?;
         }
         crate::rules::erasure::require_locked_elsewhere(state, node.id)?;

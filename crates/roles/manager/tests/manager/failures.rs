@@ -630,9 +630,9 @@ fn a_lost_node_is_not_removed_on_the_word_of_a_survivor_that_has_just_died() {
     let lost = |lab: &Deployment| {
         lab.client.nodes().unwrap().nodes.into_iter().find(|it| it.name == "a-node-0").unwrap()
     };
-    lab.nodes.remove(&lost(&lab).id);
     lab.settings.repair_after_seconds = Some(1);
     lab.restart_manager(SHORT);
+    lab.nodes.remove(&lost(&lab).id);
     eventually(Liveness::Lost, || lost(&lab).presence);
     lab.nodes.remove(&survivor);
     assert_refused(lab.client.remove_node(&name("a-node-0")), "only current copy of group g");
