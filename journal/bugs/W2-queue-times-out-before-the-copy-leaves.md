@@ -16,3 +16,7 @@ A busy disk that stays late, and a path that stays below its minimum with messag
 **Tests.** `a_path_that_is_somewhat_below_the_minimum_fails_in_time`, `a_busy_disk_that_is_above_the_limit_by_any_margin_fails_in_time` and `a_disk_that_gets_one_large_write_at_a_time_fails_in_time`.
 
 **Left.** A disk whose syncs take 0.14 s is within the limit and stays in. It carried 5 MiB/s, so a queue of 64 MiB got errors.
+
+**A regression.** An independent review found that two silences of 0.6 s, 5 s apart, then split a full link of 2.3 Mb/s. Their time counted as slowness, and the link had not made up for the first when the second came.
+The rule of 4 s now leaves out any 0.3 s or more in which nothing arrives, not even a heartbeat. The deficit still counts those. A path that is both too slow and silent at times fails that much later.
+The test is `short_silences_do_not_fail_a_path_that_is_just_above_the_minimum`.

@@ -24,6 +24,9 @@ const _: () = assert!(are_in_order(&[DEFICIT_MAX.saturating_add(OVERDUE), DETECT
 /// A [`Backlog`] ends once no message has been overdue for this long.
 const BACKLOG_GAP: Duration = Duration::from_millis(750);
 
+/// A path that has carried nothing for this long, not even a heartbeat, is silent rather than slow.
+const SILENCE: Duration = Duration::from_millis(300);
+
 /// A connection proves itself by lasting this long, if no log entry commits over it sooner.
 const PROOF: Duration = Duration::from_secs(3);
 
@@ -32,6 +35,7 @@ const ANNOUNCED_MAX: usize = 8;
 
 /// A time in which the path has nearly always had messages to carry. One that is just below the minimum
 /// would take any length of time to reach [`DEFICIT_MAX`], while the requests behind it time out.
+/// Silences are left out, since the deficit and the connection's timeout judge those.
 #[derive(Default)]
 struct Backlog {
     age: Duration,
@@ -41,11 +45,24 @@ struct Backlog {
     earned: Duration,
     /// The most by which `earned` has been behind `age`.
     worst: Duration,
+    /// The time since anything arrived. It is not yet part of `age`, because it may become a silence.
+    quiet: Duration,
+    /// Whether a heartbeat has arrived since the last tick.
+    has_heartbeat: bool,
 }
 
 impl Backlog {
     /// Returns whether the path has failed. One that catches up after a stall has not.
     fn account(&mut self, span: Duration, earned: Duration, is_idle: bool) -> bool {
+        self.quiet += span;
+        let is_silence = self.quiet >= SILENCE;
+        let has_heartbeat = std::mem::take(&mut self.has_heartbeat);
+        // Messages may resume later than heartbeats do.
+        if earned.is_zero() && (is_silence || !has_heartbeat) {
+            return false;
+        }
+        let quiet = std::mem::take(&mut self.quiet);
+        let span = if is_silence { quiet.min(earned) } else { quiet };
         (self.age, self.earned) = (self.age + span, self.earned + earned);
         self.idle += if is_idle { span } else { Duration::ZERO };
         let behind = self.age.saturating_sub(self.earned + time_for(BULK_PART, RATE_MIN));
@@ -105,6 +122,9 @@ impl PathPace {
     }
 
     pub(crate) fn note_announced(&mut self, now: Instant, sent: u64) {
+        if let Some(backlog) = &mut self.backlog {
+            backlog.has_heartbeat = true;
+        }
         let last = self.announced.back().map_or(self.due, |(last, _)| *last);
         if sent > last && self.announced.len() < ANNOUNCED_MAX {
             self.announced.push_back((sent, now));
@@ -258,6 +278,29 @@ mod tests {
             path.tick(Instant(0) + TICK * ticks, TICK, Some(0));
             assert!(!path.has_failed());
         }
+    }
+
+    /// Whether a path fails that carries `rate` bytes a second, except for 0.7 s in every so many ticks.
+    fn fails_with_gaps(rate: u64, period: u32, are_silent: bool) -> bool {
+        let mut path = PathPace::default();
+        (0..500).any(|ticks| {
+            let (now, is_gap) = (Instant(0) + TICK * ticks, ticks % period >= period - 28);
+            if !(is_gap && are_silent) && ticks % 4 == 0 {
+                path.note_announced(now, u64::MAX);
+            }
+            path.note_arrival(if is_gap { 0 } else { rate / 40 });
+            path.tick(now, TICK, Some(0));
+            path.has_failed()
+        })
+    }
+
+    #[test]
+    fn short_silences_do_not_fail_a_path_that_is_just_above_the_minimum() {
+        for (percent, period) in [(101, 228), (110, 228), (124, 108)] {
+            assert!(!fails_with_gaps(RATE_MIN * percent / 100, period, true), "{percent}%");
+        }
+        assert!(fails_with_gaps(RATE_MIN * 95 / 100, 228, true), "it is too slow between them");
+        assert!(fails_with_gaps(RATE_MIN * 101 / 100, 228, false), "heartbeats pass meanwhile");
     }
 
     /// Whether a lane fails that carries `own` bytes a second, while three others carry `others` in all.
