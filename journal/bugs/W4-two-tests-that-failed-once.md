@@ -31,5 +31,22 @@ Each is one run on a busy machine. The first row's runs of 0, 10 and 30 ms had j
 
 **Tests.** `disks_that_are_slow_to_sync_do_not_leave_the_link_unused`, `a_large_write_is_admitted_beside_another_unless_each_takes_long`, `a_backlog_is_written_in_longer_batches`.
 
+## A regression: the window stayed large
+**Found by** an independent review of that fix and W5's. After a disk had stalled for 2 s, small writes beside large ones took 33 ms and not 9, for good. On a link of 50 Mb/s with jitter, a writer got 1.5 a second and not 22.
+
+**Cause.** Once the link's buffer is full, large writes wait in their sockets, where heartbeats pass them. The window took that delay for the disks', and grew. On a narrow link its own queue also outlasts a drain, which it took for other lanes' writes.
+
+**Fix.** Both rules are bounded. No delay is put down to the disks while the link has a standing queue of 10 ms, counting one that has become part of the heartbeats' round trip. None is put down to other lanes if it is 25 ms above that round trip.
+
+**What failed.** Only subtracting the lasting queue from the disks' delay: it is no longer than the link's buffer. Growing more gently beside other lanes: large writes got errors again.
+
+**Cost.** If a route becomes 10 ms longer than the quickest write that a lane has seen, its window grows on slow disks only as it does beside other lanes.
+
+**Tests.** `the_queue_is_short_again_after_a_disk_has_stalled` and the two after it, in `bulk_window/tests.rs`.
+
+**Figures.** Small writes recover within 2 s of the stall, and get 21 a second on the narrow link. With syncs slower by 10, 20 and 30 ms, 0, 3 and 13 writes of the burst failed.
+
+**Left.** After a stall on that narrow link, small writes stay at about 80 ms and not 40. The link's queue then never empties, so heartbeats take it for the distance.
+
 ## Repeats
 On a machine of 32 cores with a load of about 30 to 40, the burst passed 254 times of 254. The detachment's three variants each passed 132 times of 132. About half of the runs were on etcd.

@@ -36,8 +36,19 @@ impl OneWayQueue {
         self.period_began = Some(now);
     }
 
+    fn minimum(&self) -> i64 {
+        self.shortest[0].min(self.shortest[1])
+    }
+
     fn delay(&self) -> Duration {
-        Duration::from_micros(self.latest.abs_diff(self.shortest[0].min(self.shortest[1])))
+        Duration::from_micros(self.latest.abs_diff(self.minimum()))
+    }
+
+    /// The clocks' offset cancels in this sum too, once both directions have been measured.
+    fn round_trip(&self, back: &OneWayQueue) -> Duration {
+        let is_measured = self.period_began.and(back.period_began).is_some();
+        let sum = if is_measured { self.minimum().wrapping_add(back.minimum()) } else { 0 };
+        Duration::from_micros(sum.max(0) as u64)
     }
 }
 
@@ -46,6 +57,8 @@ impl OneWayQueue {
 pub(crate) struct Queueing {
     pub(crate) outbound: Duration,
     pub(crate) inbound: Duration,
+    /// The recent minimum that those two exceed. It includes any queue that has not emptied meanwhile.
+    pub(crate) round_trip: Duration,
 }
 
 impl Connections {
@@ -55,6 +68,7 @@ impl Connections {
             Queueing {
                 outbound: most.outbound.max(it.outbound_queue.delay()),
                 inbound: most.inbound.max(it.inbound_queue.delay()),
+                round_trip: most.round_trip.max(it.outbound_queue.round_trip(&it.inbound_queue)),
             }
         })
     }
@@ -82,4 +96,17 @@ fn a_queue_shows_whatever_the_clocks_offset_and_drift() {
             assert!(error < Duration::from_micros(400), "{error:?}");
         }
     }
+}
+
+#[test]
+fn a_queue_that_never_empties_shows_in_the_round_trip() {
+    let (mut out, mut back) = (OneWayQueue::default(), OneWayQueue::default());
+    for beat in 0..50 {
+        let (sent, transit) = (beat * 100_000, if beat == 0 { 1000 } else { 21_000 });
+        let (arrived, now) = (Instant((1 << 40) + sent + transit), Instant(sent + transit + 1000));
+        out.note(now, Instant(sent), arrived);
+        assert_eq!(out.round_trip(&back).is_zero(), beat == 0);
+        back.note(now, arrived, now);
+    }
+    assert_eq!((out.delay(), out.round_trip(&back)), (Duration::ZERO, Duration::from_millis(22)));
 }

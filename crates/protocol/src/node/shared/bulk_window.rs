@@ -60,6 +60,10 @@ const LEAST_RATE_LIMIT: u64 = 5 << 20;
 /// Each sync releases a burst, so the link is full only if that may queue for as long as the disks take, up to this.
 const BURST_QUEUE_MAX: Duration = Duration::from_millis(50);
 
+/// Only a latency that is at most this far above the heartbeats' round trip is put down to other lanes.
+/// On a narrow link, bulk's own queue outlasts a drain too.
+const FOREIGN_UNSEEN_MAX: Duration = Duration::from_millis(25);
+
 /// A turn of the lane admits about this many bytes at most. So it stays short, and the far lane works on one part
 /// of a window while this one works on the next.
 const TURN_BYTES: u64 = 4 * BULK_PART;
@@ -200,7 +204,7 @@ impl BulkWindow {
         now: Instant,
         bytes: u64,
         sent: Instant,
-        Queueing { outbound, inbound }: Queueing,
+        Queueing { outbound, inbound, round_trip }: Queueing,
     ) {
         self.cancel(bytes);
         self.last_mirrored = now;
@@ -218,9 +222,13 @@ impl BulkWindow {
         if (self.last_full >= sent || is_oversized) && !self.base.was_draining(sent) {
             let noise = if self.is_alone(now) { LANE_QUEUE_ALONE } else { NOISE_MAX };
             let disk_delay = if rest > noise { rest } else { lasting };
-            let awaits_disks =
-                disk_delay > FOREIGN_MIN && outbound < disk_delay.min(BURST_QUEUE_MAX);
-            let is_starved = (awaits_disks || self.awaits_others(latency))
+            // Bulk then waits in its socket too. Heartbeats pass that queue, so it looks like a slow disk.
+            let is_link_full =
+                standing + round_trip.saturating_sub(self.base.shortest) >= LINK_QUEUE_LONG;
+            let awaits_disks = !is_link_full
+                && disk_delay > FOREIGN_MIN
+                && outbound < disk_delay.min(BURST_QUEUE_MAX);
+            let is_starved = (awaits_disks || self.awaits_others(latency, round_trip))
                 && self.last_full >= sent
                 && self.is_below_least_rate(latency, awaits_disks && self.is_alone(now));
             let error = match is_starved {
@@ -251,10 +259,10 @@ impl BulkWindow {
     }
 
     /// Whether most of the delay outlasts a drain, as the queue of another lane's small writes does.
-    fn awaits_others(&self, latency: Duration) -> bool {
+    fn awaits_others(&self, latency: Duration, round_trip: Duration) -> bool {
         let base = self.base.get();
         let foreign = base.saturating_sub(self.base.shortest);
-        foreign > FOREIGN_MIN && latency < base + foreign / 3
+        foreign > FOREIGN_MIN && latency < (base + foreign / 3).min(round_trip + FOREIGN_UNSEEN_MAX)
     }
 
     fn is_below_least_rate(&self, latency: Duration, delays_nobody: bool) -> bool {

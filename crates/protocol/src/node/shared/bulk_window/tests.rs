@@ -15,6 +15,8 @@ struct Model {
     /// How many send in each direction.
     lanes: [usize; 2],
     bytes_per_us: u64,
+    /// The longest queue on the link itself. The rest waits in sockets, where heartbeats pass it.
+    buffer: u64,
     /// The time that the far disk takes for a write that arrives now.
     disk: fn(u64) -> u64,
     /// What the far lane can take.
@@ -48,6 +50,7 @@ fn link(lanes: [usize; 2], bytes_per_us: u64) -> Model {
     Model {
         lanes,
         bytes_per_us,
+        buffer: u64::MAX,
         disk: |_| 500,
         lane_bytes_per_us: u64::MAX,
         has_common_clock: true,
@@ -71,7 +74,7 @@ impl Model {
                 match stage {
                     Stage::Acknowledged { queued } => {
                         let [outbound, inbound] = queued.map(Duration::from_micros);
-                        let queueing = Queueing { outbound, inbound };
+                        let queueing = Queueing { outbound, inbound, ..Queueing::default() };
                         windows[lane].complete(Instant(now), BULK_PART, Instant(sent), queueing);
                     }
                     Stage::Durable { outbound } => {
@@ -93,7 +96,7 @@ impl Model {
                     window.note_small_write(Instant(now), 0, true);
                 }
                 window.begin_turn();
-                let outbound = busy_until[ways[lane]].saturating_sub(now);
+                let outbound = busy_until[ways[lane]].saturating_sub(now).min(self.buffer);
                 while window.has_room(Instant(now)) {
                     window.take(Instant(now), BULK_PART);
                     let until = &mut busy_until[ways[lane]];
@@ -240,6 +243,43 @@ fn the_queue_is_short_again_after_noise() {
         let Outcome { used, longest, .. } = Model { disk, ..model }.run();
         assert!(used > 0.95 && longest < 3000);
     }
+}
+
+#[test]
+fn the_queue_is_short_again_after_a_disk_has_stalled() {
+    let disk = |now| if (6 * SECOND..8 * SECOND).contains(&now) { 60_000 } else { 500 };
+    let model = Model { disk, buffer: 20_000, has_small_writes: false, ..link([2, 0], 50) };
+    let Outcome { used, queue, .. } = model.run();
+    assert!(used > 0.95 && queue < 10_000);
+}
+
+/// The link has 50 Mb/s, so the least limits of four lanes alone make a queue of 40 ms.
+#[test]
+fn its_own_queue_on_a_narrow_link_is_not_put_down_to_disks_or_other_lanes() {
+    let model = Model { disk: noisy, buffer: 20_000, has_small_writes: false, ..link([4, 0], 6) };
+    let Outcome { used, queue, .. } = model.run();
+    assert!(used > 0.95 && queue < 70_000);
+}
+
+/// Whether this `limit` shrinks for a late write, when a queue of 20 ms has become part of the round trip.
+fn shrinks_behind_a_lasting_queue(limit: u64) -> bool {
+    let mut window = BulkWindow { limit, ..BulkWindow::new() };
+    window.observe(Duration::from_millis(2));
+    window.take(Instant(SECOND), limit);
+    let queueing = Queueing { round_trip: Duration::from_millis(22), ..Queueing::default() };
+    window.complete(Instant(SECOND + 150_000), BULK_PART, Instant(SECOND), queueing);
+    window.limit < limit
+}
+
+#[test]
+fn nor_is_a_queue_that_has_lasted_so_long_that_it_is_part_of_the_round_trip() {
+    assert!(shrinks_behind_a_lasting_queue(LIMIT_BATCH));
+}
+
+#[test]
+#[should_panic(expected = "the queue stays")]
+fn known_issue_a_small_window_does_not_shrink_for_a_queue_that_no_drain_empties() {
+    assert!(shrinks_behind_a_lasting_queue(LIMIT_FIRST), "the queue stays");
 }
 
 #[test]
