@@ -370,7 +370,13 @@ impl Client {
             let left = timeout.saturating_sub(began.elapsed());
             let timeout_ms = u64::try_from(left.as_millis()).unwrap_or(u64::MAX);
             let http_timeout = Duration::from_millis(timeout_ms) + READ_TIMEOUT;
-            self.post("wait/in-sync", &WaitInSync { timeout_ms }, Some(http_timeout))
+            match self.post("wait/in-sync", &WaitInSync { timeout_ms }, Some(http_timeout)) {
+                // A wait changes nothing, so it can be repeated.
+                Err(Error::OutcomeUnknown { url, reason }) => {
+                    Err(Error::Unreachable { url, reason })
+                }
+                outcome => outcome,
+            }
         })
     }
 
