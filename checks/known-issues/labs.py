@@ -46,6 +46,15 @@ class SmallLab(Lab):
         self.lab("cut", "a", "b")
         assert until(lambda: all(group["state"] == "single-site" for group in self.report("status")["groups"]))
 
+    def lose_survivor_and_promote(self):
+        """Ends a split with site a down, and site b serving group g."""
+        self.lab("kill", "a")
+        self.lab("heal")
+        assert until(lambda: self.attempt("group", "promote", "g", "--site", "b", "--accept-data-loss")[0], 20, 0.5)
+
+    def volumes(self):
+        return [view["name"] for view in self.report("volume", "list")["volumes"]]
+
     def holders(self, site, group="g"):
         return [copy["node"] for copy in self.group(group)["copies"] if copy["site"] == site]
 
@@ -89,6 +98,12 @@ class Background(subprocess.Popen):
         nothing = subprocess.DEVNULL
         super().__init__([str(word) for word in command], stdin=nothing, stdout=nothing, stderr=nothing)
         LABS.insert(0, self)
+
+    def succeeds_within(self, seconds):
+        """False if it still runs by then. It must not fail."""
+        until(lambda: self.poll() is not None, seconds)
+        assert not self.returncode, f"{self.args[0]} has failed"
+        return self.returncode == 0
 
     def down(self):
         self.kill()

@@ -7,36 +7,18 @@ import shutil
 import tempfile
 from pathlib import Path
 
+from disks import SLOW_SYNCS
 from harness import G, main
 from labs import SmallLab, names
 from staging import CONTROL, start_with_shim
 
 NODE = "b-node-0"
-SLOW_SYNCS = """
-#include <fcntl.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-
-static void delay(void) {
-    if (access(FLAG, F_OK) == 0) usleep(300000);
-}
-
-int fdatasync(int file) {
-    delay();
-    return syscall(SYS_fdatasync, file);
-}
-
-ssize_t pwrite64(int file, const void *data, size_t size, long at) {
-    if (fcntl(file, F_GETFL) & O_DSYNC) delay();
-    return syscall(SYS_pwrite64, file, data, size, at);
-}
-"""
 
 
 def errors_beside_a_slow_disk(lab, folder):
     flag = Path(lab.top, "slow")
     lab.reconfigure(NODE, f'dir = "{lab.proc(NODE)["dir"]}"', f'dir = "{folder}"')
-    start_with_shim(lab, NODE, f'#define FLAG "{flag}"{SLOW_SYNCS}')
+    start_with_shim(lab, NODE, f'#define MICROSECONDS 300000\n#define FLAG "{flag}"{SLOW_SYNCS}')
     volumes = names("v", 16)
     lab.create({volume: [volume] for volume in volumes}, "--copies-per-site", 2)
     flag.touch()

@@ -19,3 +19,4 @@ So that hosts can still read it, the manager refuses a purge that a shard would 
 **Review.** An independent review could not purge a volume that had been deleted before a locked snapshot, after a rollback under version 18. Such volumes are now left to the manager.
 
 **What remains.** If the backup itself records the volume as purged or the group as deleted, or the upgrade has not been finalised, the data stays on the nodes until the lock ends, but hosts cannot open it.
+On a lab, each edit did that only if the group's nodes were down during the restore. The test is `edited_backup_hides_a_locked_volume`, which is expected to fail.

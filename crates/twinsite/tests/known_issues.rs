@@ -95,6 +95,23 @@ expected_to_fail! {
     replugged_disk_is_fenced: ByTiming,
     lock_outlasts_a_guest_with_a_claimed_name: ByTiming,
     half_a_snapshot_is_ready: ByTiming,
+    clone_made_in_a_cut_loses_old_sectors: ByTiming,
+    edited_backup_hides_a_locked_volume: ByTiming,
+    two_clocks_that_are_ahead_shorten_a_lock: ByTiming,
+    schedule_removed_unheard_comes_back: ByTiming,
+    diverged_data_is_lost_with_its_disk: ByTiming,
+    split_stops_the_schedule_of_a_full_group: ByTiming,
+    limited_reader_stalls_a_new_writer: ByTiming,
+    certified_process_keeps_its_lock: ByTiming,
+    given_up_clone_is_taken_for_a_sound_one: ByTiming,
+    idle_site_wins_a_cut: ByTiming,
+    clones_of_a_purged_volume_are_rebuilt_whole: ByTiming,
+    qemu_zeroes_a_volume_slowly: ByTiming,
+    qemu_copies_scattered_data_slowly: ByTiming,
+    disk_within_its_limit_fails_large_writes: ByTiming,
+    slow_sender_that_awaits_a_whole_reply_hangs: ByTiming,
+    clone_from_a_found_snapshot_stays_pending: ByTiming,
+    old_catalog_names_an_old_size: ByTiming,
 }
 
 #[test]
