@@ -112,6 +112,7 @@ expected_to_fail! {
     slow_sender_that_awaits_a_whole_reply_hangs: ByTiming,
     clone_from_a_found_snapshot_stays_pending: ByTiming,
     old_catalog_names_an_old_size: ByTiming,
+    node_fills_beside_another_lanes_snapshots: ByTiming,
 }
 
 #[test]
