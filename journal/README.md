@@ -169,6 +169,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 
 ## Measuring
 - [what-the-fixes-of-0.4-cost](what-the-fixes-of-0.4-cost.md): `peak` and `survivor`, against the release.
+- [guards-of-older-bugs](guards-of-older-bugs.md): the tests for bugs whose first scripts no longer run.
 - [the-first-version](the-first-version.md): the figures that later ones are compared with.
 - [link-timing](link-timing.md): an emulated link that keeps time to 0.1 ms.
 - [a-lab-that-polls](a-lab-that-polls.md): the link on threads that hand nothing over, and a faster floor.
@@ -548,13 +549,24 @@ U comes from a review of the documents. The new ones were found while these were
 - [U14](bugs/U14-restore-loses-attachments.md): A restore lost the attachments since its backup.
 - [New](bugs/new-abandoned-command-runs-later.md): A rollback that had failed was carried out minutes later.
 - [New](bugs/new-adopted-clone-reads-zeros.md): A promotion made an adopted clone again as zeros.
+- [New](bugs/new-anonymous-client-reconnects.md): An anonymous client reconnects, and passes for a new one.
+- [New](bugs/new-backup-fails-under-a-limit.md): A backup failed under a saturated limit.
+- [New](bugs/new-bitmap-since-a-snapshot-older-than-the-shard.md): A dirty bitmap gave `EIO` since a snapshot that is older than its shard's volumes.
 - [New](bugs/new-catalog-backup-overwrites-a-marked-file.md): An empty catalog's backup replaced a good one that had a byte order mark.
+- [New](bugs/new-certified-process-keeps-its-lock.md): The lock of a process that uses TLS on the Unix socket outlasts it.
 - [New](bugs/new-change-of-access-revives-a-writer.md): A change of access revived a replaced writer.
+- [New](bugs/new-clone-in-a-cut-loses-old-sectors.md): A clone that was made in a cut let the resync lose sectors from before it.
+- [New](bugs/new-commands-trust-old-reports.md): `node remove` and `group switchover` went by reports from before the command.
+- [New](bugs/new-deleted-file-stops-the-scrub.md): A node's deleted file stops the scrub of the other copy.
 - [New](bugs/new-deleted-snapshot-is-served.md): A deleted snapshot was served under the name of a new one.
 - [New](bugs/new-erasure-hits-a-namesake.md): The command that erases a deleted snapshot could erase its namesake.
+- [New](bugs/new-first-clock-lengthens-locks.md): A clock that was behind when the count began lengthens later locks.
 - [New](bugs/new-flushes-fail-after-a-refused-read.md): Flushes kept failing after a host was attached again.
+- [New](bugs/new-frozen-debtor-keeps-its-successor-out.md): A limited guest froze, and its successor was fenced for good.
+- [New](bugs/new-given-up-clone-wrong-messages.md): Commands take a clone that was given up for a sound one.
 - [New](bugs/new-half-a-snapshot-is-ready.md): Half a snapshot was listed as ready, and a rollback returned half the group.
 - [New](bugs/new-killed-update-leaks-its-snapshot.md): A killed update left its snapshot for good.
+- [New](bugs/new-limited-reader-stalls-a-new-writer.md): Under a limit, a first write waits for a reader's whole queue.
 - [New](bugs/new-old-catalog-detaches-a-renamed-volume.md): A catalog from before a rename took every attachment from the volume.
 - [New](bugs/new-old-catalog-withdraws-an-undeleted-volume.md): An old catalog took an undeleted volume from every gateway.
 - [New](bugs/new-open-volume-is-purged-without-force.md): A volume that a guest was writing was purged without `--force`.
@@ -562,13 +574,23 @@ U comes from a review of the documents. The new ones were found while these were
 - [New](bugs/new-regressions-of-kept-claims.md): Seven regressions of the claims that the gateway keeps.
 - [New](bugs/new-release-fences-other-writers.md): A release fenced every writer of a shared volume.
 - [New](bugs/new-rename-hides-a-detachment.md): An old catalog attached a detached host again, if the volume had been renamed.
+- [New](bugs/new-repeat-behind-a-long-queue.md): A write that is sent again behind a long queue takes effect twice.
 - [New](bugs/new-replaced-copy-drops-a-snapshots-block.md): A replaced copy was dropped with the last good copy of a snapshot's block.
+- [New](bugs/new-replaced-reader-fences-a-newcomer.md): A replaced process's read fenced a migrated guest.
+- [New](bugs/new-replugged-disk-is-fenced-with-the-hook.md): With libvirt's hook, a disk that is plugged in again can still be fenced.
 - [New](bugs/new-restore-names-an-empty-volume.md): `backup restore` succeeded with a volume that was all zeros.
+- [New](bugs/new-restored-schedule-stops.md): A restored schedule filled its group, and a removed one could come back.
 - [New](bugs/new-restored-volume-is-never-served.md): No gateway served a volume that was restored after the loss of its group's disks.
 - [New](bugs/new-schedules-fill-their-group.md): Schedules filled their group with the snapshots that they spared.
-- [New](bugs/new-seeds-that-still-fail.md): Four seeds of the simulator that fail.
+- [New](bugs/new-second-restore-leaves-a-volume-shared.md): A restored volume came back shared.
+- [New](bugs/new-seeds-that-still-fail.md): Four seeds of the simulator that failed.
+- [New](bugs/new-slow-disk-purges-a-second-volume.md): On a slow disk, more deleted volumes were purged than made room.
+- [New](bugs/new-slow-migration-fences-its-guest.md): A migration whose destination was slow to prepare fenced its guest.
+- [New](bugs/new-snapshot-gives-way-for-nothing.md): A snapshot that held nothing gave way.
 - [New](bugs/new-snapshot-reader-reconnects-to-other-data.md): A reader of a snapshot reconnected to other data.
 - [New](bugs/new-snapshots-do-not-give-way.md): Writes failed while an unlocked snapshot held a quarter of the disk.
+- [New](bugs/new-split-stops-schedules-beside-other-snapshots.md): A split still stops schedules in a group that has many other snapshots.
+- [New](bugs/new-stray-writer-waits-out-a-limited-guest.md): A stray writer at a limited guest's own gateway took its disk.
 - [New](bugs/new-two-gaps-in-grants.md): A lock outlived its process, and a detached host could use a claim.
 - [New](bugs/new-undelete-gives-another-volume.md): After a restore of the catalog, `volume undelete` brought back an earlier holder of the name.
 - [New](bugs/new-update-is-stuck-on-a-lost-block.md): One lost block stopped a group's backups for good.

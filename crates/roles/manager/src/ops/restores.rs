@@ -52,15 +52,22 @@ pub(crate) async fn roll_back(
     let has_turn = |state: &State| {
         state.wanted.find(&group).and_then(Group::ordered_snapshot).is_none().then_some(())
     };
-    manager.wait_until(manager.command_timeout() / 2, has_turn).await;
-    let of = group.clone();
-    let plan = move |state: &State| {
-        let (group, outcome) = order(state, &of, &request)?;
-        let keeps = group.ordered_snapshot().expect("it has just been ordered").order;
-        let id = group.id;
-        Ok((vec![group.into()], (id, keeps, outcome)))
+    let deadline = manager.now() + manager.command_timeout() / 2;
+    let (id, keeps, outcome) = loop {
+        manager.wait_until(deadline.saturating_sub(manager.now()), has_turn).await;
+        let (of, request) = (group.clone(), request.clone());
+        let plan = move |state: &State| {
+            let (group, outcome) = order(state, &of, &request)?;
+            let keeps = group.ordered_snapshot().expect("it has just been ordered").order;
+            let id = group.id;
+            Ok((vec![group.into()], (id, keeps, outcome)))
+        };
+        match manager.edit(plan).await {
+            // A schedule has taken the turn first.
+            Err(Error::SnapshotUnderWay { .. }) if manager.now() < deadline => {}
+            ordered => break ordered?,
+        }
     };
-    let (id, keeps, outcome) = manager.edit(plan).await?;
     let RolledBack { snapshot, kept_as, .. } = &outcome;
     record(&manager, Some(&group), format!("rollback to snapshot {snapshot} ordered"));
     let mut verdict =
