@@ -12,3 +12,6 @@ Only as many go as make that room, and none whose blocks its clones keep.
 **Tests.** `a_trim_during_a_cut_purges_no_deleted_volume` and `no_more_deleted_volumes_are_purged_than_make_enough_room`.
 
 **Cost.** A resync that needs the room waits a second or two for it. `capacity` still counts trims in what a resync needs.
+
+**Open.** A joiner gains both what a deleted volume takes and what it need no longer stage, but the manager does not know how much of it was to be staged, and counts all. An independent review so had 70 MiB purged for a resync that lacked 100.
+Counting only the larger of the two was tried, and left a resync waiting beside a volume whose purge was enough. `purge_that_cannot_make_room` shows it.

@@ -11,3 +11,5 @@
 **Test.** `a_read_of_a_snapshot_waits_for_the_limit_of_its_volume`.
 
 **Cost.** A backup of a limited volume is no faster than the limit, and shares it with a guest at the same gateway.
+
+**Open.** An independent review found that a backup beside busy hosts gets far less than an equal share of the limit: 2 MiB took 36 s beside three readers at 4 MiB/s. By the times, each map and each read of 256 KiB waits a whole round. `backup_crawls_under_a_limit` shows it.

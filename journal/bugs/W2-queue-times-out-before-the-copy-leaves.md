@@ -20,3 +20,5 @@ A busy disk that stays late, and a path that stays below its minimum with messag
 **A regression.** An independent review found that two silences of 0.6 s, 5 s apart, then split a full link of 2.3 Mb/s. Their time counted as slowness, and the link had not made up for the first when the second came.
 The rule of 4 s now leaves out any 0.3 s or more in which nothing arrives, not even a heartbeat. The deficit still counts those. A path that is both too slow and silent at times fails that much later.
 The test is `short_silences_do_not_fail_a_path_that_is_just_above_the_minimum`.
+
+**Open.** An independent review silenced a link of 2.4 Mb/s for 0.4 s in every 0.9. It stayed in for over 20 s, and writes failed, as in `a975e638`. Counting silences as slowness ended that, but split a link for two short ones. To excuse only a share of the time is untried. `flapping_narrow_link_stays_in` shows it.
