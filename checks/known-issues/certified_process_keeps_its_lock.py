@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A guest with a lock uses TLS on the Unix socket, and its volume is attached only to its certificate. The gateway
-restarts, the idle guest stops, and its lock stays. CONTROL=1 attaches the volume to the gateway too."""
+restarts, the idle guest stops, and its lock must end. CONTROL=1 attaches the volume to the gateway too."""
 
 from guests import Guest
 from harness import main, until

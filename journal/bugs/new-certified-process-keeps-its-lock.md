@@ -4,6 +4,8 @@
 
 **How it showed.** A volume was attached only to a certificate's name. The gateway restarted, and the idle process that had the lock ended. Later processes got `EIO`. 0.4.0 does the same.
 
-**Cause, as read.** `report_departure` looks the export up without a host's name, finds nothing, and stops watching the process.
+**Cause.** `report_departure` looked the export up without a host's name, found nothing, and stopped watching the process.
 
-**Open.** The process's record would have to keep that name, or the report would have to do without an attachment. Neither has been tried, and it has no test.
+**Fix.** That report needs no attachment. It is the gateway's own, and only ends the paths of a grant that the gateway has recorded.
+
+**Test.** `certified_process_keeps_its_lock`.

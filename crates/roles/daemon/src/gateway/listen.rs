@@ -14,6 +14,7 @@ use twinsite_nbd::{Listener, Tls};
 use twinsite_protocol::types::fence::{Attachment, NameHash};
 use twinsite_settings::{GatewaySettings, NbdAddress, NbdTls};
 
+use super::backend::Purpose;
 use crate::process;
 
 /// Decides which volumes a client may use. A host may use the volumes that are attached to it. A
@@ -33,6 +34,15 @@ impl ExportAcl {
     /// Whether a client may use the volume. `host` is the name in the client's certificate.
     pub(super) fn allows(&self, listing: &Listing, host: Option<&str>) -> bool {
         self.serve_unattached || self.attachment(listing, host).epoch().is_some()
+    }
+
+    pub(super) fn allows_for(
+        &self,
+        purpose: Purpose,
+        listing: &Listing,
+        host: Option<&str>,
+    ) -> bool {
+        purpose == Purpose::Departure || self.allows(listing, host)
     }
 
     /// The attachment that a new connection writes under: its host's own, or else the gateway's.

@@ -39,6 +39,14 @@ pub(in crate::gateway) struct Target {
     pub host: Option<String>,
     pub client_address: Option<IpAddr>,
     pub attachment: Attachment,
+    pub purpose: Purpose,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(in crate::gateway) enum Purpose {
+    Use,
+    /// The gateway tells the log that a process has ended, which needs no attachment.
+    Departure,
 }
 
 /// What the state machine's effects on a connection need.

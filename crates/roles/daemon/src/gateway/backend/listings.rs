@@ -54,7 +54,11 @@ impl NbdBackend {
     pub(super) fn bar(&self, target: &Target, directory: &Directory) -> Option<Failure> {
         match listing_of(target, directory) {
             None => Some(Failure::OutOfRange),
-            Some(listing) if self.acl.allows(listing, target.host.as_deref()) => None,
+            Some(listing)
+                if self.acl.allows_for(target.purpose, listing, target.host.as_deref()) =>
+            {
+                None
+            }
             Some(_) => Some(Failure::Fenced(Fenced::Detached)),
         }
     }

@@ -34,8 +34,8 @@ use twinsite_protocol::types::outcome::Failure;
 use twinsite_protocol::types::time::Instant;
 use twinsite_protocol::wire::message::Message;
 
-pub(super) use self::handle::Target;
 use self::handle::{Connection, Connections};
+pub(super) use self::handle::{Purpose, Target};
 pub(super) use self::inbox::{Berth, Inbox, Orders};
 use self::listings::KnownPlacements;
 use self::machine::SharedMachine;

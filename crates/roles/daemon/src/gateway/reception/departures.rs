@@ -18,7 +18,7 @@ use twinsite_protocol::types::outcome::Failure;
 
 use super::Reception;
 use super::handshake::seat_of;
-use crate::gateway::backend::{Inbox, Target};
+use crate::gateway::backend::{Inbox, Purpose, Target};
 
 /// It is well below the second for which a writer waits for a holder to leave.
 const INTERVAL: Duration = Duration::from_millis(250);
@@ -46,7 +46,10 @@ impl Reception {
     async fn report_departure(self: Rc<Self>, process: Process) {
         let caller = Caller { host: None, origin: Origin::Unix(Some(process)) };
         for (export, record) in self.records().of(process) {
-            if let Ok((name, target)) = self.resolve(&export, caller).await {
+            if let Ok(name) = export.parse::<ExportName>()
+                && let Some(target) =
+                    self.look_up(name.volume.as_str(), caller, Purpose::Departure).await
+            {
                 end_paths(self.lane_of(&target), &target, seat_of(&name), record).await;
             }
         }

@@ -9,7 +9,7 @@ use twinsite_protocol::types::fence::{Fenced, ProcessRecord, Role};
 use twinsite_protocol::types::outcome::Failure;
 
 use super::Reception;
-use crate::gateway::backend::{Berth, Target};
+use crate::gateway::backend::{Berth, Purpose, Target};
 use crate::gateway::records::{Disk, Key, Standing};
 use crate::gateway::translate;
 
@@ -59,7 +59,7 @@ impl Reception {
             BadExportName::Volume => Refusal::Unknown,
             _ => Refusal::Other(error.to_string()),
         })?;
-        let target = self.look_up(name.volume.as_str(), caller).await;
+        let target = self.look_up(name.volume.as_str(), caller, Purpose::Use).await;
         Ok((name, target.ok_or(Refusal::Unknown)?))
     }
 

@@ -15,7 +15,7 @@ use twinsite_protocol::types::outcome::Failure;
 use twinsite_protocol::types::version::Version;
 
 use self::snapshots::{NO_CLAIM, SnapshotExport};
-use super::backend::{Berth, Inbox, Target};
+use super::backend::{Berth, Inbox, Purpose, Target};
 use super::directory::Volumes;
 use super::listen::ExportAcl;
 use super::records::{Recorder, Records};
@@ -41,8 +41,14 @@ impl Reception {
     }
 
     /// Finds a volume in the directory.
-    async fn look_up(&self, volume: &str, Caller { host, origin }: Caller<'_>) -> Option<Target> {
-        let listing = self.volumes.find(volume, |listing| self.acl.allows(listing, host)).await?;
+    async fn look_up(
+        &self,
+        volume: &str,
+        Caller { host, origin }: Caller<'_>,
+        purpose: Purpose,
+    ) -> Option<Target> {
+        let listing =
+            self.volumes.find(volume, |it| self.acl.allows_for(purpose, it, host)).await?;
         let shard = (listing.address.group, listing.address.shard);
         Some(Target {
             name: volume.into(),
@@ -52,6 +58,7 @@ impl Reception {
             host: host.map(Into::into),
             client_address: origin.address(),
             attachment: self.acl.attachment(&listing, host),
+            purpose,
         })
     }
 

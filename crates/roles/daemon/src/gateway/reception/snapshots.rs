@@ -8,7 +8,7 @@ use twinsite_protocol::types::outcome::Failure;
 
 use super::Reception;
 use super::handshake::{refusal, unrecorded};
-use crate::gateway::backend::{Berth, Target};
+use crate::gateway::backend::{Berth, Purpose, Target};
 use crate::gateway::records::{Recorder, Standing};
 
 const NO_SUCH_SNAPSHOT: &str =
@@ -36,7 +36,7 @@ impl Reception {
         SnapshotExport(volume, snapshot): SnapshotExport<'_>,
         caller: Caller<'_>,
     ) -> Result<Target, Refusal> {
-        let target = self.look_up(volume, caller).await.ok_or(Refusal::Unknown)?;
+        let target = self.look_up(volume, caller, Purpose::Use).await.ok_or(Refusal::Unknown)?;
         let snapshot = self.volumes.find_snapshot(target.address, snapshot).await;
         snapshot.ok_or_else(|| Refusal::Other(NO_SUCH_SNAPSHOT.into()))?;
         Ok(Target { snapshot, ..target })
