@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A resync lacks 100 MiB. A deleted volume of 70 MiB, which it need not copy, is purged although that is too little.
+"""A resync lacks 100 MiB. A deleted volume of 70 MiB, which it need not copy, must not be purged, since that is too little.
 CONTROL=1 has it lack more than twice that volume's size."""
 
 import os

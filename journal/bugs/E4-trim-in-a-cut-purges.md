@@ -13,5 +13,6 @@ Only as many go as make that room, and none whose blocks its clones keep.
 
 **Cost.** A resync that needs the room waits a second or two for it. `capacity` still counts trims in what a resync needs.
 
-**Open.** A joiner gains both what a deleted volume takes and what it need no longer stage, but the manager does not know how much of it was to be staged, and counts all. An independent review so had 70 MiB purged for a resync that lacked 100.
-Counting only the larger of the two was tried, and left a resync waiting beside a volume whose purge was enough. `purge_that_cannot_make_room` shows it.
+**A purge that could not make the room.** A joiner gains both what a deleted volume takes and what it need no longer stage. No report says how much of it was to be staged, and the manager counted all. An independent review so had 70 MiB purged for a resync that lacked 100.
+Counting only the larger of the two was tried, and left a resync waiting beside a volume whose purge was enough. The manager now counts what is certain: the data that the joiner lacks of it, or the part of the need that the shard's other data cannot explain.
+Where that is too little the resync waits, and `status` says how much to free. The test is `purge_that_cannot_make_room`.

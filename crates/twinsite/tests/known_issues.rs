@@ -95,7 +95,6 @@ expected_to_fail! {
     replugged_disk_is_fenced: ByTiming,
     lock_outlasts_a_guest_with_a_claimed_name: ByTiming,
     half_a_snapshot_is_ready: ByTiming,
-    purge_that_cannot_make_room: ByTiming,
     backup_crawls_under_a_limit: ByTiming,
     flapping_narrow_link_stays_in: ByTiming,
     clone_made_in_a_cut_loses_old_sectors: ByTiming,
@@ -105,7 +104,6 @@ expected_to_fail! {
     diverged_data_is_lost_with_its_disk: ByTiming,
     split_stops_the_schedule_of_a_full_group: ByTiming,
     limited_reader_stalls_a_new_writer: ByTiming,
-    certified_process_keeps_its_lock: ByTiming,
     given_up_clone_is_taken_for_a_sound_one: ByTiming,
     idle_site_wins_a_cut: ByTiming,
     clones_of_a_purged_volume_are_rebuilt_whole: ByTiming,
@@ -118,9 +116,21 @@ expected_to_fail! {
     node_fills_beside_another_lanes_snapshots: ByTiming,
 }
 
-#[test]
-fn rolling_restart_on_a_full_link() {
-    expect_failure("rolling_restart_on_a_full_link", Shows::Never);
+macro_rules! fixed {
+    ($($name:ident,)*) => {
+        $(
+            #[test]
+            fn $name() {
+                expect_failure(stringify!($name), Shows::Never);
+            }
+        )*
+    };
+}
+
+fixed! {
+    rolling_restart_on_a_full_link,
+    purge_that_cannot_make_room,
+    certified_process_keeps_its_lock,
 }
 
 /// This bug has been fixed. The slow copy rightly stays if the machine's own disk is slow too, so the

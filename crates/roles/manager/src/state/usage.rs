@@ -53,9 +53,13 @@ impl Usage {
         self.0.get(&(node, group))?.figures.get(&figure).copied()
     }
 
+    pub(crate) fn held(&self, node: NodeId, group: GroupId, volume: VolumeId) -> u64 {
+        self.0.get(&(node, group)).and_then(|it| it.volumes.get(&volume)).copied().unwrap_or(0)
+    }
+
     pub(crate) fn freed_by_purge(&self, node: NodeId, group: GroupId, volume: VolumeId) -> u64 {
-        let size = || self.0.get(&(node, group))?.volumes.get(&volume).copied();
-        self.figure(node, group, Figure::Unshared(volume)).or_else(size).unwrap_or(0)
+        let unshared = self.figure(node, group, Figure::Unshared(volume));
+        unshared.unwrap_or_else(|| self.held(node, group, volume))
     }
 
     pub(super) fn forget_node(&mut self, disk: NodeId) {

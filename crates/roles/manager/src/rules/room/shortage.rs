@@ -5,11 +5,11 @@ use std::collections::HashMap;
 use twinsite_api::sync::{DiskUse, Figure};
 use twinsite_protocol::types::ids::NodeId;
 use twinsite_protocol::types::layout::Placement;
-use twinsite_protocol::types::status::ResyncState;
+use twinsite_protocol::types::status::{ResyncState, ResyncStatus};
 
 use super::AFTER_RESYNC;
 use super::snapshots::WORTHWHILE_BYTES;
-use crate::catalog::Group;
+use crate::catalog::{Group, Volume};
 use crate::rules::capacity::{self, sum};
 use crate::rules::health::GroupHealth;
 use crate::state::State;
@@ -123,12 +123,9 @@ impl<'a> Disk<'a> {
     /// The least that lets one group go on, by its sources' word. It is zero while a resync runs, since
     /// that gives its room back.
     fn lacking_for_resync(&self) -> u64 {
-        let State { reports, now, .. } = self.state;
         let mut needs = HashMap::<_, u64>::new();
         for joiner in self.copies.iter().filter(|it| !it.is_member) {
-            let sources = reports.copies(joiner.group).filter(|it| it.is_fresh(*now));
-            let resyncs = sources.flat_map(|it| &it.status.resyncs);
-            for resync in resyncs.filter(|it| it.joiner == joiner.placement.node) {
+            for resync in self.resyncs(joiner) {
                 match resync.state {
                     ResyncState::Comparing | ResyncState::Copying => return 0,
                     ResyncState::NoRoom { needed, .. } => {
@@ -141,6 +138,26 @@ impl<'a> Disk<'a> {
         }
         let lacks = needs.into_values().map(|need| need.saturating_sub(self.space.free_bytes));
         lacks.filter(|bytes| *bytes > 0).min().unwrap_or(0)
+    }
+
+    fn resyncs(&self, joiner: &Copy<'a>) -> impl Iterator<Item = &'a ResyncStatus> {
+        let State { reports, now, .. } = self.state;
+        let sources = reports.copies(joiner.group).filter(|it| it.is_fresh(*now));
+        sources.flat_map(|it| &it.status.resyncs).filter(|it| it.joiner == joiner.placement.node)
+    }
+
+    /// How much of a volume the copy certainly has to stage, since no report says which volumes are dirty:
+    /// what it lacks of the volume's data, or the part of its need that the rest of the shard cannot explain.
+    pub(super) fn least_to_stage(&self, copy: &Copy<'a>, volume: &Volume) -> u64 {
+        let Copy { group, placement, is_member: false } = copy else { return 0 };
+        let used = self.state.used_by_volume(group, volume).unwrap_or(0);
+        let held = self.state.usage.held(placement.node, group.id, volume.spec.id);
+        let others = self.state.used_by_shard(group.id, placement.shard).saturating_sub(used);
+        let needs = self.resyncs(copy).filter_map(|it| match it.state {
+            ResyncState::NoRoom { needed, .. } => Some(needed.min(it.remaining_bytes)),
+            _ => None,
+        });
+        sum(needs).saturating_sub(others).clamp(used.saturating_sub(held), used)
     }
 
     /// The bytes that have been ordered deleted, or freed in the store, and do not show as free yet.

@@ -23,14 +23,12 @@ pub(super) fn choose(disk: &Disk, needed: &mut Needed) -> bool {
 /// The volumes whose purge makes room on the disk, with how much, the first to be deleted first.
 pub(super) fn candidates(disk: &Disk) -> Vec<(VolumeId, u64)> {
     let (state, mut all) = (disk.state, Vec::new());
-    for Copy { group, placement, is_member } in &disk.copies {
+    for copy @ Copy { group, placement, .. } in &disk.copies {
         for (volume, deleted) in
             group.kept_volumes().filter(|it| it.0.spec.shard == placement.shard)
         {
             let stored = state.usage.freed_by_purge(placement.node, group.id, volume.spec.id);
-            // A joiner also need no longer stage it.
-            let unstaged = state.used_by_volume(group, volume).filter(|_| !is_member);
-            let bytes = stored.saturating_add(unstaged.unwrap_or(0));
+            let bytes = stored.saturating_add(disk.least_to_stage(copy, volume));
             if bytes > 0
                 && erasure::may_purge_unasked(state, group, volume)
                 && takes_orders(state, group)
