@@ -471,10 +471,10 @@ impl Volume {
         self.detaching.contains(host)
     }
 
-    /// Whether the record has neither this attachment nor its end.
+    /// Whether the record has neither this attachment, nor its end, nor a later one.
     pub(crate) fn has_forgotten(&self, host: &Name, epoch: AttachmentEpoch) -> bool {
         self.deleted.is_none()
-            && !self.hosts.contains_key(host)
+            && self.hosts.get(host).is_none_or(|own| *own < epoch)
             && !self.fence.revoked.contains(epoch)
     }
 

@@ -45,8 +45,13 @@ pub(super) fn recover(state: &State, group: &Group) -> Option<Group> {
     for (at, volume) in group.volumes.iter().enumerate().filter(|(_, it)| !it.unconfirmed) {
         let answers = || state.directories.attached(volume.spec.id);
         for (gateway, hosts) in answers() {
-            let forgotten =
-                hosts.iter().filter(|(host, epoch)| volume.has_forgotten(host, **epoch));
+            let forgotten = hosts.iter().filter(|(host, epoch)| {
+                let name = NameHash::of(host.as_str());
+                let heard = state.directories.last_detachment(volume.spec.id, name);
+                volume.has_forgotten(host, **epoch)
+                    && !volume.hosts.contains_key(*host)
+                    && volume.fence.revoked.last_detachment(name) <= heard
+            });
             let believed = forgotten.filter(|(host, epoch)| {
                 state.name_of(Peer::Gateway(gateway)) == host.as_str()
                     || answers().filter(|(_, it)| it.get(*host) == Some(*epoch)).count() > 1

@@ -163,6 +163,31 @@ fn a_catalog_whose_disk_goes_back_regains_the_attachments_that_have_not_ended() 
 }
 
 #[test]
+fn a_catalog_whose_disk_goes_back_regains_an_attachment_that_has_replaced_its_own() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    let (volume, gateway) = (name("v"), name(&lab.client.roles().unwrap().gateways[0].name));
+    lab.client.attach(&volume, &gateway).unwrap();
+    lab.manager = None;
+    let old = std::fs::read(lab.catalog_file()).unwrap();
+    lab.restart_manager(COMMAND_TIMEOUT);
+    lab.await_roles();
+    lab.client.detach(&volume, &gateway).unwrap();
+    eventually(None, || epoch_of(&lab, gateway.as_str()));
+    lab.client.attach(&volume, &gateway).unwrap();
+    eventually(true, || epoch_of(&lab, gateway.as_str()).is_some());
+    let second = epoch_of(&lab, gateway.as_str());
+
+    lab.manager = None;
+    std::fs::write(lab.catalog_file(), &old).unwrap();
+    lab.restart_manager(COMMAND_TIMEOUT);
+    lab.await_roles();
+    // Once this shows, the gateway has the new manager's directory.
+    lab.client.attach(&volume, &name("h")).unwrap();
+    eventually(true, || epoch_of(&lab, "h").is_some());
+    eventually(second, || epoch_of(&lab, gateway.as_str()));
+}
+
+#[test]
 fn a_site_that_is_promoted_after_a_restore_has_the_backup_s_detachments() {
     let mut lab = Deployment::with_volume(GroupOptions::default());
     let (volume, host) = (name("v"), name("h"));
