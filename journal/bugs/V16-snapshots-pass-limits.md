@@ -12,4 +12,4 @@
 
 **Cost.** A backup of a limited volume is no faster than the limit, and shares it with a guest at the same gateway.
 
-**Open.** An independent review found that a backup beside busy hosts gets far less than an equal share of the limit: 2 MiB took 36 s beside three readers at 4 MiB/s. By the times, each map and each read of 256 KiB waits a whole round. `backup_crawls_under_a_limit` shows it.
+It also made [a backup crawl](new-backup-crawls-under-a-limit.md) beside busy hosts.

@@ -244,15 +244,15 @@ impl Admission {
         let entry = self.flows.entry(FlowKey::of(address, demand));
         let (flow, Demand { writes, since, .. }) = (entry.index(), demand);
         entry.or_insert_with_key(FlowState::new);
-        let since = self.rate_limits.excuse(now, self.payer(address.volume), since);
+        let payer = (self.payer(address.volume), connection);
+        let since = self.rate_limits.excuse(now, payer.0, since);
         let request = Request { address, bytes: charge(demand), writes, since, flow };
         let at_head = if demand.is_exempt { Instant(0) } else { last_admitted.max(request.since) };
         if !(self.resuming || demand.is_exempt)
-            && let Some(start) =
-                self.rate_limits.charge(now, self.payer(address.volume), demand.bytes)
+            && let Some(until) = self.rate_limits.charge(now, payer, demand.bytes)
         {
-            let waiter = Waiter { connection, request, at_head };
-            self.rate_limits.hold(start, connection, self.payer(address.volume), waiter);
+            let request = Request { since: demand.since, ..request };
+            self.rate_limits.hold(now, until, payer, Waiter { connection, request, at_head });
             return None;
         }
         if self.allows(now, request)
@@ -276,15 +276,15 @@ impl Admission {
     }
 
     /// Gives back what a request that will not be sent has used of the operator's limits.
-    pub(super) fn refund(&mut self, address: VolumeAddress, demand: Demand) {
+    pub(super) fn refund(&mut self, id: ConnectionId, address: VolumeAddress, demand: Demand) {
         if !demand.is_exempt {
-            self.rate_limits.refund(self.payer(address.volume), demand.bytes);
+            self.rate_limits.refund((self.payer(address.volume), id), demand.bytes);
         }
     }
 
     /// Charges the operator's limits for a request that has passed them earlier.
-    pub(super) fn charge(&mut self, now: Instant, volume: VolumeId, bytes: u64) {
-        self.rate_limits.charge(now, volume, bytes);
+    pub(super) fn charge(&mut self, now: Instant, id: ConnectionId, volume: VolumeId, bytes: u64) {
+        self.rate_limits.charge(now, (volume, id), bytes);
     }
 
     pub(super) fn is_limited(&self, volume: VolumeId) -> bool {
@@ -340,8 +340,9 @@ impl Admission {
     /// Appends permits for the waiting requests that can now be admitted. A flow that is still
     /// full costs nothing.
     pub(super) fn advance(&mut self, now: Instant, permits: &mut Vec<(ConnectionId, Permit)>) {
-        let by = if self.resuming { Instant(u64::MAX) } else { now };
-        while let Some(Waiter { connection, mut request, .. }) = self.rate_limits.pop_due(by) {
+        while let Some(Waiter { connection, mut request, .. }) =
+            self.rate_limits.pop_due(now, self.resuming)
+        {
             request.since =
                 self.rate_limits.excuse(now, self.payer(request.address.volume), request.since);
             self.enqueue(now, Waiter { connection, request, at_head: now });

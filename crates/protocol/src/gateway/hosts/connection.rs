@@ -244,7 +244,7 @@ impl Connection {
                 shared.admission.release(now, permit, None);
             }
         }
-        shared.admission.refund(self.link.address, demand);
+        shared.admission.refund(self.link.id, self.link.address, demand);
     }
 
     pub(super) fn take_permit(&mut self, now: Instant, permit: Permit) {
@@ -403,7 +403,7 @@ impl Connection {
             }
             if let Stage::Queued = next.stage {
                 shared.admission.leave(self.link.id, self.link.address, next.demand);
-                shared.admission.refund(self.link.address, next.demand);
+                shared.admission.refund(self.link.id, self.link.address, next.demand);
                 next.stage = Stage::Preparing;
             }
             next.demand.is_exempt = true;
@@ -418,7 +418,7 @@ impl Connection {
             if !demand.is_exempt
                 && let Some(bytes) = self.backlog.loan.take_instalment()
             {
-                shared.admission.charge(now, address.volume, bytes);
+                shared.admission.charge(now, id, address.volume, bytes);
             }
             if let Some(permit) = shared.admission.ask(now, id, address, demand, self.last_admitted)
             {

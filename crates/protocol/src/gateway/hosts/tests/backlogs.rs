@@ -194,7 +194,8 @@ fn a_read_of_a_snapshot_waits_for_the_limit_of_its_volume() {
     let image = VolumeAddress { volume: VolumeId(2), ..ADDRESS };
     let reader = fixture.connect_to(image, Identity::Anonymous);
     fixture.tell(reader, HostEvent::ReadsSnapshotOf(VOLUME));
-    let (demand, read) = (read_of(1).demand(fixture.now), fixture.start(reader, read_of(1)));
+    let read = HostRequest::Read(Extent { offset: 0, len: 30 * MIB });
+    let (demand, read) = (read.demand(fixture.now), fixture.start(reader, read));
     fixture.wait(29 * QUIET);
     assert_eq!(fixture.deliver(read), None);
     assert!(!fixture.hosts.is_overdue(fixture.now, reader, demand));
