@@ -8,4 +8,4 @@
 
 **Cost.** A large write that needs a check is copied once more. That was not measured.
 
-**What remains.** The check goes on after 1 s, or if there is no room to read ahead. It must fail within 3 s if its host has gone, since newer connections wait for it.
+**What remained.** The check went on after 1 s, which [hung slower clients](new-slow-sender-is-checked-in-mid-write.md).

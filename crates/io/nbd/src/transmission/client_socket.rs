@@ -2,7 +2,7 @@
 //!
 //! A host that gives up on a connection leaves unread writes in its socket, and writes those blocks
 //! again after it reconnects. Its close may be hidden behind those writes, or lost. A new connection
-//! therefore does not write until the requests of every [`PriorConnection`] to the same export that
+//! therefore does not write until the writes of every [`PriorConnection`] to the same export that
 //! had reached this machine have been taken.
 
 use std::cell::Cell;
@@ -35,9 +35,11 @@ pub(super) struct ClientSocket {
     /// How many bytes have been written to the socket.
     sent: Cell<u64>,
     /// How many bytes of requests have been read, and how many of those belong to requests that have
-    /// been submitted or refused.
+    /// been submitted or refused, or are known not to write.
     received: Cell<u64>,
     taken: Cell<u64>,
+    /// A newer connection may wait until so many have been taken.
+    awaited: Cell<u64>,
     /// Whether the connection has taken every complete request that it has read, and waits for more.
     is_starved: Cell<bool>,
     failed: Cell<bool>,
@@ -84,7 +86,13 @@ impl ClientSocket {
     }
 
     pub(super) fn note_taken_but(&self, bytes: usize) {
-        self.taken.set(self.received.get() - bytes as u64);
+        self.taken.update(|taken| taken.max(self.received.get() - bytes as u64));
+    }
+
+    /// How many of the last bytes that were read have not been taken, if a newer connection may wait for any.
+    pub(super) fn awaited_bytes(&self) -> Option<usize> {
+        let taken = self.taken.get();
+        (taken < self.awaited.get()).then(|| (self.received.get() - taken) as usize)
     }
 
     pub(super) fn note_starved(&self) {
@@ -154,9 +162,10 @@ pub(super) struct PriorConnection {
 
 impl PriorConnection {
     pub(super) fn new(socket: &Rc<ClientSocket>) -> Option<PriorConnection> {
-        (!socket.has_no_backlog()).then(|| PriorConnection {
-            socket: Rc::downgrade(socket),
-            end_of_backlog: socket.received.get() + socket.unread() + TLS_BUFFERS,
+        (!socket.has_no_backlog()).then(|| {
+            let end_of_backlog = socket.received.get() + socket.unread() + TLS_BUFFERS;
+            socket.awaited.set(end_of_backlog);
+            PriorConnection { socket: Rc::downgrade(socket), end_of_backlog }
         })
     }
 

@@ -315,6 +315,24 @@ impl Inbox {
         self.backlog.longest_stretch
     }
 
+    /// Counts as taken the requests that precede the next write, so that no newer connection waits for
+    /// them. The request that waits must be no write.
+    pub(super) fn look_past_reads(&mut self, turn: &Turn<'_>, stream: &Stream) {
+        let Some(awaited) = stream.socket.awaited_bytes() else { return };
+        self.keep_window(turn);
+        let mut left = awaited.min(self.held());
+        let known = self.used + self.held() - left;
+        let mut bytes = self.pieces.iter().flat_map(|(_, piece)| piece).skip(known);
+        while left >= RequestHeader::SIZE {
+            let header = std::array::from_fn(|_| *bytes.next().expect("they have been counted"));
+            match RequestHeader::decode(&header).map(|header| header.command) {
+                Ok(command::READ | command::BLOCK_STATUS | command::FLUSH) => left -= header.len(),
+                _ => break,
+            }
+        }
+        stream.socket.note_taken_but(left);
+    }
+
     /// Reads everything that a closed client left in its socket, and succeeds if that includes
     /// `NBD_CMD_DISC`. No request is consumed. The first header starts after `skipped` bytes.
     pub(super) fn find_disconnect(

@@ -95,6 +95,18 @@ impl<V> Connection<V> {
         Ok(Gate::Payload(Arrival { began, is_hurried, phase, awaited, awaiting_since: None }))
     }
 
+    /// Reads the payload without an admission, for a check that must come before that.
+    pub(super) fn way_to_slow_payload(
+        &mut self,
+        turn: &Turn<'_>,
+        backend: &mut impl Backend<Volume = V>,
+        pending: &mut Pending,
+    ) -> Gate {
+        let (began, awaited) = (turn.now, self.inbox.read_ahead_for(turn.now));
+        let phase = self.make_way(turn, backend, pending, began);
+        Gate::Payload(Arrival { began, is_hurried: false, phase, awaited, awaiting_since: None })
+    }
+
     /// Returns whether it is whole.
     fn read_payload(&mut self, turn: &mut Turn<'_>, pending: &mut Pending) -> io::Result<bool> {
         let len = pending.request.context.header.payload();

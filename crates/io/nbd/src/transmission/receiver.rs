@@ -24,7 +24,11 @@ use crate::{Backend, Command, ConnectionError, OVERDUE_MIN, RequestInfo};
 /// How often the backend is asked whether a request is overdue, once it may be.
 const DEADLINE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-/// How long a check waits for the rest of a write's payload, which is read ahead meanwhile.
+/// How often a read that waits finds out whether a newer connection waits for it.
+const NEWCOMER_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// How long the payload of a write is read ahead for a check that waits. It then goes to the slow-client
+/// buffer, or if that is full the check waits no longer.
 const WHOLE_REQUEST_WAIT: Duration = Duration::from_secs(1);
 
 /// What a connection does next.
@@ -159,9 +163,7 @@ impl<V> Connection<V> {
         pending: &mut Pending,
     ) -> Poll<Result<Step, ConnectionError>> {
         ready!(self.may_go_on(turn, Some(pending.unread())))?;
-        let lacking = pending.unread().saturating_sub(self.inbox.held());
-        let lacking = if self.inbox.read_ahead_ran_out() { 0 } else { lacking };
-        self.outbox.note_lacking(lacking, pending.request.context.since + WHOLE_REQUEST_WAIT);
+        self.put_off_checks(turn, backend, pending);
         loop {
             pending.gate = match pending.gate {
                 Gate::Open => return Poll::Ready(Ok(self.submit(backend, pending))),
@@ -173,6 +175,30 @@ impl<V> Connection<V> {
                     Poll::Pending => return self.wait(turn, backend, pending).map(Ok),
                 },
             };
+        }
+    }
+
+    /// A client may stop sending to read a reply that has begun, so checks wait until its request is whole.
+    fn put_off_checks(
+        &mut self,
+        turn: &mut Turn<'_>,
+        backend: &mut impl Backend<Volume = V>,
+        pending: &mut Pending,
+    ) {
+        let lacking = pending.unread().saturating_sub(self.inbox.held());
+        let lacking = if self.inbox.read_ahead_ran_out() { 0 } else { lacking };
+        let context = &pending.request.context;
+        let can_wait = lacking > 0
+            && !matches!(pending.gate, Gate::Payload(_))
+            && self.outbox.share.has_room(context.data_bytes);
+        let from = if can_wait { turn.now } else { context.since };
+        self.outbox.note_lacking(lacking, from + WHOLE_REQUEST_WAIT);
+        if can_wait
+            && self.outbox.awaits_payload
+            && matches!(pending.gate, Gate::Sighting(_) | Gate::Admission)
+            && turn.has_reached(context.since + WHOLE_REQUEST_WAIT)
+        {
+            pending.gate = self.way_to_slow_payload(turn, backend, pending);
         }
     }
 
@@ -291,6 +317,10 @@ impl<V> Connection<V> {
             self.outbox.awaits_payload,
         );
         let info = self.info(pending);
+        if !info.writes && pending.unread() == 0 {
+            self.inbox.look_past_reads(turn, &self.stream);
+            turn.again_at(turn.now + NEWCOMER_POLL_INTERVAL);
+        }
         if turn.has_reached(info.since + OVERDUE_MIN) {
             if self.outbox.has_room_for_error() && backend.is_overdue(&self.volume, info) {
                 self.withdraw(backend, pending);

@@ -1,5 +1,7 @@
 //! Clients that leave while the server is not reading from them. Only real sockets show this.
 
+mod waits;
+
 use std::cell::{Cell, RefCell};
 use std::net::SocketAddr;
 use std::rc::Rc;
@@ -109,10 +111,17 @@ impl Recorder {
 
 /// The server takes one request at a time from each connection.
 fn run_server(listen: impl AsyncFnOnce() -> Listener, test: impl AsyncFnOnce(&Recorder)) {
+    run_within(Limits { requests: 1, ..Limits::default() }, listen, test);
+}
+
+fn run_within(
+    limits: Limits,
+    listen: impl AsyncFnOnce() -> Listener,
+    test: impl AsyncFnOnce(&Recorder),
+) {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     LocalSet::new().block_on(&runtime, async {
-        let (recorder, limits) =
-            (Rc::new(Recorder::default()), Limits { requests: 1, ..Limits::default() });
+        let recorder = Rc::new(Recorder::default());
         spawn_local(serve(listen().await, None, recorder.clone(), limits));
         let test = tokio::time::timeout(Duration::from_secs(30), test(&recorder));
         test.await.expect("the test hung");
