@@ -43,11 +43,11 @@ With that file in memory too, the p50 of a lone write rose by under 0.1 ms. With
 A gateway has two more threads, and its disk takes up to a sync for each write. When that disk hangs, writes stall once for 0.4 s. The time in which a crash makes a host [resend a write that has taken effect](L32-resent-write.md) is longer by the wait.
 
 **What remains.** A gateway reveals nothing while it is not heard, or if its folder is lost or has gone back too: see L24. It also forgets the writes that it acknowledged while its own disk was slow or failing.
-It forgets them in a loss of power if its syncs were late, and in a crash if its writes were. No fix is possible for a disk that hangs or fails, because of these two histories:
+It forgets them in a loss of power if its syncs were late, but [no longer in a crash](new-hung-disk-costs-a-gateway-its-points.md). No fix is possible for a disk that hangs or fails, because of these two histories:
 
 1. The gateway's disk hangs, and no host writes. The nodes and the gateway then lose power, and return. The group must serve.
 2. The gateway's disk hangs, and a host writes. That is one fault, so the write must be acknowledged. They then lose power, and the nodes return on disks from before the write.
 
-Every disk is the same in both. For a disk that is only slow, the longer wait is the second design above. `known_issue_a_gateway_whose_disk_hangs_acknowledges_writes_that_it_would_forget` shows the case.
+Every disk is the same in both. For a disk that is only slow, the longer wait is the second design above. `known_issue_a_gateway_whose_disk_hangs_forgets_writes_in_a_loss_of_power` shows the case.
 Only the gateway's log says that it has stopped waiting, and `status` does not.
 A read can return a write before that write's point is saved. If the write is then lost, nothing notices, but it had not been acknowledged.

@@ -387,17 +387,19 @@ fn write_many(lab: &Lab) {
 }
 
 fn crash_the_gateway_as_both_sites_lose_their_last_writes(lab: &Lab) {
-    let (points, log) = (lab.path("lab/a-gateway-0/acknowledged-1"), "lab/logs/a-gateway-0.log");
+    let files = ["lab/a-gateway-0/acknowledged-1", "lab/run/a-gateway-0/nbd.acknowledged"];
+    let points = || files.map(|file| std::fs::read(lab.path(file)).ok());
+    let log = "lab/logs/a-gateway-0.log";
     control(lab, "pause", &["witness-0"]);
     back_up(lab, &["a-node-0", "b-node-0"]);
     write_many(lab);
     // On a busy machine even a write to the page cache can take too long, and the gateway says so.
     if std::fs::read_to_string(lab.path(log)).unwrap().contains("would forget in a crash") {
         for _ in 0..3 {
-            let before = std::fs::read(&points).ok();
+            let before = points();
             eventually("the gateway saves its points", || {
                 write_many(lab);
-                std::fs::read(&points).ok() != before
+                points() != before
             });
         }
     }
@@ -427,6 +429,14 @@ fn a_gateway_that_saves_in_the_background_forgets_nothing_when_it_stops() {
     restore(&lab, &["a-node-0", "b-node-0"]);
     control(&lab, "start", &["witness-0"]);
     expect_a_wait_for_the_operator(&lab);
+}
+
+#[test]
+fn a_gateway_whose_disk_hangs_still_remembers_its_writes_after_a_crash() {
+    let lab = lab();
+    restart_gateway_on_a_faulty_disk(&lab);
+    set_gateway_fault(&lab, "write-hangs");
+    crash_the_gateway_as_both_sites_lose_their_last_writes(&lab);
 }
 
 #[test]

@@ -128,7 +128,7 @@ async fn with_scene(test: impl AsyncFnOnce(Scene)) {
             in_force: Default::default(),
             budgets: Limits::default().into(),
             saves_in_background: false,
-            points: Appender::new(PointsFile::open(dir.path()).unwrap().0),
+            points: Appender::new(PointsFile::open(dir.path(), None).unwrap().0),
             cuts: watch::Sender::new(vec![Cuts::new()]),
         };
         let (saved, commons, monitor) = Default::default();

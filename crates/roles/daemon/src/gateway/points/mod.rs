@@ -5,14 +5,15 @@
 //!
 //! One thread writes the table, after which its points outlive a crash of the process. Another syncs it,
 //! after which they outlive a loss of power. A save waits for the append or the sync. If that is slow it waits
-//! only for the write, and if that is slow too it waits for nothing: see [`Patience`]. The threads go on,
-//! and catch up when they can.
+//! only for a write, of the table or of the `spare` that a third thread keeps elsewhere. If both are slow too
+//! it waits for nothing: see [`Patience`]. The threads go on, and catch up when they can.
 
 mod appender;
 mod device;
 mod patience;
 mod ring;
 mod saves;
+mod spare;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -39,6 +40,7 @@ pub(super) use self::appender::Appender;
 pub(super) use self::device::create as create_ring;
 use self::patience::Patience;
 pub(super) use self::saves::{Ended, Saves};
+use self::spare::Spare;
 use self::table::{ShardId, Table};
 use crate::checksummed;
 
@@ -71,6 +73,11 @@ struct State {
     asked: u64,
     written: Option<u64>,
     errors: u64,
+    /// What the spare has yet to be given.
+    for_spare: Changes,
+    /// The number of the last save that has been synced, and of the last for which that took too long.
+    synced: u64,
+    late: u64,
 }
 
 struct Shared<D> {
@@ -81,6 +88,7 @@ struct Shared<D> {
     /// Each wakes a thread, and holds one signal at most.
     wake_writer: SyncSender<()>,
     wake_syncer: SyncSender<()>,
+    wake_spare: SyncSender<()>,
 }
 
 /// The rings that earlier runs have left.
@@ -91,13 +99,17 @@ pub(super) struct OldRings(Vec<PathBuf>);
 pub(super) struct PointsFile {
     state: Arc<Mutex<State>>,
     wake_writer: SyncSender<()>,
+    wake_spare: SyncSender<()>,
     written: Patience,
     synced: Patience,
 }
 
 impl PointsFile {
     /// Returns what earlier runs have left too. A file that is missing or unreadable has no points.
-    pub(super) fn open(dir: &Path) -> io::Result<(PointsFile, Acknowledged, OldRings)> {
+    pub(super) fn open(
+        dir: &Path,
+        socket: Option<&Path>,
+    ) -> io::Result<(PointsFile, Acknowledged, OldRings)> {
         let path = dir.join(FILE);
         let (mut table, mut points) = Table::decode(read(&path)).map_err(|it| it.at(&path))?;
         if table.damaged_slots > 0 {
@@ -108,32 +120,52 @@ impl PointsFile {
         let rings =
             files.iter().filter(|it| it.file_name().to_string_lossy().starts_with(device::PREFIX));
         let rings = Vec::from_iter(rings.map(fs::DirEntry::path));
-        for path in &rings {
-            let mut changes = ring::replay(&read(path)).map_err(|it| it.at(path))?;
-            // The table is the newer if the ring was given up.
+        let (spare, spared) = socket.map(Spare::open).transpose()?.unzip();
+        let spared = spared.filter(|it| !it.is_empty());
+        let needs_save = spared.is_some();
+        let replays = rings.iter().map(|path| ring::replay(&read(path)).map_err(|it| it.at(path)));
+        for changes in replays.chain(spared.map(Ok)) {
+            let mut changes = changes?;
+            // The table is the newer if the ring was given up, or if the disk had just caught up.
             changes.retain(|(id, point)| points.get(id) < point.as_ref());
             points.extend(changes.iter().filter_map(|&(id, point)| Some((id, point?))));
             table.apply(changes);
         }
         let disk = RealDisk { dir: dir.into(), file: Mutex::default() };
-        Ok((PointsFile::start(table, disk)?, points, OldRings(rings)))
+        let file = PointsFile::start(table, disk, spare)?;
+        if needs_save {
+            file.begin_save(Vec::new());
+        }
+        Ok((file, points, OldRings(rings)))
     }
 
     /// The threads run until the process ends.
-    fn start(table: Table, disk: impl Disk) -> io::Result<PointsFile> {
+    fn start(table: Table, disk: impl Disk, spare: Option<Spare>) -> io::Result<PointsFile> {
         let state = Arc::new(Mutex::new(State::default()));
         let ((wake_writer, to_write), (wake_syncer, to_sync)) = (sync_channel(1), sync_channel(1));
         let (written, synced) = (watch::Sender::new(0), watch::Sender::new(0));
+        let (wake_spare, to_spare) = sync_channel(1);
         let file = PointsFile {
             state: state.clone(),
             wake_writer: wake_writer.clone(),
+            wake_spare: wake_spare.clone(),
             written: Patience::new(written.subscribe(), UNWRITTEN),
             synced: Patience::new(synced.subscribe(), UNSYNCED),
         };
-        let writer =
-            Arc::new(Shared { disk, table: table.into(), state, wake_writer, wake_syncer });
+        let writer = Arc::new(Shared {
+            disk,
+            table: table.into(),
+            state,
+            wake_writer,
+            wake_syncer,
+            wake_spare,
+        });
         let syncer = writer.clone();
         let named = |name: &str| thread::Builder::new().name(name.into());
+        if let Some(spare) = spare {
+            let (state, written) = (file.state.clone(), written.clone());
+            named("points-spare").spawn(move || spare.run(&state, to_spare, written))?;
+        }
         named("points-write").spawn(move || writer.repeat(to_write, written, Shared::write))?;
         named("points-sync").spawn(move || syncer.repeat(to_sync, synced, Shared::sync))?;
         Ok(file)
@@ -143,9 +175,16 @@ impl PointsFile {
     async fn wait_for(&mut self, save: u64, began: Instant) -> bool {
         let is_synced = self.synced.wait_for(save, began).await;
         if !is_synced {
+            self.note_late(save);
             self.written.wait_for(save, Instant::now()).await;
         }
         is_synced
+    }
+
+    fn note_late(&self, save: u64) {
+        let mut state = lock(&self.state);
+        state.late = save.max(state.late);
+        let _ = self.wake_spare.try_send(());
     }
 
     /// Deletes the rings once the table has their points.
@@ -158,6 +197,7 @@ impl PointsFile {
 
     fn begin_save(&self, changes: PointChanges) -> u64 {
         let mut state = lock(&self.state);
+        state.for_spare.extend(changes.iter().copied());
         state.changes.extend(changes);
         state.asked += 1;
         let _ = self.wake_writer.try_send(());
@@ -180,7 +220,7 @@ impl<D: Disk> Shared<D> {
                 Ok(None) => {}
                 Ok(Some(save)) => {
                     is_failing = false;
-                    done.send_replace(save);
+                    publish(&done, save);
                 }
                 Err(error) => {
                     if !std::mem::replace(&mut is_failing, true) {
@@ -219,8 +259,16 @@ impl<D: Disk> Shared<D> {
 
     fn sync(&self) -> io::Result<Option<u64>> {
         let Some(save) = lock(&self.state).written else { return Ok(None) };
-        self.disk.sync().map(|()| Some(save))
+        self.disk.sync()?;
+        lock(&self.state).synced = save;
+        let _ = self.wake_spare.try_send(());
+        Ok(Some(save))
     }
+}
+
+/// The writer and the spare share a number, which must not go back.
+fn publish(done: &watch::Sender<u64>, save: u64) {
+    done.send_modify(|done| *done = save.max(*done));
 }
 
 fn read(path: &Path) -> Vec<u8> {

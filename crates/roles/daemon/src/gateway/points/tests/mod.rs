@@ -1,6 +1,7 @@
 //! The clock is paused. It moves when every task is idle, unless a [`StoppedClock`] exists.
 
 mod rings;
+mod spare;
 
 use std::collections::BTreeMap;
 use std::sync::Condvar;
@@ -47,7 +48,7 @@ impl FakeDisk {
     fn start(fault: Option<Fault>) -> (FakeDisk, PointsFile) {
         let disk = FakeDisk::default();
         disk.set(fault);
-        (disk.clone(), PointsFile::start(Table::default(), disk).unwrap())
+        (disk.clone(), PointsFile::start(Table::default(), disk, None).unwrap())
     }
 
     fn set(&self, fault: Option<Fault>) {
@@ -192,11 +193,11 @@ async fn a_disk_that_hangs_or_fails_holds_writes_up_once_and_is_waited_for_again
 
 /// See `journal/bugs/L12-gateway-forgets-its-last-second.md`. The hosts must be served all the same.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a crash would forget an acknowledged write")]
-async fn known_issue_a_gateway_whose_disk_hangs_acknowledges_writes_that_it_would_forget() {
+#[should_panic(expected = "it would forget an acknowledged write")]
+async fn known_issue_a_gateway_whose_disk_hangs_forgets_writes_in_a_loss_of_power() {
     let (disk, mut file) = FakeDisk::start(Some(Fault::HungWrite));
     file.save(changes(&points([0], 1))).await;
-    assert!(!disk.after_a_crash().is_empty(), "a crash would forget an acknowledged write");
+    assert!(!disk.after_a_loss_of_power().is_empty(), "it would forget an acknowledged write");
 }
 
 /// A host makes one write after another for a minute, each of which takes 2 ms and then a save.
@@ -294,7 +295,7 @@ fn of_two_slots_of_one_shard_the_further_counts() {
 async fn a_real_file_keeps_the_points_of_earlier_runs_and_is_made_again_if_it_is_deleted() {
     let (_clock, dir) = (stop_clock(), tempfile::tempdir().unwrap());
     for group in 0..3 {
-        let (mut file, found, _) = PointsFile::open(dir.path()).unwrap();
+        let (mut file, found, _) = PointsFile::open(dir.path(), None).unwrap();
         assert_eq!(found, points(0..group, 2));
         file.save(changes(&points([group], 1))).await;
         if group == 1 {

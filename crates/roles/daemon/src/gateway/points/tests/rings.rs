@@ -265,7 +265,7 @@ async fn real_rings_outlive_a_crash_and_go_once_the_table_has_their_points() {
     {
         let folder = tempfile::tempdir_in(place).unwrap();
         let (dir, path) = (folder.path(), folder.path().to_owned());
-        let lane = Lane::new((FakeDisk::default(), PointsFile::open(dir).unwrap().0));
+        let lane = Lane::new((FakeDisk::default(), PointsFile::open(dir, None).unwrap().0));
         let is_used = |ring: &PathBuf| fs::read(ring).unwrap().starts_with(b"ring");
         let test = async {
             lane.save_until(|| rings_in(dir).iter().any(is_used)).await;
@@ -281,7 +281,7 @@ async fn real_rings_outlive_a_crash_and_go_once_the_table_has_their_points() {
             let dir = copy.path();
             let in_table = || decode(fs::read(dir.join(FILE)).unwrap()).1;
             assert_eq!(in_table() == points(0..100, 2), is_deleted);
-            let (file, found, rings) = PointsFile::open(dir).unwrap();
+            let (file, found, rings) = PointsFile::open(dir, None).unwrap();
             file.absorb(rings).await;
             assert!(found == points(0..100, 2) && in_table() == found);
             assert!(rings_in(dir).is_empty());
