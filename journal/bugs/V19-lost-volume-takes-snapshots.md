@@ -4,8 +4,10 @@
 
 **How it showed.** After `--give-up-lost-volumes`, a sound volume's snapshot could be read, but not cloned or rolled back to. A locked one could not be deleted either.
 
-**Cause, as read.** The catalog has one state for a whole snapshot, which is given up once any of its shards lacks it.
+**Cause.** A snapshot was given up once any of its shards lacked it, even a shard that had none of its volumes left.
 
-**Open.** No fix has been tried.
+**Fix.** Such a shard leaves the snapshot's record, and the rest is ready. That also mends the snapshots that an earlier release has given up in this way. The preview of the promotion agrees.
 
-**Test.** `lost_volume_takes_its_groups_snapshots_with_it` in `checks/known-issues`, expected to fail. It tries the clone.
+**Test.** `a_snapshot_outlives_the_volumes_that_are_given_up`.
+
+**What remains.** A snapshot of nothing but lost volumes is given up, and stays listed until its lock ends.

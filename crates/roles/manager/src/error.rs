@@ -399,6 +399,10 @@ pub(crate) enum Error {
     SnapshotExists { group: Name, snapshot: Name },
     #[error("a promotion has given up snapshot {snapshot} of group {group}; choose another")]
     SnapshotGivenUp { group: Name, snapshot: Name },
+    #[error(
+        "a promotion has given up volume {0}, so it has no data; `twinsite volume delete` or `purge` removes it"
+    )]
+    VolumeGivenUp(Name),
     #[error("volume {volume} is newer than snapshot {snapshot}, which does not have it")]
     NotInSnapshot { volume: Name, snapshot: Name },
     #[error("clones depend on snapshot {snapshot} of group {group}: {clones}; delete those first")]

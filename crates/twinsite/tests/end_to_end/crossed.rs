@@ -285,6 +285,34 @@ fn a_shard_whose_disks_were_both_replaced_is_diverged_only_on_request() {
 }
 
 #[test]
+fn a_snapshot_outlives_the_volumes_that_are_given_up() {
+    let scene = Scene::start("--nodes-per-site 2");
+    let lab = &scene.lab;
+    lab.admin("snapshot create s --group g").succeeds();
+    for verb in ["kill", "wipe", "start"] {
+        scene.control(verb, &[("a", 0), ("b", 0)]);
+    }
+    scene.expect_preview(&["volume v has no image", "w stays current"]);
+    eventually("the preview gives up no snapshot", || {
+        let preview = lab.admin("group promote g --site a").output().unwrap().stdout;
+        let preview = String::from_utf8(preview).unwrap();
+        preview.contains("volume v has no image") && !preview.contains("snapshots are given up")
+    });
+    scene.give_up_v();
+    lab.wait_in_sync();
+    assert_eq!(lab.report("snapshot list")["snapshots"][0]["state"], "ready");
+
+    lab.connect("a", "w").write(0, &[7; 4096]).unwrap();
+    let new = lab.connect("a", "new").read(0, MIB).unwrap();
+    let outcome = lab.report("group rollback g --to s");
+    assert_eq!((&outcome["volumes"], &outcome["unchanged"]), (&json!(["w"]), &json!(["new"])));
+    lab.admin("volume clone w@s clone").succeeds();
+    for (volume, data) in [("w", &scene.w), ("clone", &scene.w), ("new", &new)] {
+        lab.expect_contents("b", volume, data);
+    }
+}
+
+#[test]
 fn a_lost_shard_starts_again_on_a_new_node_and_disks_that_turn_up_keep_its_volumes() {
     let scene = Scene::start("--nodes-per-site 2");
     let lab = &scene.lab;

@@ -91,6 +91,27 @@ fn a_clone_that_is_given_up_is_named_and_its_purged_origin_can_be_undeleted() {
 }
 
 #[test]
+fn no_command_takes_a_clone_that_is_given_up_for_a_sound_one() {
+    let (lab, _) = split();
+    take(&lab, "late");
+    for command in ["clone v@late heir", "clone v@late gone", "delete gone"] {
+        lab.admin(&format!("volume {command}")).succeeds();
+    }
+    let preview = lose_the_survivor(&lab);
+    rebuild_site_a(&lab);
+    take(&lab, "after");
+    for command in ["clone heir@after next", "grow heir --size 2MiB", "undelete gone"] {
+        lab.admin(&format!("volume {command}")).fails_saying("a promotion has given up volume");
+    }
+    assert!(preview.contains("these clones are given up: heir, deleted-"), "{preview}");
+    let outcome = lab.report("group rollback g --to after");
+    assert_eq!(outcome["volumes"], serde_json::json!(["v", "other"]));
+    assert_eq!(outcome["unchanged"], serde_json::json!([]));
+    lab.admin("volume delete heir").succeeds();
+    lab.admin("snapshot delete after --group g").succeeds();
+}
+
+#[test]
 fn a_promotion_that_undoes_a_rollback_says_so_and_brings_its_snapshot_back() {
     let (lab, data) = split();
     lab.admin("group rollback g --to s --keep-as spoilt").succeeds();

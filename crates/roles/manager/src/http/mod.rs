@@ -145,6 +145,7 @@ fn status_of(error: &Error) -> StatusCode {
         | VolumeInUse { .. }
         | SnapshotExists { .. }
         | SnapshotGivenUp { .. }
+        | VolumeGivenUp(_)
         | SnapshotHasClones { .. }
         | RollbackUnderWay(_)
         | RollbackWhileHeld(_)

@@ -10,7 +10,7 @@ use crate::catalog::{Group, Origin, Volume};
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::attachments::Inheritance;
-use crate::rules::{deleted, erasure, guests, names, revisions};
+use crate::rules::{deleted, erasure, guests, names, restores, revisions, snapshots};
 use crate::state::{REPORT_TTL, State};
 
 /// The latest deletion comes first.
@@ -71,6 +71,7 @@ pub(crate) async fn undelete(
     let planned = name.clone();
     let plan = move |state: &State| {
         revise(state, deleted::find(state, &handle)?, |group, volume| {
+            restores::require_not_given_up(state, group, volume)?;
             check_new(state, &planned, volume.spec.size).map_err(|error| match error {
                 Error::VolumeExists { volume, .. } => Error::NameReused(volume),
                 other => other,
@@ -234,7 +235,11 @@ pub(super) fn edit_volume(
 /// Refuses to delete a volume that snapshots have, since they lose it when it is purged.
 fn require_in_no_snapshot(state: &State, name: &Name) -> Result<(), Error> {
     let (group, volume) = state.wanted.volume(name)?;
-    match group.kept_snapshots().filter(|snapshot| snapshot.has(volume)).count() {
+    match group
+        .kept_snapshots()
+        .filter(|it| snapshots::has_volume(state, group, it, volume))
+        .count()
+    {
         0 => Ok(()),
         count => {
             let how =

@@ -18,7 +18,7 @@ use crate::catalog::{Group, Origin, Phase, Rollback, Snapshot, Volume};
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::attachments::Inheritance;
-use crate::rules::{names, revisions, snapshots};
+use crate::rules::{names, restores, revisions, snapshots};
 use crate::state::State;
 
 /// How long the shards have to say what became of a rollback that has been withdrawn.
@@ -110,10 +110,11 @@ fn order(state: &State, name: &Name, request: &RollBack) -> Result<(Group, Rolle
     kept.before_rollback_to = Some(request.snapshot.clone());
     let (keeps, shards) = (kept.order, kept.shards.clone());
     let (target, to) = ready(state, &group, &request.snapshot)?;
-    let has = |it: &Volume| target.has(it) && target.shards.contains(&it.spec.shard);
+    let has = |it: &Volume| snapshots::has_volume(state, &group, target, it);
+    let is_served =
+        |it: &Volume| !it.is_being_deleted() && !restores::is_given_up(state, &group, it);
     let names = |are_in_it| {
-        let volumes =
-            group.live_volumes().filter(|it| !it.is_being_deleted() && has(it) == are_in_it);
+        let volumes = group.live_volumes().filter(|it| is_served(it) && has(it) == are_in_it);
         volumes.map(|it| it.name.clone()).collect()
     };
     let (snapshot, volumes, unchanged) = (target.name.clone(), names(true), names(false));
@@ -189,9 +190,10 @@ pub(crate) async fn clone(
         volumes::check_new(state, &planned, SECTOR)?;
         let (group, volume) = state.wanted.volume(&of)?;
         let (taken, mark) = ready(state, group, &snapshot)?;
+        restores::require_not_given_up(state, group, volume)?;
         if volume.is_being_deleted() {
             return Err(Error::BeingDeleted(of.clone()));
-        } else if !taken.has(volume) || !taken.shards.contains(&volume.spec.shard) {
+        } else if !snapshots::has_volume(state, group, taken, volume) {
             return Err(Error::NotInSnapshot { volume: of.clone(), snapshot: snapshot.clone() });
         } else if volume.unconfirmed {
             return Err(Error::MembersUnheard(group.name.clone()));

@@ -11,7 +11,7 @@ use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::attachments::Inheritance;
 use crate::rules::placement::shape::{VolumeTotals, next_shard};
-use crate::rules::{names, revisions};
+use crate::rules::{names, restores, revisions};
 use crate::state::{REPORT_TTL, State};
 
 pub(crate) async fn create(manager: Manager, request: CreateVolume) -> Result<VolumeView, Error> {
@@ -46,6 +46,8 @@ pub(crate) async fn grow(manager: Manager, name: Name, size: u64) -> Result<Volu
     let planned = name.clone();
     let plan = move |state: &State| {
         check_size(&planned, size)?;
+        let (group, volume) = state.wanted.volume(&planned)?;
+        restores::require_not_given_up(state, group, volume)?;
         revise(state, &planned, |volume, _| {
             if volume.is_being_deleted() {
                 return Err(Error::BeingDeleted(planned.clone()));

@@ -9,6 +9,7 @@ use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 
 use super::{revisions, snapshots};
 use crate::catalog::{Group, Origin, Volume};
+use crate::error::Error;
 use crate::state::State;
 
 /// Returns the group's next record, if the reports call for one.
@@ -115,9 +116,20 @@ pub(crate) fn is_given_up(state: &State, group: &Group, volume: &Volume) -> bool
     }
 }
 
+pub(crate) fn require_not_given_up(
+    state: &State,
+    group: &Group,
+    volume: &Volume,
+) -> Result<(), Error> {
+    match is_given_up(state, group, volume) {
+        true => Err(Error::VolumeGivenUp(volume.name.clone())),
+        false => Ok(()),
+    }
+}
+
 /// The clones that would be given up if these copies were promoted.
 pub(super) fn clones_lacking_from(group: &Group, copies: &[&ReplicaStatus]) -> Vec<Name> {
-    group.live_volumes().filter(|it| is_lost_clone(it, copies)).map(|it| it.name.clone()).collect()
+    group.volumes.iter().filter(|it| is_lost_clone(it, copies)).map(|it| it.name.clone()).collect()
 }
 
 /// The same for rollbacks, each by the snapshot to which it returned. One that an earlier release

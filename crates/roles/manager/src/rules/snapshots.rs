@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use twinsite_api::Name;
 use twinsite_api::admin::{SnapshotState, SnapshotView};
-use twinsite_protocol::types::ids::Site;
+use twinsite_protocol::types::ids::{ShardIndex, Site};
 use twinsite_protocol::types::snapshot::{SNAPSHOTS_MAX, SnapshotMark};
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 use twinsite_protocol::types::time::WallTime;
 
-use super::revisions;
-use crate::catalog::{Group, Phase, Snapshot};
+use super::{restores, revisions};
+use crate::catalog::{Group, Phase, Snapshot, Volume};
 use crate::clock;
 use crate::state::State;
 
@@ -33,6 +33,37 @@ pub(super) fn serving<'a>(state: &'a State, group: &'a Group) -> Vec<&'a Replica
 fn is_whole_in(copies: &[&ReplicaStatus], snapshot: &Snapshot, mark: SnapshotMark) -> bool {
     let holders = copies.iter().filter(|copy| copy.snapshots.contains(&mark));
     snapshot.shards.is_subset(&holders.map(|copy| copy.placement.shard).collect())
+}
+
+/// Whether the volume can be cloned from the snapshot, or returned to it.
+pub(crate) fn has_volume(
+    state: &State,
+    group: &Group,
+    snapshot: &Snapshot,
+    volume: &Volume,
+) -> bool {
+    snapshot.has(volume)
+        && snapshot.shards.contains(&volume.spec.shard)
+        && !restores::is_given_up(state, group, volume)
+}
+
+/// The shards that have the snapshot, if others lack it and have none of its volumes left. That is so
+/// once a shard has started again without its lost volumes.
+fn remaining_shards(
+    group: &Group,
+    serving: &[&ReplicaStatus],
+    snapshot: &Snapshot,
+) -> Option<BTreeSet<ShardIndex>> {
+    let mark = snapshot.mark().filter(|mark| is_lost(serving, snapshot, *mark))?;
+    let has_it = |shard: &ShardIndex| {
+        serving.iter().any(|it| it.placement.shard == *shard && it.snapshots.contains(&mark))
+    };
+    let (remaining, others): (BTreeSet<_>, _) = snapshot.shards.iter().copied().partition(has_it);
+    // An old record may have a volume in the wrong shard.
+    let may_be_lacked = |it: &Volume| {
+        it.unconfirmed || snapshot.is_newer_than(it) && others.contains(&it.spec.shard)
+    };
+    (!remaining.is_empty() && !group.volumes.iter().any(may_be_lacked)).then_some(remaining)
 }
 
 /// Whether each site has each shard's part of the snapshot, by its own report or as a member.
@@ -81,7 +112,9 @@ pub(super) fn follow(state: &State, group: &Group) -> Option<Group> {
     let missed_lock = |it: &Snapshot| missed_lock(&serving, it, state.time().wall);
     let has_missed_a_lock = group.snapshots.iter().any(|it| missed_lock(it).is_some());
     let is_newly_mirrored = |it: &Snapshot| !it.is_mirrored && is_at_both_sites(state, group, it);
+    let remaining_shards = |it: &Snapshot| remaining_shards(group, &serving, it);
     let is_news = taken.is_some()
+        || group.snapshots.iter().any(|it| remaining_shards(it).is_some())
         || group.snapshots.iter().any(is_newly_mirrored)
         || group.snapshots.iter().any(is_confirmed)
         || has_missed_a_lock
@@ -96,6 +129,9 @@ pub(super) fn follow(state: &State, group: &Group) -> Option<Group> {
     let mut next = revisions::raised(group);
     overdue.into_iter().for_each(|snapshot| next.delete_snapshot(snapshot.order));
     for snapshot in &mut next.snapshots {
+        if let Some(shards) = remaining_shards(snapshot) {
+            snapshot.shards = shards;
+        }
         snapshot.is_given_up = is_given_up(snapshot);
         if let Some(mark) = taken.filter(|mark| mark.order == snapshot.order) {
             snapshot.phase = Phase::Taken(mark.id);

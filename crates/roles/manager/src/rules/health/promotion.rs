@@ -1,5 +1,7 @@
 //! Previews what a promotion would do to an unavailable group.
 
+use std::borrow::Cow;
+
 use twinsite_api::admin::{Image, ImageKind, PromotionPlan, ShardPlan};
 use twinsite_protocol::types::ids::{NodeId, ShardIndex, Site};
 use twinsite_protocol::types::status::{
@@ -18,11 +20,17 @@ impl GroupHealth<'_> {
             let is_chosen =
                 |copy: &&ReplicaStatus| images.iter().any(|it| it.placement == copy.placement);
             let chosen = Vec::from_iter(self.copies.iter().copied().filter(is_chosen));
+            // A shard that has no image loses its volumes, and the snapshots go on without it.
+            let mut group = Cow::Borrowed(self.group);
+            for shard in self.shards_without_image(site) {
+                let shared = group.to_mut().snapshots.iter_mut().filter(|it| it.shards.len() > 1);
+                shared.for_each(|it| _ = it.shards.remove(&shard));
+            }
             Some(PromotionPlan {
                 site,
                 shards: self.shard_plans(images),
-                snapshots_given_up: snapshots::lacking_from(self.group, &chosen),
-                rollbacks_given_up: restores::rollbacks_lacking_from(self.group, &chosen),
+                snapshots_given_up: snapshots::lacking_from(&group, &chosen),
+                rollbacks_given_up: restores::rollbacks_lacking_from(&group, &chosen),
                 clones_given_up: restores::clones_lacking_from(self.group, &chosen),
             })
         };
