@@ -10,4 +10,4 @@
 
 **Tests.** `a_reply_is_awaited_for_as_long_as_the_gateway_lives` and `a_write_waits_for_a_live_gateway_to_take_it`.
 
-**Cost.** A frozen gateway is noticed after 40 s in place of 20. One that answers handshakes but never a request is waited for without end. A long run takes four times as many reads, which a limit on requests counts, and each waits its turn under a saturated limit.
+**Cost.** A frozen gateway is noticed after 40 s in place of 20. One that answers handshakes but never a request is given up after an hour (`a_gateway_that_answers_only_handshakes_is_given_up`). A long run takes four times as many reads, which a limit on requests counts, and each waits its turn under a saturated limit.

@@ -1,9 +1,12 @@
-//! Waits for as long as the gateway lives, since an operator's limit can put a request off for any time.
+//! Waits long for a gateway that lives, since an operator's limit can put a request off for minutes.
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::path::Path;
 
-use crate::{Connection, Gateway, Stream};
+use crate::{Connection, Gateway, Stream, TIMEOUT};
+
+/// They add up to an hour in which the connection has moved no byte.
+const TIMEOUTS_MAX: u64 = 3600 / TIMEOUT.as_secs();
 
 impl Gateway<'_> {
     /// After each timeout the connection goes on waiting if the gateway answers a new one.
@@ -25,12 +28,13 @@ impl<F: FnMut() -> bool> Patient<F> {
         &mut self,
         mut call: impl FnMut(&mut dyn Stream) -> io::Result<T>,
     ) -> io::Result<T> {
-        loop {
+        for _ in 1..TIMEOUTS_MAX {
             match call(&mut *self.stream) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock && (self.is_alive)() => {}
                 result => return result,
             }
         }
+        call(&mut *self.stream)
     }
 }
 
@@ -75,6 +79,18 @@ mod tests {
         };
         let mut connection = Connection(Box::new(Patient { stream, is_alive }));
         assert_eq!(connection.take(4).unwrap(), b"late");
+        assert_eq!(connection.take(1).unwrap_err().to_string(), "the gateway does not answer");
+    }
+
+    #[test]
+    fn a_gateway_that_answers_only_handshakes_is_given_up() {
+        let ((stream, _gateway), mut timeouts) = (pair(), 0);
+        let is_alive = move || {
+            timeouts += 1;
+            assert!(timeouts < 1000, "it waits for ever");
+            true
+        };
+        let mut connection = Connection(Box::new(Patient { stream, is_alive }));
         assert_eq!(connection.take(1).unwrap_err().to_string(), "the gateway does not answer");
     }
 
