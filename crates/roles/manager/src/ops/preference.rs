@@ -58,11 +58,19 @@ pub(super) async fn switch_over(
         return Err(Error::Unsettled { reason: reason(manager, &name), group: name });
     }
     await_witness(manager, &name).await;
+    // The reports of that site may come a little later than the other's.
+    let is_ready = |state: &State| {
+        state.wanted.find(&name).is_none_or(|it| is_whole_at(state, it, site)).then_some(())
+    };
+    manager.wait_until(2 * REPORT_TTL, is_ready).await;
     let planned = name.clone();
     let plan = move |state: &State| {
         let group = state.wanted.founded_group(&planned)?;
         let health = GroupHealth::of(state, group);
-        if health.state() > GroupState::Degraded || !health.witness_is_ready() {
+        if health.state() > GroupState::Degraded
+            || !is_whole_at(state, group, site)
+            || !health.witness_is_ready()
+        {
             return Err(Error::Unsettled { group: planned, reason: health.reason() });
         }
         if health.held_sites().contains(&site) {
@@ -79,6 +87,14 @@ pub(super) async fn switch_over(
         record(manager, Some(&name), format!("switched over to site {site}"));
     }
     await_preference(manager, name).await
+}
+
+/// A site that lacks blocks ranks last at a split, whatever the preference.
+fn is_whole_at(state: &State, group: &Group, site: Site) -> bool {
+    let health = GroupHealth::of(state, group);
+    group.shards().all(|shard| {
+        group.holders().any(|it| (it.shard, it.site) == (shard, site) && health.is_in_sync(*it))
+    })
 }
 
 /// Waits until the group's configuration has the new preferred site, so that it decides any split
