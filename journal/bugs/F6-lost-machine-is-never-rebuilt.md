@@ -8,5 +8,7 @@
 
 **Test.** `a_machine_with_most_of_the_nodes_is_not_most_of_the_site`.
 
-**Open.** A new manager does not know that nodes were lost one by one, and `status` does not say that a repair is held back.
-`known_issue_a_new_manager_takes_nodes_that_were_lost_one_by_one_for_a_lost_site` shows it.
+**A second cause.** A new manager did not know that nodes had been lost one by one, and took them for a lost site. So did any manager after the rest of the site had been silent for a moment.
+The catalog's roster now lists the nodes that have counted as lost and have not been heard since. They get the whole delay again, but do not count as a sign of a lost site. Where a repair is held back for longer than that delay, as after the loss of the catalog too, `status` says so.
+
+**Tests.** `nodes_that_were_lost_one_by_one_are_no_lost_site_to_the_next_manager`, `nodes_that_were_lost_one_by_one_are_lost_again_after_their_site_was_silent` and `status_says_that_nothing_is_rebuilt_while_most_of_a_site_is_silent`.

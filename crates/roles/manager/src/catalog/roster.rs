@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use twinsite_protocol::types::ids::WitnessId;
+use twinsite_protocol::types::ids::{NodeId, WitnessId};
 
 use crate::clock::{Counted, Reading};
 
@@ -12,6 +12,9 @@ use crate::clock::{Counted, Reading};
 pub(crate) struct Roster {
     pub witnesses: BTreeMap<WitnessId, String>,
     pub managers: BTreeSet<String>,
+    /// The nodes that have counted as lost, and have not been heard since.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub lost_nodes: BTreeSet<NodeId>,
     /// How far the managers have counted. It has no record of its own, since version 18 could not load one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub counted: Option<Counted>,

@@ -21,7 +21,9 @@ const IDLE_FACTOR: u32 = 10;
 pub(crate) async fn run(manager: Manager, repair_after: Duration) {
     super::inspect::await_first_reports(&manager).await;
     loop {
-        manager.state().detect_lost_nodes(repair_after);
+        if manager.state().detect_lost_nodes(repair_after) {
+            manager.reconcile_soon();
+        }
         let began = manager.now();
         manager.state().review_traffic();
         manager.state().order_probes();

@@ -81,6 +81,7 @@ fn roster(state: &State) -> Roster {
     }
     // A lone manager is left out, so that it can be given another name.
     roster.managers.extend(other_managers.iter().flat_map(|it| [it.0.clone(), own_name.clone()]));
+    state.failure_detector.once_lost().into_iter().for_each(|it| roster.lost_nodes.clone_from(it));
     roster
 }
 

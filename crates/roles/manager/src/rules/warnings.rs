@@ -48,6 +48,13 @@ pub(crate) fn came_back_empty(node: &str, has_shrunk: bool) -> String {
     )
 }
 
+pub(crate) fn repair_held_back(node: &str) -> String {
+    format!(
+        "the copy on {node} is not rebuilt while most of its site is silent, since that looks like a \
+         loss of power; if the node is gone for good, run `twinsite node drain {node}`"
+    )
+}
+
 pub(crate) fn cannot_save(node: &str, trouble: &str) -> String {
     format!("{node} cannot save the extents that it gives up, so its resync waits: {trouble}")
 }

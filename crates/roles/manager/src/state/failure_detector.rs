@@ -1,9 +1,10 @@
 //! Decides when a silent node counts as lost, so that its copies are rebuilt elsewhere. A short
 //! restart does not count, and nor does a whole site that is unreachable.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::time::Duration;
 
+use twinsite_api::admin::AdminState;
 use twinsite_protocol::types::ids::{NodeId, Site};
 
 use super::{Fleet, Moment};
@@ -13,11 +14,30 @@ pub(crate) struct FailureDetector {
     /// For each silent node, the time since which it has been silent while its site was reachable.
     since: HashMap<NodeId, Moment>,
     lost: HashSet<NodeId>,
+    /// The nodes that have counted as lost, and have not been heard since. `None` before the first update.
+    once_lost: Option<BTreeSet<NodeId>>,
+    /// For each silent node, the time since which only a small part of its site has been heard.
+    held_back: HashMap<NodeId, Moment>,
+    /// Those of them that would have counted as lost by now.
+    overdue: HashSet<NodeId>,
 }
 
 impl FailureDetector {
     pub(crate) fn is_lost(&self, node: NodeId) -> bool {
         self.lost.contains(&node.disk())
+    }
+
+    pub(crate) fn once_lost(&self) -> Option<&BTreeSet<NodeId>> {
+        self.once_lost.as_ref()
+    }
+
+    pub(crate) fn holds_back(&self, node: NodeId) -> bool {
+        self.overdue.contains(&node.disk())
+    }
+
+    /// Takes over what an earlier manager has saved, unless it has been updated already.
+    pub(super) fn recall(&mut self, once_lost: &BTreeSet<NodeId>) {
+        self.once_lost.get_or_insert_with(|| once_lost.clone());
     }
 
     /// Updates the timers, and returns the nodes that have just come to count as lost.
@@ -31,24 +51,35 @@ impl FailureDetector {
         now: Moment,
         repair_after: Duration,
     ) -> Vec<NodeId> {
-        let mut since = HashMap::new();
+        let (mut since, mut held_back) = (HashMap::new(), HashMap::new());
+        let mut once_lost = self.once_lost.take().unwrap_or_default();
+        once_lost.retain(|node| !hears(*node) && fleet.duty(*node) != AdminState::Removed);
         for site in Site::BOTH {
             let nodes = fleet.present().filter(|node| node.site == site).map(|node| node.id);
             let (heard, silent): (Vec<_>, Vec<_>) = nodes.partition(|node| hears(*node));
             // Nodes that were lost one by one do not add up to a lost site.
-            let unexplained = silent.iter().filter(|node| !self.is_lost(**node));
+            let unexplained = silent.iter().filter(|node| !once_lost.contains(*node));
             let is_mostly_heard = heard.len() >= unexplained.clone().count()
                 || machines(fleet, &heard) >= machines(fleet, unexplained);
             if !heard.is_empty() && is_mostly_heard {
                 since.extend(
                     silent.iter().map(|node| (*node, *self.since.get(node).unwrap_or(&now))),
                 );
+            } else if !heard.is_empty() {
+                held_back
+                    .extend(silent.iter().map(|it| (*it, *self.held_back.get(it).unwrap_or(&now))));
             }
         }
-        let overdue = since.iter().filter(|(_, since)| now - **since >= repair_after);
-        let lost: HashSet<_> = overdue.map(|(node, _)| *node).collect();
+        let [lost, overdue]: [HashSet<_>; 2] = [&since, &held_back].map(|timers| {
+            timers
+                .iter()
+                .filter(|(_, since)| now - **since >= repair_after)
+                .map(|it| *it.0)
+                .collect()
+        });
         let newly_lost = lost.difference(&self.lost).copied().collect();
-        *self = FailureDetector { since, lost };
+        once_lost.extend(&lost);
+        *self = FailureDetector { since, lost, once_lost: Some(once_lost), held_back, overdue };
         newly_lost
     }
 }
@@ -99,10 +130,12 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "they are no longer lost")]
-    fn known_issue_a_new_manager_takes_nodes_that_were_lost_one_by_one_for_a_lost_site() {
-        let lost = lost_after(&[(0, &[0, 1]), (3600, &[0, 1])]);
-        assert_eq!(lost, [2, 3, 4], "they are no longer lost");
+    fn nodes_that_were_lost_one_by_one_are_lost_again_after_their_site_was_silent() {
+        let (three, two): (&[u64], &[u64]) = (&[0, 1, 2], &[0, 1]);
+        let steps =
+            [(0, three), (10, three), (11, two), (21, two), (22, &[]), (23, two), (33, two)];
+        assert_eq!(lost_after(&steps[..6]), [0; 0]);
+        assert_eq!(lost_after(&steps), [2, 3, 4]);
     }
 
     #[test]

@@ -107,11 +107,13 @@ impl State {
         open(Site::A).min(open(Site::B))
     }
 
-    pub(crate) fn detect_lost_nodes(&mut self, repair_after: Duration) {
+    /// Returns whether the catalog's list of them is out of date.
+    pub(crate) fn detect_lost_nodes(&mut self, repair_after: Duration) -> bool {
         let planned = Vec::from_iter(
             self.fleet.present().map(|it| it.id).filter(|it| self.is_under_maintenance(*it)),
         );
         let hears = |node| self.reports.hears(node, self.now) || planned.contains(&node);
+        self.failure_detector.recall(&self.versions.roster.lost_nodes);
         for node in
             self.failure_detector.detect_lost_nodes(&self.fleet, hears, self.now, repair_after)
         {
@@ -119,6 +121,7 @@ impl State {
             let message = format!("{name} has been away for {away}, and counts as lost");
             self.record_as(EventKind::Placement, None, message);
         }
+        self.failure_detector.once_lost() != Some(&self.versions.roster.lost_nodes)
     }
 
     /// Sends the group's new layout to the nodes that have a placement, are losing one, or still

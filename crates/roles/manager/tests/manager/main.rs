@@ -7,6 +7,7 @@ mod failures;
 mod fences;
 mod guests;
 mod hostile;
+mod lost_nodes;
 mod node_records;
 mod preference;
 mod provisioning;

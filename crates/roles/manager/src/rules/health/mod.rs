@@ -83,6 +83,10 @@ pub(crate) fn view_with_unlisted(state: &State, group: &Group, unlisted: usize) 
     view.warnings
         .extend(super::room::warnings(state, group).chain(super::schedules::warnings(group)));
     view.warnings.extend(state.warnings_of_empty_nodes(group));
+    let nodes = group.placements.iter().map(|it| it.node.disk());
+    let held_back = BTreeSet::from_iter(nodes.filter(|it| state.failure_detector.holds_back(*it)));
+    view.warnings
+        .extend(held_back.iter().map(|it| warnings::repair_held_back(&state.fleet.name(*it))));
     match unlisted {
         0 => {}
         count => view.warnings.push(warnings::unlisted_volumes(count)),
