@@ -17,4 +17,17 @@
   Every guest of a shared journal would get errors after each crash of its gateway.
 - To keep more. Each write looks through them all, and a copy that returns is sent them all while writes are held.
 
-**What remains.** A host that leaves over 64 replies unread, or writes by several connections of one process: `known_issue_a_repeat_behind_128_requests_is_not_noticed`. The bounds of 256 grants and 4,096 parts also stay.
+## Three more ways past 128
+A limit on the writes that one connection has under way was not enough.
+
+| The way | Now | Test |
+|---|---|---|
+| A process writes by several connections. | They share the 64. | `a_repeat_is_noticed_however_many_connections_its_process_has` |
+| Small writes overtake a large one whose first part has landed. A queue of two is enough. | The 64 count from the oldest write that is unanswered. | `a_repeat_is_noticed_however_many_later_writes_could_be_answered_first` |
+| A host leaves its replies unread. | On the Unix socket, at most 64 writes begin between two moments at which it has read them all. The rest wait, and get no error for that. | `writes_wait_for_their_client_to_read_its_replies_and_hold_up_no_other` |
+
+**Cost.** The 64 writes in a round trip are now those of a whole process. Its small writes to a shared volume can wait for a large one of its own, which on a narrow link takes seconds. Every 16th write there costs a system call.
+A host that freezes with a long queue has the rest of it land when it wakes, as do the requests that it had yet to send.
+
+**What remains.** Over TCP a host's machine acknowledges a reply that the host never reads, so the gateway cannot see that: `known_issue_a_repeat_behind_128_requests_is_not_noticed`.
+Nor does a write wait once the gateway cannot read ahead, because a host that reads only when it has sent everything would hang. The bounds of 256 grants and 4,096 parts also stay.

@@ -213,6 +213,9 @@ impl<V> Connection<V> {
         let (bytes, writes) = (context.data_bytes, action.is_ok_and(Action::writes));
         Poll::Ready(Ok(match &mut pending.gate {
             Gate::Room if !self.outbox.has_room_for(bytes) => return Poll::Pending,
+            Gate::Room if writes && !self.passes_unread_replies(turn, backend) => {
+                return Poll::Pending;
+            }
             Gate::Room if writes => Gate::PriorConnections,
             Gate::Room if action.is_err() => Gate::Open,
             Gate::Room => Gate::Admission,
@@ -309,11 +312,11 @@ impl<V> Connection<V> {
         pending: &mut Pending,
     ) -> Poll<Step> {
         // A client that does not read its replies causes its own delay, so its requests need no
-        // timestamps.
+        // timestamps. But one whose write is held for that must be able to finish sending.
         self.inbox.read_ahead(
             turn,
             &mut self.stream,
-            !self.outbox.is_send_blocked(),
+            !self.outbox.is_send_blocked() || self.unread.holds_a_write(),
             self.outbox.awaits_payload,
         );
         let info = self.info(pending);

@@ -1,5 +1,6 @@
 //! Clients that leave while the server is not reading from them. Only real sockets show this.
 
+mod unread;
 mod waits;
 
 use std::cell::{Cell, RefCell};
@@ -33,6 +34,7 @@ struct Recorder {
     has_given_permit: Cell<bool>,
     holds_reads: Cell<bool>,
     fences_late_writes: Cell<bool>,
+    writes_past_unread_reply: Cell<Option<usize>>,
     /// For the newest connection.
     probe: Cell<Option<ClientProbe>>,
 }
@@ -56,6 +58,10 @@ impl Backend for Recorder {
 
     fn closed(&self, _: &Rc<()>) {
         self.was_closed.set(true);
+    }
+
+    fn writes_past_unread_reply(&self) -> Option<usize> {
+        self.writes_past_unread_reply.get()
     }
 
     async fn permit(&self, _: &Rc<()>, _: RequestInfo) {

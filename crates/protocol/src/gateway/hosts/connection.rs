@@ -7,21 +7,18 @@ use super::backlog::{Backlog, Work};
 use super::calls::Question;
 use super::checks::Checks;
 use super::grantee::{Grantee, Seat};
+use super::repeats::PathId;
 use super::shared::{Link, Shared};
 use super::stamps::Stamps;
 use crate::gateway::Tag;
 use crate::gateway::admission::Permit;
 use crate::gateway::interface::{Accepted, CheckId, Demand, HostEffect, HostRequest};
 use crate::gateway::router::{Command, Cover, RouterInput};
-use crate::types::fence::{Authority, BacklogStep, FencingToken, Grant, KEPT_WRITES_MAX, SeatId};
+use crate::types::fence::{Authority, BacklogStep, FencingToken, Grant, SeatId};
 use crate::types::outcome::{Failure, Outcome};
 use crate::types::position::Index;
 use crate::types::time::Instant;
 use crate::types::version::Version;
-
-/// The most writes that a connection with a grant has under way on a shared volume, so that the log would
-/// recognise each if it were sent again. The rest of what the log keeps is for replies that are on their way.
-const SHARED_WRITES_MAX: usize = KEPT_WRITES_MAX / 2;
 
 /// A first write that takes longer to get its date may have waited for another connection's queue.
 const PROMPT_DATE: Duration = Duration::from_millis(300);
@@ -77,6 +74,8 @@ pub(super) struct Connection {
     /// How many of its requests the router has, and how many of those are writes.
     requests: usize,
     writes: usize,
+    /// Its path, once it has asked for a place in that one's window.
+    window: Option<PathId>,
     checks: Checks,
     backlog: Backlog,
 }
@@ -100,6 +99,7 @@ impl Connection {
             has_written: false,
             requests: 0,
             writes: 0,
+            window: None,
             checks: Checks::default(),
             backlog: Backlog::default(),
         }
@@ -130,6 +130,9 @@ impl Connection {
     /// Returns its token, and whether the log may have made a note of its path.
     pub(super) fn close(mut self, now: Instant, shared: &mut Shared) -> (FencingToken, bool) {
         self.withdraw(now, shared);
+        if let Some(path) = self.window {
+            shared.windows.end(path, self.link.id, None);
+        }
         self.backlog.end(shared, (self.link, self.stamps.token()), BacklogStep::Clear);
         for tag in shared.running.orphan(&mut shared.admission, self.link.id) {
             shared.abandon(now, tag);
@@ -237,6 +240,7 @@ impl Connection {
 
     pub(super) fn withdraw(&mut self, now: Instant, shared: &mut Shared) {
         let Some(Next { demand, stage, .. }) = self.next.take() else { return };
+        self.leave_window(shared, None);
         match stage {
             Stage::Preparing => return,
             Stage::Queued => shared.admission.leave(self.link.id, self.link.address, demand),
@@ -272,6 +276,7 @@ impl Connection {
             return;
         }
         let failure = self.barred.or(failure);
+        self.leave_window(shared, failure.is_none().then_some(tag));
         if failure.is_some()
             || matches!(request, HostRequest::Flush) && shared.in_force < Version::SAFEGUARDS
         {
@@ -301,6 +306,21 @@ impl Connection {
         }
     }
 
+    /// Whether the announced write has a place in its path's window, or needs none.
+    fn enter_window(&mut self, shared: &mut Shared) -> bool {
+        let authority = self.path_with_kept_writes().map(|it| it.authority);
+        let Some(Authority::Granted { path, .. }) = authority else { return true };
+        shared
+            .windows
+            .ask(*self.window.get_or_insert((self.link.address.volume, path)), self.link.id)
+    }
+
+    fn leave_window(&self, shared: &mut Shared, sent_as: Option<Tag>) {
+        if let Some(path) = self.window {
+            shared.windows.leave(path, self.link.id, sent_as);
+        }
+    }
+
     pub(super) fn note_landed(&mut self, now: Instant) {
         self.last_landed = now;
     }
@@ -310,6 +330,9 @@ impl Connection {
         self.requests -= 1;
         self.writes -= usize::from(writes);
         if writes {
+            if let Some(path) = self.window {
+                shared.windows.end(path, self.link.id, Some(tag));
+            }
             self.unseated.retain(|it| *it != tag);
             self.stamps.note_done(shared, self.link, tag, self.writes == 0);
         }
@@ -437,8 +460,11 @@ impl Connection {
         if self.standing == Ok(false) {
             return next.failure.is_some();
         }
-        if is_glance || next.failure.is_some() || std::mem::take(&mut next.was_probed) {
+        if is_glance || next.failure.is_some() {
             return true;
+        }
+        if std::mem::take(&mut next.was_probed) {
+            return !writes || self.enter_window(shared);
         }
         if self
             .grantee
@@ -451,7 +477,7 @@ impl Connection {
             return true;
         }
         let is_ready = match self.seat(now, shared) {
-            Seat::Shared if self.grantee.is_some() && self.writes >= SHARED_WRITES_MAX => Ok(false),
+            Seat::Shared if !self.enter_window(shared) => Ok(false),
             Seat::Shared => {
                 self.stamps.prepare_write(now, shared, self.link, (since, self.checks.used()))
             }

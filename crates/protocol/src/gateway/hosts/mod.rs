@@ -5,6 +5,7 @@
 //! - `grantee` records a process's grant, and takes the seat before the first write.
 //! - `backlog` sees to it that a write which waits here does not change who wins a seat.
 //! - `stamps` keeps out the late writes of hosts that have no seat.
+//! - `repeats` sees to it that the log would recognise a write which its host sends again.
 //! - `checks` finds out whether the host of a write that was held up still waits.
 //! - `calls` has the gateway's own requests, and `running` those of the hosts.
 
@@ -16,6 +17,7 @@ mod grantee;
 mod greeting;
 mod handshakes;
 mod paths;
+mod repeats;
 mod running;
 mod shared;
 mod stamps;
@@ -278,6 +280,9 @@ impl Hosts {
     }
 
     pub(super) fn admit_waiting(&mut self, now: Instant) {
+        while let Some(id) = self.shared.windows.pop_woken() {
+            self.update(now, id, |_, _| {});
+        }
         let mut permits = std::mem::take(&mut self.permits);
         self.shared.admission.advance(now, &mut permits);
         for (id, permit) in permits.drain(..) {
@@ -305,6 +310,13 @@ impl Hosts {
 
     pub(super) fn is_admitted(&self, id: ConnectionId) -> bool {
         self.connections.get(&id).is_some_and(Connection::is_admitted)
+    }
+
+    pub(super) fn writes_past_unread_reply(&self, id: ConnectionId) -> Option<usize> {
+        self.connections
+            .get(&id)?
+            .path_with_kept_writes()
+            .map(|_| repeats::WRITES_PAST_UNREAD_REPLY)
     }
 
     pub(super) fn is_overdue(&self, now: Instant, id: ConnectionId, demand: Demand) -> bool {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::calls::{Call, Calls, Question};
 use super::paths::Paths;
+use super::repeats::Windows;
 use super::running::Running;
 use crate::gateway::admission::Admission;
 use crate::gateway::interface::{CheckId, ConnectionId, HostEffect, Proof};
@@ -48,6 +49,7 @@ pub(super) struct Shared {
     pub(super) running: Running,
     pub(super) calls: Calls,
     pub(super) paths: Paths,
+    pub(super) windows: Windows,
     /// The newest entry that each shard has named in a handshake.
     pub(super) last_heard: Map<(GroupId, ShardIndex), GrantId>,
     pub(super) in_force: Version,
@@ -69,6 +71,7 @@ impl Shared {
             running: Running::default(),
             calls: Calls::default(),
             paths: Paths::default(),
+            windows: Windows::default(),
             last_heard: Map::default(),
             in_force: Version::FIRST,
             is_stopping: false,

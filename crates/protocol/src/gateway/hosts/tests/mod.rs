@@ -6,6 +6,7 @@ mod claims;
 mod flushes;
 mod grants;
 mod outages;
+mod repeats;
 
 use std::collections::BTreeMap;
 

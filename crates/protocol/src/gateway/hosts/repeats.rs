@@ -1,0 +1,94 @@
+//! Keeps the unanswered writes of a grant's path among those that the log would recognise if they were sent again.
+//!
+//! The log keeps a grant's last writes to a shared volume. So a write waits until it is no more than
+//! [`WINDOW`] after the oldest that is unanswered, on whichever of the path's connections.
+
+use std::collections::VecDeque;
+
+use crate::gateway::Tag;
+use crate::gateway::interface::ConnectionId;
+use crate::types::fence::KEPT_WRITES_MAX;
+use crate::types::ids::VolumeId;
+use crate::types::position::Index;
+use crate::util::tables::Map;
+
+const WINDOW: usize = KEPT_WRITES_MAX / 2;
+
+/// The rest of what the log keeps is for the time until the host has read a reply.
+pub(super) const WRITES_PAST_UNREAD_REPLY: usize = KEPT_WRITES_MAX - WINDOW;
+
+pub(super) type PathId = (VolumeId, Index);
+
+#[derive(Default)]
+pub(super) struct Windows {
+    /// None is empty.
+    paths: Map<PathId, Window>,
+    /// The connections that have got a place after a wait, and have yet to use it.
+    woken: VecDeque<ConnectionId>,
+}
+
+#[derive(Default)]
+struct Window {
+    /// The writes from the oldest unanswered one on. Those that have been answered are `None`.
+    sent: VecDeque<Option<(ConnectionId, Tag)>>,
+    /// The connections whose announced writes have a place, and those that wait for one.
+    placed: Vec<ConnectionId>,
+    waiting: VecDeque<ConnectionId>,
+}
+
+impl Windows {
+    /// Whether the connection's announced write has a place. If not, it waits for one.
+    pub(super) fn ask(&mut self, path: PathId, id: ConnectionId) -> bool {
+        let Window { sent, placed, waiting } = self.paths.entry(path).or_default();
+        if placed.contains(&id) {
+            return true;
+        }
+        let has_room = sent.len() + placed.len() < WINDOW;
+        if has_room {
+            placed.push(id);
+        } else if !waiting.contains(&id) {
+            waiting.push_back(id);
+        }
+        has_room
+    }
+
+    /// The announced request has been sent as that `write`, or needs no place any more.
+    pub(super) fn leave(&mut self, path: PathId, id: ConnectionId, write: Option<Tag>) {
+        self.change(path, |window| match window.placed.iter().position(|it| *it == id) {
+            Some(place) => {
+                window.placed.swap_remove(place);
+                window.sent.extend(write.map(|tag| Some((id, tag))));
+            }
+            None => window.waiting.retain(|it| *it != id),
+        });
+    }
+
+    /// No write waits any more for that one of the connection, or for any if none is named.
+    pub(super) fn end(&mut self, path: PathId, id: ConnectionId, write: Option<Tag>) {
+        self.change(path, |window| {
+            for sent in &mut window.sent {
+                sent.take_if(|(by, tag)| *by == id && write.is_none_or(|it| it == *tag));
+            }
+        });
+    }
+
+    pub(super) fn pop_woken(&mut self) -> Option<ConnectionId> {
+        self.woken.pop_front()
+    }
+
+    fn change(&mut self, path: PathId, change: impl FnOnce(&mut Window)) {
+        let Some(window) = self.paths.get_mut(&path) else { return };
+        change(window);
+        let Window { sent, placed, waiting } = window;
+        while sent.pop_front_if(|it| it.is_none()).is_some() {}
+        while sent.len() + placed.len() < WINDOW
+            && let Some(id) = waiting.pop_front()
+        {
+            placed.push(id);
+            self.woken.push_back(id);
+        }
+        if sent.is_empty() && placed.is_empty() {
+            self.paths.swap_remove(&path);
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! A write that has landed unanswered is still known to the log when its host sends it again.
+
+use super::grants::{DONE, NEW_PROCESS};
+use super::*;
+
+fn write_at(sector: u64) -> HostRequest {
+    let content = Content::Data(vec![7; SECTOR as usize].into());
+    HostRequest::Write(Piece { offset: sector * SECTOR, content })
+}
+
+/// One process with so many connections to a shared volume.
+fn process(connections: usize) -> (Fixture, Vec<ConnectionId>) {
+    let mut fixture = Fixture::new(Access::Shared);
+    let mut all = vec![fixture.connect(NEW_PROCESS)];
+    assert_eq!(fixture.request(all[0], write_at(5000)), DONE);
+    for _ in 1..connections {
+        let identity = fixture.process_of(all[0]);
+        all.push(fixture.connect(identity));
+        assert_eq!(fixture.request(all[all.len() - 1], write_at(5000)), DONE);
+    }
+    for id in &all {
+        let write = fixture.start(*id, write_at(5000));
+        if fixture.socket(*id).check.is_some() {
+            fixture.answer_check(*id, true, 0);
+        }
+        assert_eq!(fixture.deliver(write), DONE);
+    }
+    // This lifts the flow's window, which a long load would have widened.
+    fixture.hosts.set_resuming(true);
+    (fixture, all)
+}
+
+impl Fixture {
+    /// Starts a write by the first of the connections that has none waiting.
+    fn start_by_any(&mut self, all: &[ConnectionId], sector: u64) -> Option<Tag> {
+        let mut in_turn = all.iter().cycle().skip(sector as usize).take(all.len());
+        let id = in_turn.find(|id| self.socket(**id).announced.is_none())?;
+        Some(self.start(*id, write_at(sector)))
+    }
+
+    /// The gateway crashes, another host overwrites sector 0, and the process sends its write again.
+    fn expect_repeat_to_be_noticed(mut self, id: ConnectionId) {
+        let identity = self.process_of(id);
+        self.hosts = Hosts::new(1, Default::default());
+        let other = self.connect(NEW_PROCESS);
+        assert_eq!(self.write(other), DONE);
+        let id = self.connect(identity);
+        assert_eq!(self.write(id), Some(Err(Failure::InDoubt)));
+    }
+}
+
+#[test]
+fn a_repeat_is_noticed_however_many_connections_its_process_has() {
+    let (mut fixture, all) = process(8);
+    for sector in 0..400 {
+        fixture.start_by_any(&all, sector);
+    }
+    for write in std::mem::take(&mut fixture.sent).into_values() {
+        fixture.judge(write).unwrap();
+    }
+    fixture.expect_repeat_to_be_noticed(all[0]);
+}
+
+/// Small writes overtake the later parts of a large one.
+#[test]
+fn a_repeat_is_noticed_however_many_later_writes_could_be_answered_first() {
+    let (mut fixture, all) = process(1);
+    let long = fixture.start_write(all[0]);
+    fixture.judge(fixture.sent[&long].clone()).unwrap();
+    for sector in 1..400 {
+        if let Some(write) = fixture.start_by_any(&all, sector) {
+            fixture.deliver(write);
+        }
+    }
+    fixture.expect_repeat_to_be_noticed(all[0]);
+}
+
+#[test]
+fn every_write_that_waits_for_those_of_other_connections_gets_its_turn() {
+    let (mut fixture, all) = process(100);
+    let stuck = Vec::from_iter((0..).map_while(|it| fixture.start_by_any(&all[..1], it)).take(65));
+    let writes = Vec::from_iter(all[1..].iter().map(|id| fixture.start_write(*id)));
+    fixture.tell(all[0], HostEvent::Gone { answered: false });
+    for write in &stuck[..64] {
+        fixture.finish(*write, Err(Failure::Unavailable));
+    }
+    for write in writes {
+        assert_eq!(fixture.deliver(write), DONE);
+    }
+}
