@@ -38,7 +38,7 @@ still fails there. Each check can take 40 ms, so such a stream also slows the ot
 
 Some such limit follows from the fix of L7. A write may land after a new connection's first write only if its client has been checked since that connection began, and NBD allows six checks before a reply. So in 9 s only six batches of new writers
 can begin. Either the slow write fails, or a new writer waits about 2 s and fails if its own write is that slow. Without the checks a closed connection's write lands on an acknowledged one, which is worse.
-The kernel probes a closed window ever more rarely, so a host that has read no reply for more than about 6 s can still fail a check.
+The kernel probes a closed window ever more rarely, so a host that has read no reply for more than about 6 s can still fail a check, [though only for a write that has begun](new-unread-replies-fail-a-check.md).
 `known_issue_a_client_that_is_there_passes_any_number_of_checks` shows the limit on checks.
 
 **Review.** An independent review followed holds through repeated requests, refusals and changes that race, and found no way for one to let a write land. The tests fail without the holds, and without the check of a full socket.

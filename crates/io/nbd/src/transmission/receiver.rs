@@ -63,6 +63,8 @@ pub(super) enum Gate {
     PriorConnections,
     /// A sighting of the client, since that time if its checks have begun.
     Sighting(Option<Instant>),
+    /// A sign of the client, whose window is closed. A write comes here from a check that has had none.
+    Window,
     Admission,
     /// Room in the slow-client buffer. The request gives its admission up meanwhile.
     SlowBuffer,
@@ -164,6 +166,7 @@ impl<V> Connection<V> {
     ) -> Poll<Result<Step, ConnectionError>> {
         ready!(self.may_go_on(turn, Some(pending.unread())))?;
         self.put_off_checks(turn, backend, pending);
+        self.wait_for_window_if_closed(turn, backend, pending);
         loop {
             pending.gate = match pending.gate {
                 Gate::Open => return Poll::Ready(Ok(self.submit(backend, pending))),
@@ -243,6 +246,8 @@ impl<V> Connection<V> {
                 let is_there = ready!(self.see_writer(turn, since))?;
                 is_there.then_some(Gate::Admission).ok_or(ConnectionError::Gone)?
             }
+            Gate::Window if !self.passes_window(turn) => return Poll::Pending,
+            Gate::Window => self.way_to_admission(turn, writes),
             Gate::Admission => {
                 if !std::mem::replace(&mut pending.is_announced, true) {
                     backend.announce(&self.volume, self.info(pending), self.outbox.sent_ahead());

@@ -1,7 +1,8 @@
-//! Holds a client's writes back while it leaves its replies unread, if the backend asks for that.
+//! Holds a client's writes back while it leaves its replies unread. Their deadlines do not run meanwhile.
 //!
-//! A client whose connection breaks sends again every write whose reply it has not read, and a backend
-//! can recognise only so many.
+//! - A client whose connection breaks sends again every write whose reply it has not read, and a backend
+//!   can recognise only so many.
+//! - Over TCP, a check cannot reach a client whose window is closed, and the kernel probes that ever more rarely.
 
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use tokio::time::Instant;
 
 use super::connection::Connection;
 use super::outbox::SLOW_CLIENT_AFTER;
+use super::receiver::{Gate, Pending};
 use super::turn::Turn;
 use crate::Backend;
 
@@ -63,5 +65,40 @@ impl<V> Connection<V> {
         }
         self.unread.writes += 1;
         true
+    }
+
+    /// Takes a write to [`Gate::Window`] if the check that it waits for would fail for that reason.
+    pub(super) fn wait_for_window_if_closed(
+        &mut self,
+        turn: &Turn<'_>,
+        backend: &mut impl Backend<Volume = V>,
+        pending: &mut Pending,
+    ) {
+        let awaits_check = match pending.gate {
+            Gate::Sighting(_) => true,
+            Gate::Admission => self.probe.is_asked() && pending.request.info().writes,
+            _ => false,
+        };
+        if awaits_check
+            && turn.now - pending.request.context.since > SLOW_CLIENT_AFTER
+            && self.is_out_of_reach()
+        {
+            self.withdraw(backend, pending);
+            pending.gate = Gate::Window;
+        }
+    }
+
+    /// Whether a write may leave [`Gate::Window`].
+    pub(super) fn passes_window(&mut self, turn: &mut Turn<'_>) -> bool {
+        let waits = self.is_out_of_reach();
+        self.outbox.note_slow(turn.now);
+        self.stream.socket.set_leaves_replies_unread(waits);
+        turn.again_at(turn.now + PAUSE_MAX);
+        !waits
+    }
+
+    fn is_out_of_reach(&self) -> bool {
+        let peer = self.stream.socket.peer();
+        peer.is_window_closed && peer.silence > SLOW_CLIENT_AFTER
     }
 }

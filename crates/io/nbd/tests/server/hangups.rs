@@ -35,6 +35,9 @@ struct Recorder {
     holds_reads: Cell<bool>,
     fences_late_writes: Cell<bool>,
     writes_past_unread_reply: Cell<Option<usize>>,
+    has_deadline: Cell<bool>,
+    /// No request is admitted until it has found its client.
+    admission_probe: RefCell<Option<ClientProbe>>,
     /// For the newest connection.
     probe: Cell<Option<ClientProbe>>,
 }
@@ -64,7 +67,17 @@ impl Backend for Recorder {
         self.writes_past_unread_reply.get()
     }
 
+    fn is_overdue(&self, _: &Rc<()>, _: RequestInfo) -> bool {
+        self.has_deadline.get()
+    }
+
     async fn permit(&self, _: &Rc<()>, _: RequestInfo) {
+        let probe = self.admission_probe.borrow().clone();
+        if let Some(probe) = probe
+            && !probe.is_present().await
+        {
+            return std::future::pending().await;
+        }
         self.has_given_permit.set(true);
     }
 
