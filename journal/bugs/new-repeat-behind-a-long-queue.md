@@ -26,7 +26,7 @@ A limit on the writes that one connection has under way was not enough.
 | Small writes overtake a large one whose first part has landed. A queue of two is enough. | The 64 count from the oldest write that is unanswered. | `a_repeat_is_noticed_however_many_later_writes_could_be_answered_first` |
 | A host leaves its replies unread. | On the Unix socket, at most 64 writes begin between two moments at which it has read them all. The rest wait, and get no error for that. | `writes_wait_for_their_client_to_read_its_replies_and_hold_up_no_other` |
 
-**Cost.** The 64 writes in a round trip are now those of a whole process. Its small writes to a shared volume can wait for a large one of its own, which on a narrow link takes seconds. Every 16th write there costs a system call.
+**Cost.** The 64 writes in a round trip are now those of a whole process. Its small writes to a shared volume can wait for a large one of its own, which on a narrow link takes seconds. Every 16th write there costs a system call. In one run each on a busy machine, eight connections of one process fell from 42,000 writes a second to 15,000, and one with a queue of 32 from 11,700 to 10,500.
 A host that freezes with a long queue has the rest of it land when it wakes, as do the requests that it had yet to send.
 
 **What remains.** Over TCP a host's machine acknowledges a reply that the host never reads, so the gateway cannot see that: `known_issue_a_repeat_behind_128_requests_is_not_noticed`.

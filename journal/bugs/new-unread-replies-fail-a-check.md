@@ -2,7 +2,7 @@
 
 **Found by** an independent review of the documents.
 
-**How it showed.** A host's socket had been full of replies for some seconds. Its next write needed a check, which had no answer in time.
+**How it showed.** A host's socket had been full of replies for some seconds. Another host began to write the volume, so its next write needed a check, which had no answer in time.
 
 **Cause.** A closed window takes no byte, so only the answer to the kernel's probe shows that the host is there. The pauses between those probes double.
 
