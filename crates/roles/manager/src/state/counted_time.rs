@@ -80,15 +80,22 @@ impl State {
         Reading { wall: now.wall.min(WallTime(revision)), ..now }
     }
 
-    /// Where a catalog that has just been loaded goes on from. One that has no count yet begins at its
-    /// last change, or else with its first group.
+    /// Where a catalog that has just been loaded goes on from. One whose last change has not been
+    /// counted begins at that, and an empty one with its first group.
     pub(super) fn loaded_count(&self) -> Option<Counted> {
-        self.versions.roster.counted.or_else(|| {
-            let changed = self.time_as_of(self.wanted.groups().map(|it| it.revision).max()?).wall;
+        let Roster { counted, counted_in, .. } = self.versions.roster;
+        let is_uncounted =
+            |last: &u64| counted.is_none() || counted_in.is_some_and(|it| it < *last);
+        counted.max(self.last_revision().filter(is_uncounted).map(|revision| {
+            let changed = self.time_as_of(revision).wall;
             let event = self.history.events().next_back();
             let event = event.and_then(|it| humantime::parse_rfc3339(&it.at).ok());
-            Some(Counted(event.map(clock::wall_time_of).unwrap_or_default().max(changed).0))
-        })
+            Counted(event.map(clock::wall_time_of).unwrap_or_default().max(changed).0)
+        }))
+    }
+
+    fn last_revision(&self) -> Option<u64> {
+        self.wanted.groups().map(|it| it.revision).max()
     }
 
     pub(super) fn set_roster(&mut self, roster: Roster) {
@@ -99,12 +106,16 @@ impl State {
 
     /// Adds the count to a commit that has a group, whose record may refer to it.
     pub(crate) fn save_count_with(&self, edits: &mut Vec<Edit>) {
-        if edits.iter().any(|it| matches!(it, Edit::Put(Record::Group(_)))) {
+        let revisions = edits.iter().filter_map(|edit| match edit {
+            Edit::Put(Record::Group(group)) => Some(group.revision),
+            _ => None,
+        });
+        if let revision @ Some(_) = revisions.max() {
             let edited = edits.iter().rev().find_map(|edit| match edit {
                 Edit::Put(Record::Roster(roster)) => Some(roster),
                 _ => None,
             });
-            edits.push(self.with_count(edited.unwrap_or(&self.versions.roster), true));
+            edits.push(self.with_count(edited.unwrap_or(&self.versions.roster), true, revision));
         }
     }
 
@@ -118,13 +129,19 @@ impl State {
             ends.any(|end| saved < end.counted && end.counted <= self.time().counted)
         };
         (has_passed(IDLE_SAVE_PERIOD) || has_passed(SAVE_PERIOD) && is_awaited())
-            .then(|| self.with_count(&self.versions.roster, has_lock_ended()))
+            .then(|| self.with_count(&self.versions.roster, has_lock_ended(), None))
     }
 
-    fn with_count(&self, roster: &Roster, is_change: bool) -> Edit {
+    fn with_count(&self, roster: &Roster, is_change: bool, revision: Option<u64>) -> Edit {
+        let counted_in = roster.counted_in.max(revision).max(self.last_revision());
         let now = self.steady_time();
         let changed = if is_change { Some(now) } else { roster.changed };
-        Edit::Put(Record::Roster(Roster { counted: Some(now.counted), changed, ..roster.clone() }))
+        Edit::Put(Record::Roster(Roster {
+            counted: Some(now.counted),
+            counted_in,
+            changed,
+            ..roster.clone()
+        }))
     }
 }
 
@@ -158,6 +175,24 @@ fn the_clocks_of_one_site_never_decide_the_date() {
         state.hear_date(NodeId(id), date);
         assert!(state.agreed_date().min(state.steady_time().wall) >= began);
     }
+}
+
+#[test]
+fn the_count_catches_up_only_with_changes_by_a_manager_that_does_not_count() {
+    let hours_ago = |hours: u64| clock::wall_time().0 - hours * 3_600_000;
+    let (counted, changed) = (hours_ago(9), hours_ago(2));
+    let mut group = Group::new("g".parse().unwrap(), Site::A, Default::default(), Vec::new());
+    let mut state = State::new(Vec::new(), Vec::new());
+    state.count_at_start = Some(Counted(counted));
+    group.revision = hours_ago(5);
+    let mut edits = vec![group.clone().into()];
+    state.save_count_with(&mut edits);
+    edits.into_iter().for_each(|edit| state.apply(edit));
+    assert_eq!(state.loaded_count(), Some(Counted(counted)));
+
+    group.revision = changed;
+    state.apply(group.into());
+    assert_eq!(state.loaded_count(), Some(Counted(changed)));
 }
 
 #[test]
