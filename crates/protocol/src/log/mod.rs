@@ -489,6 +489,13 @@ impl Log {
         })
     }
 
+    /// Whether an earlier view may have committed a change to the volumes, their fences or the snapshots,
+    /// which this copy has yet to apply.
+    pub(crate) fn has_inherited_changes(&self) -> bool {
+        let mut inherited = self.tail.entries.iter().take_while(|(view, _)| *view != self.view);
+        inherited.any(|(_, entry)| !matches!(entry, Entry::Write(_)))
+    }
+
     /// The entry that must commit before `extents` can be read.
     pub(crate) fn barrier(&self, volume: VolumeId, extents: &[Extent]) -> Index {
         self.last_that(|entry| match entry {

@@ -29,6 +29,7 @@ mod paused_gateway;
 mod read_trips;
 mod refill;
 mod repairs;
+mod reports;
 mod resync;
 mod set_aside;
 mod slowness;

@@ -234,9 +234,11 @@ impl Replica {
 
     fn state(&self, now: Instant, durable: &DurableReplica, shared: &Shared) -> ReplicaState {
         let Some(config) = durable.acceptor.membership() else { return ReplicaState::Out };
-        if self.is_backed(config, durable.placement.shard, |peer| {
-            shared.connections.holds_lease(now, peer)
-        }) {
+        let holds_lease = |peer| shared.connections.holds_lease(now, peer);
+        // The manager takes what a serving copy does not list for lost.
+        if self.is_backed(config, durable.placement.shard, holds_lease)
+            && !durable.log.has_inherited_changes()
+        {
             return ReplicaState::Serving;
         }
         let absent = self.peers.members(config);

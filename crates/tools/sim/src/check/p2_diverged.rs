@@ -204,8 +204,12 @@ fn is_stale(evidence: &Evidence, held: Held, left: Time) -> bool {
     let Evidence { history, snapshots, .. } = evidence;
     let rollbacks = snapshots.rollbacks.iter().filter(|(_, it)| it.volumes.contains(&held.volume));
     let write = history.request(held.write);
-    let ordered = rollbacks.map(|(order, _)| snapshots.ordered[order].at);
-    ordered.filter(|at| *at > write.issued).min().is_some_and(|first| first > left)
+    let later = rollbacks.filter(|(order, _)| snapshots.ordered[order].at > write.issued);
+    let cannot_restore = later.map(|(order, it)| {
+        let target = snapshots.ordered[&it.order.to.order].taken;
+        snapshots.ordered[order].at > left || target.is_some_and(|(at, _)| at < write.issued)
+    });
+    cannot_restore.min() == Some(true)
         && history.writes(held.group).any(|later| {
             later.address.volume == held.volume
                 && sectors(later.extent).contains(&held.sector)
