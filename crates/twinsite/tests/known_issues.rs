@@ -71,6 +71,7 @@ macro_rules! expected_to_fail {
 expected_to_fail! {
     frozen_host_writes_late: ByTiming,
     resent_write_applied_twice: ByTiming,
+    restart_leaves_a_tcp_seats_write_in_doubt: ByTiming,
     borrowed_image_breaks_write_order: Always,
     survivor_and_witness_both_go_back: Always,
     both_sites_lose_their_last_writes: ByTiming,

@@ -145,6 +145,10 @@ impl Connection {
         self.grantee.as_ref().filter(|it| it.seat == Seat::Shared).map(|_| self.stamps.token())
     }
 
+    pub(super) fn token(&self) -> FencingToken {
+        self.stamps.token()
+    }
+
     pub(super) fn has_written(&self) -> bool {
         self.has_written
     }

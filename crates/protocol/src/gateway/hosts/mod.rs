@@ -156,15 +156,16 @@ impl Hosts {
         }
     }
 
-    /// Otherwise the log would take the host's next write of the same bytes for a repeat.
+    /// Otherwise the log would take the host's next write of the same bytes for a repeat. Any volume may
+    /// have become shared unnoticed.
     fn settle(&mut self, now: Instant, id: ConnectionId) {
         assert!(self.shared.is_stopping, "a path is left although it may still write");
         if let Some(connection) = self.connections.get_mut(&id)
-            && let Some(token) = connection.path_with_kept_writes()
             && !std::mem::replace(&mut connection.has_left, true)
         {
-            let address = connection.link.address;
-            self.leave(now, address, (token, true), true);
+            let (address, path) =
+                (connection.link.address, (connection.token(), connection.has_written()));
+            self.leave(now, address, path, true);
         }
     }
 
