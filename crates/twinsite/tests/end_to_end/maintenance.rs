@@ -107,6 +107,28 @@ fn a_copy_that_is_being_moved_away_is_not_counted_on() {
 }
 
 #[test]
+fn a_copy_on_a_full_or_failing_disk_is_not_counted_on() {
+    for fault in ["nearly-full", "hang", "fail-sync"] {
+        let lab = Lab::with_volume("1MiB");
+        let may_stop = |node| {
+            lab.admin(&format!("maintenance begin {node} --dry-run"))
+                .output()
+                .unwrap()
+                .status
+                .success()
+        };
+        eventually("either may stop", || may_stop("a-node-0") && may_stop("b-node-0"));
+        lab.control(&format!("disk-fault b-node-0 {fault}")).succeeds();
+        eventually(&format!("the other must stay ({fault})"), || !may_stop("a-node-0"));
+        if fault == "nearly-full" {
+            eventually("the full one may stop", || may_stop("b-node-0"));
+            lab.control("disk-fault a-node-0 nearly-full").succeeds();
+            eventually("one of two full ones may stop", || may_stop("a-node-0"));
+        }
+    }
+}
+
+#[test]
 fn the_hosts_that_a_stale_site_would_refuse_are_named() {
     let lab = Lab::with_volume("1MiB");
     lab.admin("group create strict --when-stale refuse").succeeds();
