@@ -73,7 +73,6 @@ impl Simulation {
         world.records_at_siblings = options.record_at_sibling;
         world.has_local_reads = options.local_reads;
         world.has_limits = options.limits;
-        world.has_crowded_turns = true;
         if options.starved && scenario.is_stormy() {
             world.starves_until = scenario.storm.end;
         }

@@ -32,9 +32,8 @@ fn a_flood_leaves_other_groups_their_latency_and_gets_most_of_the_link() {
     }
 }
 
-/// Short turns leave the threads idle at times, so the flood gets only over half of what they could carry.
-#[test]
-fn a_flood_that_fills_the_nodes_threads_from_both_sites_at_most_doubles_the_others_p99() {
+/// Returns the flood's writes a second. It must get no error, and at most double the others' p99.
+fn flood_the_nodes_threads_from_both_sites() -> f64 {
     let mut run = Overload::calm(0);
     let at = |n: u64| Peer::Gateway(GatewayId(n % 2));
     let others =
@@ -46,7 +45,20 @@ fn a_flood_that_fills_the_nodes_threads_from_both_sites_at_most_doubles_the_othe
     let [usual, p99] = [&quiet, &during].map(|it| run.p99(&others, it));
     let carried = run.carried(&flood, &during) / (4 * KIB) as f64;
     println!("beside {carried:.0} writes a second, a p99 of {p99:.1?} for {usual:.1?}");
-    assert!(p99 < 2 * usual && carried > 35_000.0 && run.errors(&flood) == 0);
+    assert!(p99 < 2 * usual && run.errors(&flood) == 0);
+    carried
+}
+
+#[test]
+fn a_flood_that_fills_the_nodes_threads_from_both_sites_at_most_doubles_the_others_p99() {
+    assert!(flood_the_nodes_threads_from_both_sites() > 35_000.0);
+}
+
+/// Short turns leave the threads idle at times, so the flood gets only over half of what they could carry.
+#[test]
+#[should_panic = "the threads are left idle"]
+fn known_issue_a_flood_beside_other_groups_does_not_fill_its_lane() {
+    assert!(flood_the_nodes_threads_from_both_sites() > 50_000.0, "the threads are left idle");
 }
 
 #[test]
@@ -60,6 +72,19 @@ fn the_busiest_group_of_a_nearly_full_lane_waits_little_longer_than_the_others()
     let [busiest, others] = [&busiest[..], &others].map(|it| run.p99(it, &during));
     println!("the busiest group's p99 is {busiest:.1?}, and the others' {others:.1?}");
     assert!(busiest < 2 * others);
+}
+
+#[test]
+fn the_backlogs_of_a_busy_lane_share_one_short_queue() {
+    let mut run = Overload::calm(0);
+    let light = Vec::from_iter((0..20).map(|it| run.start(10 * it, 4 * KIB, Pace::Rate(4 * MIB))));
+    run.run_for(ms(100));
+    (20..32).for_each(|group| _ = run.start(10 * group, 4 * KIB, Pace::Depth(512)));
+    run.run_for(ms(1200));
+    let during = run.run_for(ms(600));
+    let p99 = run.p99(&light, &during);
+    println!("beside 12 backlogs, a p99 of {p99:.1?}");
+    assert!(p99 < ms(20));
 }
 
 /// The machines are idle, but others take their cores. That delays all requests alike.

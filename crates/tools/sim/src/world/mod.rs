@@ -61,7 +61,6 @@ pub(crate) struct World {
     pub(crate) records_at_siblings: bool,
     pub(crate) has_local_reads: bool,
     pub(crate) has_limits: bool,
-    pub(crate) has_crowded_turns: bool,
     pub(crate) starves_until: Time,
     /// Only a calm world has them.
     pub(crate) turns: Option<turns::Turns>,
@@ -185,7 +184,6 @@ impl World {
             records_at_siblings: false,
             has_local_reads: false,
             has_limits: false,
-            has_crowded_turns: false,
             starves_until: Time::ZERO,
             turns: None,
             wall_origin: WallTime(1 << 40),

@@ -352,7 +352,7 @@ impl World {
         }
         let batch = std::mem::take(&mut process.batch);
         let now = process.clock.read(self.now);
-        let is_crowded = self.has_crowded_turns && self.rng.chance(CROWDED_TURNS);
+        let is_crowded = self.turns.is_none() && self.rng.chance(CROWDED_TURNS);
         let effects = program.poll(now, is_crowded.then(|| self.rng.within(0..=1)));
         process.batch.has_backlog = program.has_backlog();
         if batch.eventful || batch.has_backlog || effects.iter().any(is_eventful) {

@@ -292,7 +292,7 @@ fn it_recovers_when_the_path_becomes_slower() {
 fn no_write_expires_in_the_queue_of_a_narrow_link() {
     for lanes in [[1, 0], [4, 0], [1, 1], [4, 4]] {
         let Outcome { used, queue, .. } = link(lanes, 2).run();
-        assert!(used > 0.5 && queue < SECOND);
+        assert!(used > 0.8 && queue < SECOND);
     }
 }
 
