@@ -356,6 +356,7 @@ impl Simulation {
             Notice::Granted(group, grant) => {
                 evidence.full.on_grant(group, &grant, world.now);
                 evidence.departures.on_grant(group, &grant);
+                evidence.configs_proposed.entry((group, grant.id)).or_insert(world.now);
                 evidence.timelines_proposed.entry((group, grant.id.timeline)).or_insert(world.now);
             }
             Notice::Served(node, gateway, group) if !evidence.is_deleted(group) => {

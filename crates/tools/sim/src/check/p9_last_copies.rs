@@ -3,12 +3,16 @@
 //! That depends on the source's checksums and dirty maps, so it is judged only where a script lets
 //! nothing rot but one node's data.
 
+use twinsite_protocol::gateway::Tag;
+use twinsite_protocol::types::deadlines::DEADLINE;
 use twinsite_protocol::types::extent::{BLOCK, SECTOR};
 use twinsite_protocol::types::ids::{GroupId, NodeId};
+use twinsite_protocol::types::time::REQUEST_LIFE;
 
 use super::{Verdict, unless};
+use crate::agenda::Time;
 use crate::evidence::sector::Value;
-use crate::evidence::{Evidence, SnapshotImage};
+use crate::evidence::{Evidence, History, SnapshotImage};
 use crate::world::World;
 
 const SECTORS: usize = (BLOCK / SECTOR) as usize;
@@ -35,23 +39,34 @@ pub(crate) fn before_rot(world: &mut World, evidence: &mut Evidence, group: Grou
     }
     let unit = if evidence.snapshots.origins.is_empty() { 1 } else { SECTORS };
     // The member cannot know whether a write that was in flight at the split has reached the other.
-    let is_in_doubt = |value: &Value| match (value, left) {
-        (Value::Written(tag), Some(left)) => {
-            !evidence.history.request(*tag).acknowledged_before(left)
-        }
+    let is_in_doubt = |(sector, value): (usize, &Value)| match (value, left) {
+        (Value::Written(tag), Some(left)) => !had_committed(&evidence.history, *tag, sector, left),
         _ => false,
     };
     for (volume, current) in evidence.image(world, group, node).volumes {
         for (first, values) in (0..).step_by(unit).zip(current.chunks_exact(unit)) {
             let mut old = images.iter().filter(|it| it.0 == volume);
             if values.iter().any(|it| matches!(it, Value::Written(_)))
-                && !values.iter().any(is_in_doubt)
+                && !(first..).zip(values).any(is_in_doubt)
                 && old.any(|(_, old)| old.get(first..first + unit) == Some(values))
             {
                 evidence.snapshots.last_copies.extend((first..first + unit).map(|it| (volume, it)));
             }
         }
     }
+}
+
+/// Whether hosts have seen that a write which is in this sector had committed before `time`.
+fn had_committed(history: &History, tag: Tag, sector: usize, time: Time) -> bool {
+    let write = history.request(tag);
+    let ended = write.answer.map_or(write.issued + DEADLINE + REQUEST_LIFE, |(at, _)| at);
+    write.acknowledged_before(time)
+        || history.volume(write.address.volume).registers[sector].was_known_before(tag, time)
+        || history.writes(write.address.group).any(|later| {
+            later.address.shard == write.address.shard
+                && later.issued > ended
+                && later.acknowledged_before(time)
+        })
 }
 
 /// To be called when a copy is admitted, and for every copy at the end.

@@ -1,14 +1,19 @@
 //! A disk's lanes leave, return and are trusted together.
 
+use std::time::Duration;
+
 use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::ids::{GroupId, NodeId};
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 use twinsite_protocol::types::time::LEASE;
 
 use super::{Verdict, require};
-use crate::agenda::Time;
+use crate::agenda::{Time, ms};
 use crate::evidence::Evidence;
 use crate::world::World;
+
+/// The longest that a sound network holds a message up.
+const REPORT_DELAY: Duration = ms(200);
 
 /// Only a promotion may part the lanes of a disk, unless one of them has lost writes or was moved alone.
 pub(crate) fn on_succession(
@@ -21,6 +26,11 @@ pub(crate) fn on_succession(
     if new.id.timeline != old.id.timeline || (scenario.moves && scenario.lone_lanes.is_some()) {
         return Ok(());
     }
+    // The witness has proposed before it could hear that the omission had ended.
+    let proposed = evidence.configs_proposed.get(&(group, new.id));
+    let was_unheard = |ended: &Time| {
+        now < *ended + LEASE && proposed.is_some_and(|at| *at < *ended + REPORT_DELAY)
+    };
     for member in &new.members {
         let lanes = || scenario.topology.lanes_of(member.node);
         let shard = |lane| evidence.placement(group, lane).shard;
@@ -31,8 +41,7 @@ pub(crate) fn on_succession(
         let is_behind = |lane| {
             evidence.harmed.contains(&(lane, group))
                 || evidence.omitted.contains_key(&(lane, group))
-                // The witness has decided on reports from before the members accepted.
-                || evidence.omitted_until.get(&(lane, group)).is_some_and(|it| now < *it + LEASE)
+                || evidence.omitted_until.get(&(lane, group)).is_some_and(was_unheard)
         };
         require!(
             !is_parted(new) || is_parted(old) || lanes().any(is_behind),

@@ -16,7 +16,7 @@ mod watermarks;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use twinsite_protocol::types::config::{Config, Seal, Timeline};
+use twinsite_protocol::types::config::{Config, ConfigId, Seal, Timeline};
 use twinsite_protocol::types::ids::{GroupId, NodeId, Peer, Site, WitnessId};
 use twinsite_protocol::types::layout::{Layout, Placement};
 use twinsite_protocol::types::status::{GroupStatus, ReplicaState, ReplicaStatus};
@@ -67,6 +67,8 @@ pub(crate) struct Evidence {
     pub(crate) omitted: BTreeMap<(NodeId, GroupId), Time>,
     /// When each member that had been omitted last served again.
     pub(crate) omitted_until: BTreeMap<(NodeId, GroupId), Time>,
+    /// When each configuration was first proposed.
+    pub(crate) configs_proposed: BTreeMap<(GroupId, ConfigId), Time>,
     /// Copies that are out, and have been rolled back by more than a witness could fail to see.
     pub(crate) old_candidates: BTreeSet<(NodeId, GroupId)>,
     /// Each time that the operator accepted an older image: the group, and the newest timeline that was
@@ -105,6 +107,7 @@ impl Evidence {
             harmed_witnesses: BTreeSet::new(),
             omitted: BTreeMap::new(),
             omitted_until: BTreeMap::new(),
+            configs_proposed: BTreeMap::new(),
             old_candidates: BTreeSet::new(),
             older_accepted: BTreeSet::new(),
             timelines_proposed: BTreeMap::new(),

@@ -128,6 +128,11 @@ impl Register {
         Ok(())
     }
 
+    /// Whether an acknowledgement or a read had shown, before `time`, that the write had taken effect.
+    pub(crate) fn was_known_before(&self, write: Tag, time: Time) -> bool {
+        self.versions.iter().any(|it| it.write == Some(write) && it.known < time)
+    }
+
     /// Whether a copy with this value holds everything that had taken effect before `horizon`.
     pub(crate) fn is_current(&self, value: Value, horizon: Time) -> Result<(), Anomaly> {
         self.is_current_but_for(None, value, horizon)
