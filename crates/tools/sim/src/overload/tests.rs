@@ -110,6 +110,24 @@ fn a_busy_group_on_a_disturbed_path_waits_little_longer_than_a_light_one() {
     }
 }
 
+/// It is at its limit from its first write, so it has no usual rate, and is taken for a flood.
+#[test]
+#[should_panic = "it is held back"]
+fn known_issue_a_group_that_becomes_busy_on_a_disturbed_path_is_taken_for_a_flood() {
+    let mut run = Overload::calm(0);
+    let [busy, light] =
+        [(0, 16 * MIB), (10, MIB)].map(|(it, rate)| [run.start(it, 4 * KIB, Pace::Rate(rate))]);
+    let link = Route { from: Peer::Node(NodeId(0)), to: Peer::Node(NodeId(1)) };
+    let [_, during, _] = [(15, 100), (60, 1000), (2, 1000)].map(|(lag, span)| {
+        run.world.obstruct(link, Obstacle::Lag(ms(lag)));
+        let during = run.run_for(ms(span));
+        run.world.clear(link, Obstacle::Lag(ms(lag)));
+        during
+    });
+    let [busy, light] = [busy, light].map(|it| run.p99(&it, &during));
+    assert!(busy < light * 2, "it is held back: a p99 of {busy:.0?} beside {light:.0?}");
+}
+
 #[test]
 fn groups_that_flood_get_like_shares_whatever_their_queues() {
     let mut run = Overload::new(0, LINK);
