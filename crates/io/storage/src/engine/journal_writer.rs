@@ -74,8 +74,6 @@ struct JournalWriter {
     seal_at: Instant,
     /// Whether the journal is sealed, so that the thread wakes only for a job.
     rests: bool,
-    /// Whether the last batch took longer than [`AT_ONCE_TIME_MAX`].
-    was_slow: bool,
 }
 
 impl JournalHandle {
@@ -94,7 +92,6 @@ impl JournalHandle {
             reported,
             seal_at,
             rests: false,
-            was_slow: false,
         };
         let writer = Arc::new(Mutex::new(writer));
         let shared = writer.clone();
@@ -142,7 +139,7 @@ impl JournalHandle {
             && is_light(self.records.iter().map(|(_, record)| record.payload()))
             && let Ok(mut writer) = self.writer.try_lock()
             && writer.received == self.sent
-            && !writer.was_slow
+            && !writer.journal.was_slow
             && !writer.has_batch()
         {
             writer.append(&self.records);
@@ -243,7 +240,7 @@ impl JournalWriter {
             return Err(error);
         }
         let now = Instant::now();
-        (self.seal_at, self.was_slow) = (now + IDLE, now - began > AT_ONCE_TIME_MAX);
+        (self.seal_at, self.journal.was_slow) = (now + IDLE, now - began > AT_ONCE_TIME_MAX);
         let durable = self.journal.synced(batch);
         if std::mem::replace(&mut self.reported, durable) < durable {
             context.deliver(NodeInput::Synced(durable));

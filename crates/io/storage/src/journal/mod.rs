@@ -40,7 +40,7 @@ type Buffer = AVec<u8, ConstAlign<DIRECT_ALIGN>>;
 
 const SPARES_MAX: usize = 2;
 
-/// A batch that waits behind a full one may be so many times as long, if the ring holds enough of those.
+/// A batch behind a full or a slow one may be so many times as long, if the ring holds enough of those.
 /// A disk that is slow to sync could otherwise never clear a backlog, however fast it writes.
 const BACKLOG_FACTOR: u64 = 3;
 const BATCHES_IN_RING: u64 = 10;
@@ -74,6 +74,8 @@ pub struct Journal {
     /// The last record that left a copy as the only member of its shard, or 0.
     left_alone: Lsn,
     batch_in_flight: bool,
+    /// Whether the driver found the last batch slow to sync.
+    pub was_slow: bool,
     /// Whether the last batch holds records, so that nothing after it shows that it was durable.
     unsealed: bool,
     checkpoint: Progress,
@@ -142,6 +144,7 @@ impl Journal {
             urgent: point.lsn,
             left_alone: Lsn(0),
             batch_in_flight: false,
+            was_slow: false,
             unsealed: false,
             checkpoint: Progress::Idle,
             spares: Vec::new(),
@@ -182,7 +185,7 @@ impl Journal {
     fn batch_limit(&self) -> u64 {
         let geometry = &self.incarnation.geometry;
         match self.queue.len() {
-            0 | 1 => geometry.batch_bytes,
+            0 | 1 if !self.was_slow => geometry.batch_bytes,
             _ => (geometry.journal_bytes / BATCHES_IN_RING)
                 .clamp(geometry.batch_bytes, BACKLOG_FACTOR * geometry.batch_bytes),
         }

@@ -58,6 +58,17 @@ fn a_backlog_is_written_in_longer_batches() {
 }
 
 #[test]
+fn so_is_whatever_has_waited_for_a_slow_sync() {
+    let geometry = Geometry::TINY.with_journal_bytes(1 << 20);
+    let mut rig = Rig::new(geometry);
+    rig.journal.was_slow = true;
+    (0..12).for_each(|byte| rig.append(filler(byte, geometry.batch_bytes as usize / 4), false));
+    rig.write_batch().unwrap();
+    assert_eq!(rig.durable, 12);
+    assert_eq!(Rig::recover(&mut rig.disk, geometry).unwrap().ops, rig.ops);
+}
+
+#[test]
 fn a_queue_far_longer_than_the_ring_does_not_deadlock() {
     let mut rig = Rig::new(GEOMETRY);
     rig.run((0..200).map(|byte| filler(byte, 100 * usize::from(byte))));
