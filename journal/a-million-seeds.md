@@ -56,9 +56,9 @@ None lost a write or gave a wrong answer. Any change reshuffles a seed, so repla
 | 1100109636, `--snapshots --restores`, `fadfc7ac` | A site left with a rollback prepared in both shards. A promotion would finish it, but the checker judged the image without it. | Fixed in the checker, which spares a promoted image only the rollback that it has prepared. The seed has the same events, and passes. |
 | 1100144971, `--lanes 2 --witness-lanes 3 --limits --upgrade`, `fadfc7ac` | A read waited out an outage, a limit held its volume for a moment, and a second outage followed. Its error came after 10.3 s. | Open. `try-limit-keeps-age` counts the first outage. By our reading a limited host's whole queue could then fail after one long outage, which is worse than a late error. It was not run. |
 | 39, `--lanes 8 --scenario slowness`, `9a4887f6` | One lane's paths dropped large packets, but carried none for about 6 s. The checker wanted the stalls over within 10 s of the fault. | Fixed in the checker. The bound of 2 s begins no sooner than 9 s after the first drop, as the demand for the removal did already. Errors count as before. |
-| 501, `--lanes 2 --scenario slowness --strict`, `f00e5615` | The link dropped large packets. Its paths were found one after another, in 9.3 s, and requests failed at the winner. | Open. It failed 1 of 1,200 such seeds, and none of 3,000 with one lane. Asking every peer for padding after one stall might cure it, and was not tried. |
+| 501, `--lanes 2 --scenario slowness --strict`, `f00e5615` | The link dropped large packets. Its paths were found one after another, in 9.3 s, and requests failed at the winner. | It failed 1 of 1,200 such seeds, and none of 3,000 with one lane. [Fixed](bugs/new-wrong-mtu-found-path-by-path.md). |
 
 An independent reading found the first change to the checker sound. It found the second looser in those 9 s, and in keeping with docs/promises.md.
 
 While crowded turns still drew random numbers in the tests of flow control (`fadfc7ac`), seed 0 of `a_busy_group_on_a_disturbed_path_waits_little_longer_than_a_light_one` gave the busy group a p99 of 440 ms against 92 ms.
-Without those draws, 24 seeds give at most 142 ms against 93 ms, and exactly the same figures with one poll a turn as with many. That one case was not traced.
+Without those draws, 24 seeds give at most 142 ms against 93 ms, and exactly the same figures with one poll a turn as with many. The draws were [not the cause](bugs/new-loosened-tests-of-flow-control.md).

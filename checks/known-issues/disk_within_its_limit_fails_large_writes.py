@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""One disk's syncs begin to take 0.12 s, and a host queues 128 MiB of large writes. The disk stays in, and some of the
+"""One disk's syncs begin to take 0.12 s, and hosts queue 192 MiB of large writes. The disk stays in, and some of the
 writes fail. CONTROL=1 leaves the disk as it is."""
 
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from disks import SLOW_SYNCS
@@ -12,15 +13,17 @@ from staging import CONTROL, start_with_shim
 
 
 def stage():
-    lab = SmallLab()
+    lab = SmallLab(journal="64MiB")
     flag = Path(lab.top, "slow")
     lab.lab("stop", "b-node-0")
     start_with_shim(lab, "b-node-0", f'#define MICROSECONDS 120000\n#define FLAG "{flag}"{SLOW_SYNCS}')
-    lab.create({"g": ["v"]})
+    volumes = ["u", "v", "w", "x"]
+    lab.create({"g": volumes})
     if not CONTROL:
         flag.touch()
-    failed = burst(UnixNbd(lab.proc("a-gateway-0")["nbd_socket"], "v"), 128, M)
-    return failed, f"{failed} of 128 writes failed, and {lab.progress()}"
+    hosts = [UnixNbd(lab.proc("a-gateway-0")["nbd_socket"], volume) for volume in volumes]
+    failed = sum(ThreadPoolExecutor().map(lambda host: burst(host, 48, M), hosts))
+    return failed, f"{failed} of 192 writes failed, and {lab.progress()}"
 
 
 main(stage)

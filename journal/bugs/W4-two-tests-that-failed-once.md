@@ -25,7 +25,7 @@ a gateway reads the next large write while one commits, and a journal's batch th
 | Writes of 36 that failed before | 0 | 18 | 26 | 30 | | |
 | After | 0 | 0 | 8 | 12 | 17 | 21 |
 
-Each is one run on a busy machine. The first row's runs of 0, 10 and 30 ms had journals of 16 MiB, and the others of 64. The test allows 17, so a disk that is slow enough can still fail it.
+Each is one run on a busy machine. The first row's runs of 0, 10 and 30 ms had journals of 16 MiB, and the others of 64. The test allows 17, so a disk that is slow enough can still fail it. It has [since passed](new-disk-within-its-limit.md) with 50 ms.
 
 **Cost.** On disks that are slow to sync, bursts of large writes may queue on a narrow link for about as long as a sync takes, and small writes wait behind them.
 

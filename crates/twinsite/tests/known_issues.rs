@@ -95,7 +95,6 @@ expected_to_fail! {
     replugged_disk_is_fenced: ByTiming,
     lock_outlasts_a_guest_with_a_claimed_name: ByTiming,
     half_a_snapshot_is_ready: ByTiming,
-    flapping_narrow_link_stays_in: ByTiming,
     clone_made_in_a_cut_loses_old_sectors: ByTiming,
     edited_backup_hides_a_locked_volume: ByTiming,
     two_clocks_that_are_ahead_shorten_a_lock: ByTiming,

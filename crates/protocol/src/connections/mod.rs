@@ -152,8 +152,10 @@ impl Connections {
                 }
             }
             Event::Message(peer, Message::Ping(bytes)) => {
-                let connection = self.connection_mut(peer)?;
+                let state = self.peers.get_mut(&peer)?;
+                let connection = state.connection.as_mut()?;
                 connection.count_message();
+                state.pace.note_arrival(bytes.len() as u64);
                 // Only nodes send pings.
                 if matches!(peer, Peer::Node(_)) && bytes.len() <= PADDING_LEN {
                     connection.sent += 1;
@@ -345,6 +347,9 @@ impl Connections {
             if std::mem::replace(&mut state.verdict, verdict) != verdict {
                 self.new_verdicts.push(*peer);
             }
+        }
+        if self.has_stuck_path() {
+            self.survey_paths(now);
         }
         self.close_unused(now);
         let patience = self.starvation.patience();

@@ -5,6 +5,9 @@
 //! node that found the failure asks for [`Message::Padding`], to see when large messages pass again.
 //! It also asks for that once after a stall has closed a connection.
 //! A [`Message::Ping`] tests another path in the same way, to see at which end the fault lies.
+//!
+//! One fault, such as a link's wrong MTU, can stop many paths. A write would meet them one after another,
+//! so a node that has one **stuck** path pings the nodes of all its lanes. Those do the same in turn.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -28,7 +31,34 @@ const PING_PERIOD: Duration = Duration::from_secs(1);
 
 pub(super) const PING_VALID: Duration = Duration::from_secs(4);
 
+/// A path is stuck once only heartbeats have passed for this long, and it is as far behind its minimum rate.
+const STUCK: Duration = Duration::from_millis(500);
+
+/// A connection is pinged at most this often for the sake of other paths, which spares a narrow link.
+const SURVEY_PERIOD: Duration = Duration::from_secs(30);
+
 impl Connections {
+    /// Whether any path is stuck, and has yet to be judged.
+    pub(crate) fn has_stuck_path(&self) -> bool {
+        self.peers.values().filter(|state| state.pace.is_failing_by(STUCK)).any(|state| {
+            let times =
+                state.connection.as_ref().and_then(|it| it.data_stalled_since.zip(it.peer_clock));
+            times.is_some_and(|(since, (_, heard))| heard >= since.max(self.awake_since) + STUCK)
+        })
+    }
+
+    /// Has a large message cross the path to each node, both ways, so that its pace judges it.
+    pub(crate) fn survey_paths(&mut self, now: Instant) {
+        for (peer, state) in self.peers.iter_mut().filter(|(_, it)| it.pace.joins_nodes()) {
+            if let Some(it) = state.connection.as_mut().filter(|it| it.up && now >= it.next_survey)
+            {
+                it.next_survey = now + SURVEY_PERIOD;
+                it.sent += 1;
+                self.outgoing.push(Outgoing::Send(*peer, Message::Ping(padding(now))));
+            }
+        }
+    }
+
     pub(crate) fn verdict(&self, peer: Peer) -> PathVerdict {
         self.peers.get(&peer).map(|state| state.verdict).unwrap_or_default()
     }

@@ -62,6 +62,7 @@ pub(super) struct Connection {
     pub(super) owes_padding: bool,
     pub(super) awaits_ping: bool,
     pub(super) ping_answered: Option<Instant>,
+    pub(super) next_survey: Instant,
 }
 
 /// The latest lease check on one connection that has got so far.

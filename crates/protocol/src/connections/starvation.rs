@@ -10,6 +10,7 @@
 use std::time::Duration;
 
 use super::PAUSE_THRESHOLD;
+use crate::pace::LAPSE;
 use crate::types::time::{Instant, LEASE};
 
 /// A shorter gap between two ticks is usual on a busy machine.
@@ -35,9 +36,8 @@ const ARREARS_MIN: Duration = Duration::from_millis(250);
 /// The patience is so many times the arrears, so that it grows faster than the silence does.
 const ARREARS_FACTOR: u32 = 6;
 
-/// After a longer gap a process may hold no lease. If such gaps fill so much of the span, it is holding
+/// If gaps of over a [`LAPSE`] fill so much of the span, a process is holding
 /// up its groups, and asks for nothing more. They then go on without it within a request's deadline.
-const LAPSE: Duration = Duration::from_millis(600);
 const LAPSES_MAX: Duration = Duration::from_millis(4200);
 
 #[derive(Default)]

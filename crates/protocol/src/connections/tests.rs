@@ -67,6 +67,35 @@ fn one_long_message_is_no_stall_while_its_bytes_keep_coming() {
     }
 }
 
+/// How often an idle path is pinged in 2.5 s, while a message is held up on another, whose other lanes carry
+/// so many bytes a second.
+fn pings_beside_a_stall(other_lanes: u64) -> usize {
+    let [stalled, idle] = [1, 2].map(|it| Peer::Node(NodeId(it)));
+    let mut connections = Connections::new(Instant(0));
+    for peer in [stalled, idle] {
+        connections.handle::<()>(Instant(0), Event::Connected(peer));
+        connections.note_incarnation(peer, Incarnation(1));
+    }
+    connections.handle::<()>(Instant(0), Event::Receiving(stalled, 1 << 17));
+    for ticks in 1..100 {
+        let now = Instant(0) + TICK * ticks;
+        for (peer, sent) in [(stalled, 1), (idle, 0)] {
+            let heartbeat = Message::Heartbeat(heartbeat(now, sent));
+            connections.handle::<()>(now, Event::Message(peer, heartbeat));
+        }
+        connections.hear_other_lanes(3, |_| other_lanes / 40 * u64::from(ticks));
+        connections.handle::<()>(now, Event::Tick);
+    }
+    let is_ping =
+        |it: &&Outgoing| matches!(it, Outgoing::Send(to, Message::Ping(_)) if *to == idle);
+    connections.outgoing.iter().filter(is_ping).count()
+}
+
+#[test]
+fn a_stall_has_the_other_paths_tested_once_unless_its_link_keeps_the_minimum_rate() {
+    assert_eq!([0, 260 << 10].map(pings_beside_a_stall), [1, 0]);
+}
+
 #[test]
 fn the_connection_after_a_stall_is_tested_until_padding_has_arrived() {
     let (peer, mut connections) = (Peer::Node(NodeId(1)), Connections::new(Instant(0)));

@@ -16,6 +16,7 @@ pub struct LaneNews {
     room: Arc<RoomClaims>,
     /// The bytes that have ever arrived from each other node.
     arrived: BTreeMap<NodeId, u64>,
+    has_stuck_path: bool,
 }
 
 impl Node {
@@ -26,6 +27,7 @@ impl Node {
             resyncs: self.shared.resync.news(),
             room: self.shared.space.room.claims(),
             arrived: self.shared.connections.arrived_by_node(),
+            has_stuck_path: self.shared.connections.has_stuck_path(),
         }
     }
 
@@ -38,5 +40,8 @@ impl Node {
         self.shared.space.room.hear_other_lanes(lanes.iter().map(|it| it.room.clone()));
         let arrived = |node| lanes.iter().filter_map(|it| it.arrived.get(&node)).sum();
         self.shared.connections.hear_other_lanes(lanes.len() as u64, arrived);
+        if lanes.iter().any(|it| it.has_stuck_path) {
+            self.shared.connections.survey_paths(now);
+        }
     }
 }

@@ -10,7 +10,7 @@ use crate::types::time::{DISK_TIMEOUT, Instant};
 
 /// How long a sync may take, however little it writes. It is the latency at which the
 /// windows of writes begin to shrink.
-const SYNC_MAX: Duration = Duration::from_millis(150);
+pub(crate) const SYNC_MAX: Duration = Duration::from_millis(150);
 
 /// A late sync that took this long is followed by another, even if there is nothing to write. A lane has
 /// only a share of its disk's load, so its own idleness says nothing of the disk.

@@ -20,9 +20,9 @@ mod reads;
 
 use std::time::Duration;
 
-pub(crate) use self::disk::{DiskPace, DiskVerdict};
+pub(crate) use self::disk::{DiskPace, DiskVerdict, SYNC_MAX};
 pub(crate) use self::path::PathPace;
-pub(crate) use self::pauses::Pauses;
+pub(crate) use self::pauses::{LAPSE, Pauses};
 pub(crate) use self::reads::ReadPace;
 use crate::mutants::{self, Mutant};
 use crate::types::time::Instant;

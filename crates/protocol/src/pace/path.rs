@@ -7,7 +7,7 @@ use super::{Pace, time_for};
 use crate::types::class::BULK_PART;
 use crate::types::deadlines::{DETECTION_MAX, are_in_order};
 use crate::types::ids::Incarnation;
-use crate::types::time::Instant;
+use crate::types::time::{Instant, LEASE};
 
 /// A message is overdue this long after a heartbeat has told of it. Both take the same path, so this
 /// is time in a queue, whatever the distance. Windows shrink to keep their queues not much longer.
@@ -27,6 +27,10 @@ const BACKLOG_GAP: Duration = Duration::from_millis(750);
 /// A path that has carried nothing for this long, not even a heartbeat, is silent rather than slow.
 const SILENCE: Duration = Duration::from_millis(300);
 
+/// Silences are no longer excused once so many have held messages up, on average less than this far apart.
+const SILENCES_MAX: u32 = 3;
+const SILENCES_APART: Duration = Duration::from_millis(1250);
+
 /// A connection proves itself by lasting this long, if no log entry commits over it sooner.
 const PROOF: Duration = Duration::from_secs(3);
 
@@ -35,7 +39,7 @@ const ANNOUNCED_MAX: usize = 8;
 
 /// A time in which the path has nearly always had messages to carry. One that is just below the minimum
 /// would take any length of time to reach [`DEFICIT_MAX`], while the requests behind it time out.
-/// Silences are left out, since the deficit and the connection's timeout judge those.
+/// Silences are left out, since the deficit and the connection's timeout judge those, unless they keep coming.
 #[derive(Default)]
 struct Backlog {
     age: Duration,
@@ -49,11 +53,20 @@ struct Backlog {
     quiet: Duration,
     /// Whether a heartbeat has arrived since the last tick.
     has_heartbeat: bool,
+    /// Whether no message was known to be on its way when `quiet` began.
+    was_idle: bool,
+    /// How many silences have held messages up, and for how long in all.
+    silences: u32,
+    silent: Duration,
 }
 
 impl Backlog {
     /// Returns whether the path has failed. One that catches up after a stall has not.
     fn account(&mut self, span: Duration, earned: Duration, is_idle: bool) -> bool {
+        // This process has stood still, so the silence may be its own.
+        if span >= SILENCE {
+            (self.silences, self.silent) = (0, Duration::ZERO);
+        }
         self.quiet += span;
         let is_silence = self.quiet >= SILENCE;
         let has_heartbeat = std::mem::take(&mut self.has_heartbeat);
@@ -63,17 +76,25 @@ impl Backlog {
         }
         let quiet = std::mem::take(&mut self.quiet);
         let span = if is_silence { quiet.min(earned) } else { quiet };
+        if is_silence && !self.was_idle {
+            (self.silences, self.silent) = (self.silences + 1, self.silent + quiet - span);
+        }
+        self.was_idle = is_idle;
         (self.age, self.earned) = (self.age + span, self.earned + earned);
         self.idle += if is_idle { span } else { Duration::ZERO };
-        let behind = self.age.saturating_sub(self.earned + time_for(BULK_PART, RATE_MIN));
+        let flaps = self.silences >= SILENCES_MAX && self.age < SILENCES_APART * self.silences;
+        let spent = if flaps { self.age + self.silent } else { self.age };
+        let behind = spent.saturating_sub(self.earned + time_for(BULK_PART, RATE_MIN));
         let is_worse = behind > self.worst;
         self.worst = self.worst.max(behind);
-        is_worse && !is_idle && self.age >= DETECTION_MAX && self.idle < self.age / 5
+        is_worse && !is_idle && spent >= DETECTION_MAX && self.idle < spent / 5
     }
 
     fn has_ended(&self) -> bool {
-        self.since_overdue > BACKLOG_GAP
-            || self.earned > self.age + time_for(2 * BULK_PART, RATE_MIN)
+        // No heartbeat tells of the messages that are sent during a silence.
+        let gap = if self.silences > 0 { BACKLOG_GAP + LEASE } else { BACKLOG_GAP };
+        self.since_overdue > gap
+            || self.earned > self.age + self.silent + time_for(2 * BULK_PART, RATE_MIN)
     }
 }
 
@@ -109,6 +130,11 @@ pub(crate) struct PathPace {
 impl PathPace {
     pub(crate) fn has_failed(&self) -> bool {
         self.pace.failed
+    }
+
+    /// Whether it has this `deficit`, and has not failed yet.
+    pub(crate) fn is_failing_by(&self, deficit: Duration) -> bool {
+        !self.pace.failed && self.pace.deficit >= deficit
     }
 
     pub(crate) fn joins_nodes(&self) -> bool {
@@ -301,6 +327,33 @@ mod tests {
         }
         assert!(fails_with_gaps(RATE_MIN * 95 / 100, 228, true), "it is too slow between them");
         assert!(fails_with_gaps(RATE_MIN * 101 / 100, 228, false), "heartbeats pass meanwhile");
+    }
+
+    /// When a path fails that carries `rate` bytes a second, and is silent for 0.4 s in every 0.9.
+    fn failure_when_flapping(rate: u64) -> Option<Duration> {
+        let (mut path, mut received) = (PathPace::default(), 0);
+        let failure = (0..2400).find(|ticks| {
+            let now = Instant(0) + TICK * *ticks;
+            if ticks % 36 < 20 {
+                received += 1;
+                path.note_arrival(rate / 40);
+                if ticks % 4 == 0 {
+                    path.note_announced(now, received + 10);
+                }
+            }
+            path.tick(now, TICK, Some(received));
+            path.has_failed()
+        });
+        failure.map(|ticks| TICK * ticks)
+    }
+
+    #[test]
+    fn a_flapping_path_fails_in_time_unless_it_keeps_the_minimum_on_average() {
+        for percent in [101, 114, 150] {
+            let at = failure_when_flapping(RATE_MIN * percent / 100);
+            assert!(at.is_some_and(|at| at < Duration::from_secs(5)), "{percent}%: {at:?}");
+        }
+        assert_eq!(failure_when_flapping(RATE_MIN * 185 / 100), None);
     }
 
     /// Whether a lane fails that carries `own` bytes a second, while three others carry `others` in all.

@@ -4,10 +4,13 @@
 //! has happened a few times, they are held out until the node has run for a while without a pause.
 //!
 //! That needs members that are steady. One that is left alone fails its hosts' requests whenever it pauses itself.
+//!
+//! A node that **hardly runs** may answer just often enough never to be suspected. So it asks to be removed, as one with a slow disk does.
 
 use std::time::Duration;
 
 use super::{HOLD_OUT_MAX, HOLD_OUT_MIN};
+use crate::types::deadlines::DETECTION_MAX;
 use crate::types::time::{Instant, LEASE};
 
 /// A shorter gap between two ticks is no pause.
@@ -22,18 +25,42 @@ const EXCUSED: u32 = 2;
 /// They are forgotten once copies could have been members for so long.
 const MEMORY: Duration = Duration::from_secs(60);
 
+/// After a longer pause a process may hold no lease.
+pub(crate) const LAPSE: Duration = Duration::from_millis(600);
+
+/// A node hardly runs once a [`Spell`] has so many lapses, and they fill [`DETECTION_MAX`].
+const LAPSES_MIN: u32 = 4;
+
+/// Pauses between which the node has never run for a whole lease.
+#[derive(Default)]
+struct Spell {
+    lapses: u32,
+    lapsed: Duration,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct PauseVerdict {
+    /// Whether the node has paused twice within [`DETECTION_MAX`], so that no other should leave it alone.
+    pub(crate) is_slow: bool,
+    pub(crate) hardly_runs: bool,
+    pub(crate) holds_out: bool,
+}
+
 #[derive(Default)]
 pub(crate) struct Pauses {
+    /// When the last two pauses ended, the later first.
+    latest: [Option<Instant>; 2],
+    spell: Spell,
     /// When the last pause ended, unless it has been counted.
     uncounted: Option<Instant>,
     costly: u32,
     held_out_until: Instant,
-    holds_out: bool,
+    verdict: PauseVerdict,
 }
 
 impl Pauses {
-    pub(crate) fn holds_out(&self) -> bool {
-        self.holds_out
+    pub(crate) fn verdict(&self) -> PauseVerdict {
+        self.verdict
     }
 
     /// Whether a member can be left alone, given how long ago it was last lost.
@@ -43,12 +70,28 @@ impl Pauses {
 
     /// Takes the time since the last tick, and returns whether the verdict has changed.
     pub(crate) fn tick(&mut self, now: Instant, gap: Duration) -> bool {
-        match (gap > PAUSE_MIN, self.holds_out) {
+        match (gap > PAUSE_MIN, self.verdict.holds_out) {
             (true, true) => self.held_out_until = now + self.hold_out(),
             (true, false) => self.uncounted = Some(now),
             (false, _) => {}
         }
-        std::mem::replace(&mut self.holds_out, now < self.held_out_until) != self.holds_out
+        let is_within = |pause: Option<Instant>, span| pause.is_some_and(|it| now.since(it) < span);
+        if gap > PAUSE_MIN {
+            self.latest = [Some(now), self.latest[0]];
+        }
+        if gap > LAPSE {
+            self.spell.lapses += 1;
+            self.spell.lapsed += gap;
+        } else if !is_within(self.latest[0], LEASE) {
+            self.spell = Spell::default();
+        }
+        let hardly_runs = self.spell.lapses >= LAPSES_MIN && self.spell.lapsed >= DETECTION_MAX;
+        let verdict = PauseVerdict {
+            is_slow: hardly_runs || is_within(self.latest[1], DETECTION_MAX),
+            hardly_runs,
+            holds_out: now < self.held_out_until,
+        };
+        std::mem::replace(&mut self.verdict, verdict) != verdict
     }
 
     pub(crate) fn note_removal(&mut self, now: Instant) {
@@ -74,7 +117,7 @@ fn the_wait_doubles_from_the_third_removal_and_is_forgotten_after_a_calm_minute(
         (0..100).for_each(|_| pauses.note_removal(now));
         let removed = now;
         pauses.tick(now, Duration::ZERO);
-        while pauses.holds_out() {
+        while pauses.verdict().holds_out {
             now = now + second;
             pauses.tick(now, Duration::ZERO);
         }

@@ -186,8 +186,7 @@ fn the_preferred_site_wins_if_only_the_link_drops_large_packets() {
 }
 
 #[test]
-#[should_panic = "a second stall"]
-fn known_issue_paths_that_drop_large_packets_are_found_one_after_another() {
+fn paths_that_drop_large_packets_are_found_together() {
     let (mut cluster, nodes) = (Cluster::in_sync(), [0, 1, 2, 3].map(NodeId));
     cluster.place(&nodes, &[]);
     cluster.await_whole(&nodes);
@@ -689,6 +688,71 @@ fn a_node_that_is_too_starved_to_serve_is_removed_before_a_write_fails() {
             assert_eq!(cluster.outcome(writes[writes.len() / 2]), Some(true));
         }
     }
+}
+
+/// Has `node` run for one `turn` after each `wait`, for 20 s, while both sites write.
+#[track_caller]
+fn hardly_run(cluster: &mut Cluster, node: NodeId, (wait, turn): (u64, u64), is_starved: bool) {
+    let mut writes = Vec::new();
+    for _ in 0..20_000 / wait {
+        writes.push(cluster.submit(Site::A, BLOCK, 1));
+        writes.push(cluster.submit(Site::B, 8..16, 1));
+        match is_starved {
+            true => cluster.starve(node, wait),
+            false => cluster.freeze(node, wait),
+        }
+        cluster.run_for(turn);
+    }
+    cluster.run_until("all are answered", |it| writes.iter().all(|tag| it.outcome(*tag).is_some()));
+    let failed = writes.iter().filter(|it| cluster.outcome(**it) == Some(false)).count();
+    assert_eq!(failed, 0, "writes have failed while {node:?} had {turn} ms in every {wait}");
+}
+
+#[test]
+fn a_node_that_runs_just_often_enough_not_to_be_suspected_leaves_before_a_write_fails() {
+    for (node, is_starved) in [(A, false), (A, true), (B, false), (B, true)] {
+        for pattern in [(780, 30), (790, 15), (795, 30), (850, 30), (900, 15)] {
+            let mut cluster = Cluster::in_sync();
+            hardly_run(&mut cluster, node, pattern, is_starved);
+            cluster.await_members(&[A, B]);
+        }
+    }
+}
+
+fn hardly_run_beside_a_peer_that_has_been_starved(pattern: (u64, u64)) {
+    let mut cluster = Cluster::in_sync();
+    for node in [B, A] {
+        cluster.starve(node, 500);
+        cluster.run_for(150);
+    }
+    hardly_run(&mut cluster, A, pattern, true);
+}
+
+#[test]
+fn a_node_that_hardly_runs_leaves_although_its_peer_is_patient() {
+    [(800, 5), (1200, 15), (1500, 30)]
+        .into_iter()
+        .for_each(hardly_run_beside_a_peer_that_has_been_starved);
+}
+
+#[test]
+#[should_panic = "writes have failed"]
+fn known_issue_a_patient_peer_waits_too_long_for_a_node_that_runs_every_few_seconds() {
+    hardly_run_beside_a_peer_that_has_been_starved((3000, 15));
+}
+
+#[test]
+fn of_two_nodes_that_hardly_run_neither_leaves() {
+    let mut cluster = Cluster::in_sync();
+    let whole = cluster.newest_config();
+    for waits in [[450, 450], [700, 700], [700, 450]] {
+        for (node, wait) in [A, B].into_iter().zip(waits).cycle().take(30) {
+            cluster.starve(node, wait);
+            cluster.run_for(30);
+        }
+    }
+    assert!(is_served(&mut cluster, Site::A));
+    assert_eq!(cluster.newest_config(), whole);
 }
 
 #[test]

@@ -31,7 +31,7 @@ pub struct Options {
     pub lanes: Lanes,
     /// Whether the processes run mixed versions, until an upgrade is finalised during the storm.
     pub upgrade: bool,
-    /// Whether the known issues of stopped clocks, aftershocks and dropped packets count as failures.
+    /// Whether the known issues of stopped clocks and of aftershocks count as failures.
     pub strict: bool,
     pub record_at_sibling: bool,
     /// The gateways' setting of that name. No gateway's clock then stands still.

@@ -51,7 +51,7 @@ struct Arguments {
     // Turn it on after adding anything to a version. See `journal/rolling-upgrades.md`.
     #[arg(long)]
     upgrade: bool,
-    /// Count the known issues of stopped clocks, aftershocks and dropped packets as failures.
+    /// Count the known issues of stopped clocks and aftershocks as failures.
     // This shows the failures that the checks excuse. There is no gain to measure. It is off
     // because they would hide new ones in a campaign, so turn it on to reproduce one or to test its
     // fix. See `journal/simulator-checks.md`.

@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use super::queue_limit::{QueueLimit, Sample, Surroundings};
+use crate::pace::SYNC_MAX;
 use crate::types::time::Instant;
 
 /// The delay for bulk writes. A flow can suddenly become 25 times slower before a request times out.
@@ -15,7 +16,12 @@ const BULK_DELAY: Duration = Duration::from_millis(300);
 /// The same for a flow that misses that even at the minimum limit, as on a slow disk.
 const SLOW_BULK_DELAY: Duration = Duration::from_secs(2);
 
-/// Their limit in bytes before the flow's first answer. It never falls below [`BULK_LIMIT_MIN`].
+/// A write waits for the sync that is under way, and then for its own. With the time of a third, the limit can grow
+/// on any disk that stays in, until it fills a node's window.
+const SYNCS: Duration = SYNC_MAX.saturating_mul(3);
+const SYNCS_LIMIT_MAX: u64 = 8 << 20;
+
+/// The limit of bulk writes, in bytes, before the flow's first answer. It never falls below [`BULK_LIMIT_MIN`].
 const BULK_LIMIT_FIRST: u64 = 256 << 10;
 const BULK_LIMIT_MIN: u64 = 32 << 10;
 
@@ -129,7 +135,9 @@ impl InflightLimit {
                 } else {
                     0
                 };
-                *limit = BULK_LIMIT_MIN.max(fitting as u64).max(for_two);
+                let for_syncs =
+                    SYNCS_LIMIT_MAX.min((carried * SYNCS.div_duration_f64(took)) as u64);
+                *limit = BULK_LIMIT_MIN.max(fitting as u64).max(for_two).max(for_syncs);
             }
         }
         self.held -= bytes;
@@ -217,6 +225,18 @@ mod tests {
             inflight_limit.take(now, 8 << 20);
             assert_eq!(inflight_limit.has_room(now), is_admitted);
         }
+    }
+
+    #[test]
+    fn bulk_grows_to_a_nodes_window_although_each_write_waits_for_two_slow_syncs() {
+        let (mut inflight_limit, mut now) = (InflightLimit::new(true), Instant(0));
+        for _ in 0..6 {
+            let admit = || inflight_limit.has_room(now).then(|| inflight_limit.take(now, 1 << 20));
+            let stamps = Vec::from_iter(std::iter::from_fn(admit));
+            now = now + 2 * SYNC_MAX;
+            stamps.into_iter().for_each(|it| inflight_limit.release(now, None, 1 << 20, it));
+        }
+        assert_eq!(inflight_limit.limit(), 8 << 20);
     }
 
     #[test]

@@ -63,14 +63,16 @@ impl Replica {
     pub(super) fn disk_speed(&self, durable: &DurableReplica, shared: &Shared) -> DiskSpeed {
         let is_member = durable.acceptor.membership().is_some();
         let has_unfit_disk = if is_member { shared.disk.has_failed } else { shared.disk.holds_out };
-        let is_unfit = has_unfit_disk || !is_member && shared.pauses.holds_out();
+        let pauses = shared.pauses.verdict();
+        let cannot_serve = has_unfit_disk || pauses.hardly_runs;
+        let is_unfit = cannot_serve || !is_member && pauses.holds_out;
         let is_better = |peer: &PeerReplica| {
             peer.disk() == Some(DiskSpeed::Normal)
-                && (has_unfit_disk || Pauses::is_steady(shared.connections.lost_ago(peer.id())))
+                && (cannot_serve || Pauses::is_steady(shared.connections.lost_ago(peer.id())))
         };
         match is_unfit && self.has_members_that(durable, is_better) {
             true => DiskSpeed::TooSlow,
-            false if shared.disk.is_slow => DiskSpeed::Slow,
+            false if shared.disk.is_slow || pauses.is_slow => DiskSpeed::Slow,
             false if self.completeness(durable) != Completeness::Whole => DiskSpeed::Slow,
             false => DiskSpeed::Normal,
         }

@@ -147,7 +147,10 @@ impl Cluster {
             }
             if self.held.contains(&path) {
                 let held;
-                (held, queue) = queue.into_iter().partition(|it| matches!(it, Message::Group(..)));
+                // Heartbeats count these, so none may overtake another.
+                (held, queue) = queue.into_iter().partition(|it| {
+                    matches!(it, Message::Group(..) | Message::Ping(_) | Message::Padding(_))
+                });
                 self.in_flight.insert(path, held);
             }
             if self.slow.contains(&path) {

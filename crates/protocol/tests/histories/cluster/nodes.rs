@@ -22,11 +22,16 @@ impl Cluster {
 
     /// The node gets no core for so long, and is then told so.
     pub(crate) fn starve(&mut self, node: NodeId, millis: u64) {
+        self.freeze(node, millis);
+        let event = Event::Starved(Duration::from_millis(millis));
+        self.hosts[index(node.peer())].node.handle(self.now, event);
+    }
+
+    /// The same, but the kernel tells the node nothing.
+    pub(crate) fn freeze(&mut self, node: NodeId, millis: u64) {
         self.frozen = Some(node);
         self.run_for(millis);
         self.frozen = None;
-        let event = Event::Starved(Duration::from_millis(millis));
-        self.hosts[index(node.peer())].node.handle(self.now, event);
     }
 
     pub(crate) fn all_nodes(&self) -> Vec<Peer> {

@@ -82,10 +82,9 @@ fn meets(
                 Demand::ServesReads { .. } => it.is_write(),
                 _ => false,
             };
-            // The time to leave a path behind counts from its first drop. Errors before `during` are a known issue.
+            // The time to leave a path behind counts from its first drop. No request may fail meanwhile.
             let settled = first_drop.map_or(during.start, |it| during.start.max(it + LEFT_BEHIND));
-            let began = first_drop.filter(|_| evidence.is_strict).unwrap_or(NEVER);
-            let during = during.start.min(began)..during.end;
+            let during = during.start.min(first_drop.unwrap_or(NEVER))..during.end;
             let answers = answers(evidence, group)
                 .filter(|(it, ..)| during.contains(&it.issued) && !is_exempt(it));
             for (request, waited, succeeded) in answers {
