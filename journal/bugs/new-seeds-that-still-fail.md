@@ -14,7 +14,7 @@
 **Cost.** Such a block is sent twice. While a copy is absent, a write to part of a block searches the shard's snapshots once more.
 
 **Review.** An independent review read the three changes to checkers, and reran no seed. It agreed that each old checker was wrong, and knew of no bug that a new one hides. The check of a member that is rolling back is as strict as before.
-The other two excuses are still wider than they need be:
+The other two excuses were wider than they needed to be, and each now has its narrower form. A report's delay is taken as 200 ms, and a write that was never answered counts as failed once it must have expired.
 
 | Excuse | What it could miss | A narrower one | Why the risk is low |
 |---|---|---|---|
@@ -22,4 +22,4 @@ The other two excuses are still wider than they need be:
 | A lane was omitted within the last lease | A witness has heard the lane serve again, and still removes it alone. The excuse lasts 800 ms, for a race of 1 ms. | Excuse it only if the configuration was first proposed within one report's delay of the omission's end. | A mark that stays for longer is still caught. |
 
 **What remains.** A repair of a snapshot, and not of a volume, is not marked if it comes between the comparison of that snapshot and that of the one before it. The joiner then knows that it lacks the block, and fetches it when it is read.
-The seeds 5530905928 and 5510900610 of `a975e638` are not explained. They take other paths since, so that they pass clears nothing.
+The seeds 5530905928 and 5510900610 of `a975e638` are [explained apart](../leads-of-two-seeds-and-three-scenarios.md).
