@@ -6,7 +6,7 @@ The seeds were replayed on `a975e638`, where both still fail. None of the five s
 Site a stops together with its clocks, and is removed. Site b acknowledges write 33. Site a wakes behind a cut, still believes in its leases, and logs write 45, which it cannot commit.
 With `--strict` the checker judges that disk with its whole tail, which has 45 and not 33.
 
-The run has no promotion. One would cut that tail by what the witness or the manager knows of the removal. Without `--strict` the checker does the same, and the seed passes.
+Nothing has been promoted by then. A promotion would cut that tail by what the witness or the manager knows of the removal. Without `--strict` the checker does the same, and the seed passes.
 If both have forgotten, this is `known_issue_a_late_write_is_promoted_if_the_survivor_and_the_witnesss_disk_are_both_lost`, which takes four faults.
 
 ## `--seed 5510900610 --lanes 4 --witness-lanes 2 --snapshots --restores`: diverged data not saved
