@@ -25,6 +25,7 @@
   Release 0.3 did [much the same](L10-fenced-client-returns.md), and needed a command to let sound hosts in again.
 - To refuse it for a time. QEMU reconnects only for a request, and the first error has paused its guest, so it may come back days later.
 - To refuse it once. QEMU tries again.
+- To find the process behind a connection over loopback. The kernel names only its user and its socket, and a gateway may not look into another user's processes.
 
 **Relatives.** A frozen anonymous writer and its successor on another host do have different addresses. But so do two hosts that write one volume from both sites, which must go on.
 Guests behind one proxy are one process, with connections like those of `nbdcopy`. Both need a claimed name.

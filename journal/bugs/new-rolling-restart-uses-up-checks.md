@@ -1,6 +1,6 @@
 # A rolling restart fails a long write over TCP, because the gateway runs out of checks of its host
 
-This bug is open. The fix of [L7](L7-closed-connection.md) caused it.
+This bug is open in part. The fix of [L7](L7-closed-connection.md) caused it.
 
 **How it showed.** An independent tester of the clients made one write of 32 MiB with `qemu-io`, which takes 2.8 s on a link of 100 Mb/s. The group's four nodes were restarted cleanly meanwhile, one after another.
 The write got `EIO` in five runs of five, and in none over a Unix socket. No data was wrong. With a write of about 7 s, two restarts were enough in 2 runs of 12.
@@ -50,4 +50,15 @@ The second failed in none of one and none of two, so it shows nothing. The close
 
 **Cost.** That one read has its holes sent as zeros.
 
-**What remains.** The rolling restart above needs eight checks, and its script still gets `EIO`. Simple replies gain no byte, so a queued write has six of its seven left for other checks.
+**What remains.** Simple replies gain no byte, so a queued write has six of its seven left for other checks.
+
+## Routes that open after no stall
+An orderly restart held no small write up for 40 ms, yet each route that opened cost a check.
+
+**Fix.** A route that opens now asks for a check only if the shard has gone 0.1 s without a commit since the host was seen. A cut that holds a write up always leaves such a gap, even while its route counts as open.
+
+**Test.** `a_route_that_opens_has_a_host_checked_only_if_its_write_has_stood_still`. On a busy machine the tester's case failed in 4 runs of 6 before the fix, and in none of 6 with it.
+
+**Cost.** A write whose shard has never stood still is no longer checked by the chance of a restart. Its later turns [were not checked](L7-closed-connection.md#writes-that-wait-for-their-turn) without one either.
+
+**What remains.** Each loss of the node that has the write's parts still takes a check, and so does each stall. The script may therefore still fail on a starved machine.

@@ -1,6 +1,7 @@
 //! A gateway's requests to one shard: which replica gets them, when they are resent, and when they
 //! fail.
 
+mod stalls;
 mod unsent;
 mod vouch;
 
@@ -9,6 +10,7 @@ use std::time::Duration;
 
 use twox_hash::XxHash3_64;
 
+use self::stalls::Stalls;
 use self::unsent::Unsent;
 pub use self::vouch::Cover;
 use super::acknowledged::Commit;
@@ -227,8 +229,10 @@ pub(super) struct Shard {
     absence: Option<CutOffIn>,
     /// Whether no such replica has been reached for a lease since then.
     was_cut_off: bool,
-    /// When a route last opened, or a connection was lost with requests in flight.
+    /// The end of the last stall after which a route has opened, or when a connection was lost with
+    /// requests in flight.
     rerouted_at: Instant,
+    stalls: Stalls,
     /// The last mark that a node has given on its present connection.
     mark: Option<(NodeId, Instant)>,
     last_id: RequestId,
@@ -259,6 +263,7 @@ impl Shard {
             absence: cut.or(Some(CutOffIn::Unknown)),
             was_cut_off: cut.is_some(),
             rerouted_at: now,
+            stalls: Stalls::default(),
             mark: None,
             last_id: RequestId(0),
             last_unvouched: RequestId(0),
@@ -375,7 +380,7 @@ impl Shard {
             |route| matches!(route, Some(Route::Open(it)) if it != Preference::HoldsWrites);
         for (_, known) in self.routes.iter_mut().filter(|(replica, _)| *replica == node) {
             if takes_writes(route) && !takes_writes(*known) {
-                self.rerouted_at = now;
+                self.rerouted_at = self.rerouted_at.max(self.stalls.last(now));
             }
             if std::mem::replace(known, route) != route {
                 self.route_changed_at = now;
@@ -740,6 +745,7 @@ impl Shard {
                 self.pending.remove(&id);
             }
             Reply::Committed(point) => {
+                self.stalls.note_commit(now);
                 self.forget_commits_of(&context.removed);
                 self.note_commit(context, point, from);
                 return Some(Commit {

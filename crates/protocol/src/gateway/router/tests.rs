@@ -702,7 +702,7 @@ fn known_issue_the_rest_of_a_write_that_has_begun_is_sent_without_a_check() {
 }
 
 /// See `journal/bugs/new-rolling-restart-uses-up-checks.md`. The write is larger than the window, so
-/// it has parts left to send throughout. Each node is restarted twice, which stands for four nodes.
+/// it has parts left to send throughout, and none is answered. Each node is restarted twice, which stands for four nodes.
 #[test]
 #[should_panic(expected = "a host can answer only six")]
 fn known_issue_a_rolling_restart_needs_more_checks_than_a_host_can_answer() {
@@ -717,6 +717,21 @@ fn known_issue_a_rolling_restart_needs_more_checks_than_a_host_can_answer() {
     }
     let checks = fixture.host_checks;
     assert!(checks <= 6, "it needs {checks} checks, and a host can answer only six");
+}
+
+#[test]
+fn a_route_that_opens_has_a_host_checked_only_if_its_write_has_stood_still() {
+    let open = [IN_SYNC[0]; 2];
+    for stall in [0, 150] {
+        let mut fixture = writable();
+        fixture.apply(Entry::Resize { volume: VolumeId(0), size: 32 << 20 });
+        fixture.write(1, 32 << 20);
+        fixture.run(IN_SYNC, 100);
+        fixture.now = fixture.now + Duration::from_millis(stall);
+        assert_eq!(fixture.run(IN_SYNC, 50), None);
+        assert_eq!(fixture.run(open, 50), None);
+        assert_eq!(fixture.host_checks, usize::from(stall > 0));
+    }
 }
 
 /// The server has checked the host once before it took the write.
