@@ -6,4 +6,4 @@
 
 **Fix.** From version 19, an heir whose source has left [becomes the holder](../claims-at-the-gateway.md#a-guest-that-has-not-written-since-its-migration) at the next handover.
 
-**Test.** `only_the_running_guest_writes_and_nothing_routine_stops_it`, `another_handover_ends_the_last_only_if_its_source_returns` and `a_guest_that_never_writes_keeps_its_disks_through_migrations_and_a_restore`.
+**Test.** `only_the_running_guest_writes_and_nothing_routine_stops_it`, `an_announced_migration_ends_the_last_only_if_its_source_returns` and `a_guest_that_never_writes_keeps_its_disks_through_migrations_and_a_restore`.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Tag, VolumeAddress};
 use crate::types::extent::{Extent, Piece, SECTOR};
-use crate::types::fence::{Attachment, Grant, GrantId, ProcessRecord, Role};
+use crate::types::fence::{Attachment, Grant, GrantId, ProcessRecord, Role, Source};
 use crate::types::ids::{VolumeId, newtype};
 use crate::types::outcome::{Failure, Outcome};
 use crate::types::snapshot::Bitmaps;
@@ -52,7 +52,13 @@ pub enum Identity {
     Token { seat: Option<String>, grant: Grant },
     /// Asks for a grant that another connection will show, and sends no request. A caller that `is_remote` may die
     /// unnoticed, so after a wait it is answered `Held`, and has to ask again.
-    Claim { seat: Option<String>, is_handover: bool, locks: bool, is_remote: bool },
+    Claim {
+        seat: Option<String>,
+        is_handover: bool,
+        locks: bool,
+        is_remote: bool,
+        source: Option<Source>,
+    },
     /// Stands for a process that has ended, and only ends all the paths of its grant.
     Ended { seat: Option<String>, grant: Grant },
 }

@@ -110,10 +110,13 @@ impl Greeting {
             Identity::Claim { is_handover, locks, .. } if shared.in_force < Version::SAFEGUARDS => {
                 FenceChange::Claim { applicant, is_handover, locks }.into()
             }
-            Identity::Claim { is_handover, locks, .. } => match self.date.take() {
-                Some(since) => {
-                    FenceChange::DatedClaim { applicant, is_handover, locks, since }.into()
-                }
+            Identity::Claim { is_handover, locks, source, .. } => match self.date.take() {
+                Some(since) => match source.filter(|_| is_handover) {
+                    Some(source) => {
+                        FenceChange::Migration { applicant, locks, since, source }.into()
+                    }
+                    None => FenceChange::DatedClaim { applicant, is_handover, locks, since }.into(),
+                },
                 None => {
                     self.attempt = Attempt::Dating;
                     Command::Describe

@@ -5,7 +5,7 @@
 
 use self::Op::*;
 use super::tests::{Shard, VOLUME, late_taker, leave, local};
-use crate::types::fence::{Access, FenceChange, FencingToken, GrantId, Role, Taker};
+use crate::types::fence::{Access, FenceChange, FencingToken, GrantId, Role, Source, Taker};
 use crate::types::ids::GatewayId;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -62,8 +62,8 @@ impl Process {
 
     fn claim(shard: &mut Shard, gateway: GatewayId, is_handover: bool) -> Process {
         shard.gateway = gateway;
-        let claim = FenceChange::Claim { applicant: local(), is_handover, locks: true };
-        Process { gateway, role: Role::Claimed, grant: shard.change(claim).unwrap(), token: None }
+        let grant = shard.lock(is_handover.then_some(Source::Announced));
+        Process { gateway, role: Role::Claimed, grant, token: None }
     }
 
     fn connect(&mut self, shard: &mut Shard) -> FencingToken {

@@ -38,7 +38,7 @@ use crate::log::{Write, format_12};
 use crate::mutants::{self, Mutant};
 use crate::types::fence::{
     Access, Applicant, Authority, Client, Era, FenceChange, FencePolicy, FenceStatus, Fenced,
-    FencingToken, GrantId, NameHash, Refusal, SeatId, Taker, WriterStamp,
+    FencingToken, GrantId, NameHash, Refusal, SeatId, Source, Taker, WriterStamp,
 };
 use crate::types::ids::GatewayId;
 use crate::types::outcome::Failure;
@@ -328,21 +328,36 @@ impl Fences {
             FenceChange::Issue { ref applicant, born } => {
                 self.check_applicant(now, applicant, born.unwrap_or(issued))
             }
-            FenceChange::Claim { ref applicant, is_handover, locks } => {
-                self.check_applicant(now, applicant, issued)?;
-                self.check_claim(applicant)?;
-                let name = applicant.seat.as_deref();
-                let (id, occupant) =
-                    (SeatId::of(name), Occupant::new(issued, now.index, None, locks));
-                if !is_handover {
-                    return self.seat(now.index, id, name, occupant, has_safeguards);
+            FenceChange::DatedClaim { ref applicant, since, .. }
+            | FenceChange::Migration { ref applicant, since, .. }
+                if since.era != now.era
+                    || self.seats.get(SeatId::of(applicant.seat.as_deref())).newest_grant()
+                        > since.number =>
+            {
+                Err(Failure::Held)
+            }
+            FenceChange::Claim { ref applicant, is_handover: false, locks }
+            | FenceChange::DatedClaim { ref applicant, is_handover: false, locks, .. } => {
+                let (name, holder) =
+                    (applicant.seat.as_deref(), self.claimant(now, applicant, locks)?);
+                self.seat(now.index, SeatId::of(name), name, holder, has_safeguards)
+            }
+            FenceChange::Claim { ref applicant, locks, .. }
+            | FenceChange::DatedClaim { ref applicant, locks, .. }
+            | FenceChange::Migration { ref applicant, locks, .. } => {
+                let (name, heir) =
+                    (applicant.seat.as_deref(), self.claimant(now, applicant, locks)?);
+                let seat = self.seats.list(SeatId::of(name), name)?;
+                match *change {
+                    FenceChange::Migration { source: Source::Announced, .. } => {
+                        seat.presume_handover(&Client { gateway, host: applicant.host.clone() });
+                    }
+                    FenceChange::Migration { source: Source::Named(guest), .. } => {
+                        seat.complete_handover(guest);
+                    }
+                    _ => {}
                 }
-                let seat = self.seats.list(id, name)?;
-                if has_safeguards {
-                    let client = Client { gateway, host: applicant.host.clone() };
-                    seat.presume_handover(locks.then_some(&client));
-                }
-                seat.promise_to(occupant);
+                seat.promise_to(heir);
                 Ok(())
             }
             FenceChange::Reopen { ref applicant, grant }
@@ -393,14 +408,6 @@ impl Fences {
                 Ok(())
             }
             FenceChange::Backlog { token, step } => self.step_backlog(now, gateway, token, step),
-            FenceChange::DatedClaim { ref applicant, is_handover, locks, since } => {
-                let seat = self.seats.get(SeatId::of(applicant.seat.as_deref()));
-                if since.era != now.era || seat.newest_grant() > since.number {
-                    return Err(Failure::Held);
-                }
-                let claim = FenceChange::Claim { applicant: applicant.clone(), is_handover, locks };
-                self.change(now, version, gateway, &claim)
-            }
         }
     }
 
@@ -413,11 +420,17 @@ impl Fences {
         if who.seat.is_some() && !self.is_shared() { Err(Fenced::NoSeats.into()) } else { Ok(()) }
     }
 
-    fn check_claim(&self, who: &Applicant) -> Result<(), Failure> {
+    /// The occupant that a claim makes, if it may be made.
+    fn claimant(&self, now: Now, who: &Applicant, locks: bool) -> Result<Occupant, Failure> {
+        let issued = GrantId { era: now.era, number: now.index };
+        self.check_applicant(now, who, issued)?;
         if who.seat.is_none() && self.is_shared() {
             return Err(Failure::Shared);
         }
-        if self.needs_certificate(who) { Err(Fenced::NeedsCertificate.into()) } else { Ok(()) }
+        if self.needs_certificate(who) {
+            return Err(Fenced::NeedsCertificate.into());
+        }
+        Ok(Occupant::new(issued, now.index, None, locks))
     }
 
     /// Whether it may be a detached host that leaves its certificate out.

@@ -224,19 +224,29 @@ impl Seat {
 
     /// Makes room for another handover, if the last one seems to have been completed: its guest may run
     /// without having written. So it seems if the holder has left since that was claimed. The log may never
-    /// have heard of the source, and then it seems so if the new one is `locked_for` another client.
+    /// have heard of the source, and then it seems so if the new one is for another `client`.
     ///
     /// The floor stays, so that a source which still runs is not fenced.
-    pub(super) fn presume_handover(&mut self, locked_for: Option<&Client>) {
+    pub(super) fn presume_handover(&mut self, client: &Client) {
         let holder = self.holder.as_ref();
         let has_arrived = |heir: &mut Occupant| {
-            let moves_on = locked_for.is_some_and(|it| heir.tenant.client.as_ref() != Some(it));
+            let moves_on = heir.tenant.client.as_ref() != Some(client);
             heir.tenant.is_connected
                 && !holder.is_some_and(|it| it.tenant.is_connected)
                 && (moves_on || holder.is_some_and(|it| it.path > heir.number()))
         };
         if let Some(heir) = self.heir.take_if(has_arrived) {
             self.holder = Some(heir);
+        }
+    }
+
+    /// Seats the heir if it is the `guest` that is migrated next, and its source has left.
+    pub(super) fn complete_handover(&mut self, guest: GrantId) {
+        let has_left = !self.holder.as_ref().is_some_and(|it| it.tenant.is_connected);
+        if let Some(heir) =
+            self.heir.take_if(|it| it.tenant.grant == guest && it.is_bound() && has_left)
+        {
+            self.give_to(heir);
         }
     }
 

@@ -131,6 +131,18 @@ impl Shard {
         (grant, who.token(grant, grant.number, WriterStamp::default()))
     }
 
+    /// A claim with a lock, which is a handover if it has a `source`.
+    pub(super) fn lock(&mut self, source: Option<Source>) -> GrantId {
+        let since = GrantId { era: self.log.describe(VOLUME).unwrap().era, number: self.now() };
+        let claim = match source {
+            Some(source) => {
+                FenceChange::Migration { applicant: local(), locks: true, since, source }
+            }
+            None => FenceChange::Claim { applicant: local(), is_handover: false, locks: true },
+        };
+        self.change(claim).unwrap()
+    }
+
     pub(super) fn claim(&mut self, who: &Applicant, is_handover: bool) -> Result<GrantId, Failure> {
         self.change(FenceChange::Claim { applicant: who.clone(), is_handover, locks: false })
     }

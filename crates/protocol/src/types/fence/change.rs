@@ -82,6 +82,18 @@ pub enum FenceChange {
     /// A claim whose caller was still there after the entry `since`. It is answered `Held`, and does
     /// nothing, if a later grant has the seat or is to have it.
     DatedClaim { applicant: Applicant, is_handover: bool, locks: bool, since: GrantId },
+    /// The same for a handover whose `source` may be the last one's guest. Without that word there may be
+    /// no migration, since a claim of a handover is also how the operator ends one.
+    Migration { applicant: Applicant, locks: bool, since: GrantId, source: Source },
+}
+
+/// What a claim says of the guest that is migrated.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Source {
+    /// libvirt's hook has announced a migration.
+    Announced,
+    /// The guest's name for the volume has this grant.
+    Named(GrantId),
 }
 
 /// `Await` and `GiveUp` are a newcomer's, and are answered with a description. The others are a writer's.
@@ -143,6 +155,7 @@ impl FenceChange {
             FenceChange::Issue { applicant, .. }
             | FenceChange::Claim { applicant, .. }
             | FenceChange::DatedClaim { applicant, .. }
+            | FenceChange::Migration { applicant, .. }
             | FenceChange::Reopen { applicant, .. }
             | FenceChange::Show { applicant, .. } => Some(applicant),
             FenceChange::Take { .. }

@@ -36,6 +36,7 @@ pub const ADDITIONS: &[Addition] = &[
     (Version::SAFEGUARDS, "Request", "Flush"),
     (Version::SAFEGUARDS, "FenceChange", "Backlog"),
     (Version::SAFEGUARDS, "FenceChange", "DatedClaim"),
+    (Version::SAFEGUARDS, "FenceChange", "Migration"),
     (Version::SAFEGUARDS, "ResyncMessage", "Reserve"),
     (Version::SAFEGUARDS, "ResyncMessage", "Reserved"),
     (Version::SAFEGUARDS, "ResyncMessage", "LastWrites"),

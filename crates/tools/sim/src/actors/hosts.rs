@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use twinsite_protocol::gateway::{ConnectionId, Identity, Tag, VolumeAddress};
 use twinsite_protocol::types::extent::{Extent, SECTOR};
 use twinsite_protocol::types::fence::{
-    Access, Attachment, AttachmentEpoch, FencePolicy, Revocations,
+    Access, Attachment, AttachmentEpoch, FencePolicy, Revocations, Source,
 };
 use twinsite_protocol::types::ids::{GatewayId, Peer};
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
@@ -252,6 +252,7 @@ fn claim(world: &mut World, evidence: &Evidence, is_handover: bool) -> Identity 
         is_handover,
         locks,
         is_remote: false,
+        source: locks.then_some(Source::Announced),
     }
 }
 

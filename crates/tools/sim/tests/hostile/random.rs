@@ -16,8 +16,8 @@ use twinsite_protocol::log::Place;
 use twinsite_protocol::types::config::TailLimit;
 use twinsite_protocol::types::extent::{BLOCK, Content, Extent, Piece, SECTOR};
 use twinsite_protocol::types::fence::{
-    Access, Applicant, ConnectionNonce, FenceChange, FencePolicy, GrantId, StampHold, Taker,
-    WriterStamp,
+    Access, Applicant, ConnectionNonce, FenceChange, FencePolicy, GrantId, Source, StampHold,
+    Taker, WriterStamp,
 };
 use twinsite_protocol::types::ids::{Incarnation, NodeId, Peer, VolumeId, WitnessId};
 use twinsite_protocol::types::layout::{Resume, VolumeSpec};
@@ -106,7 +106,19 @@ fn any_fence_change(rng: &mut StdRng) -> FenceChange {
         2 => FenceChange::HoldStamp { token, connection, hold: StampHold::Short },
         3 => FenceChange::ReleaseStamp { connection },
         4 if rng.random() => {
-            FenceChange::DatedClaim { applicant, is_handover: flag, locks: true, since: grant }
+            match [None, Some(Source::Announced), Some(Source::Named(grant))]
+                [rng.random_range(0..3)]
+            {
+                Some(source) => {
+                    FenceChange::Migration { applicant, locks: flag, since: grant, source }
+                }
+                None => FenceChange::DatedClaim {
+                    applicant,
+                    is_handover: flag,
+                    locks: true,
+                    since: grant,
+                },
+            }
         }
         4 => FenceChange::Claim { applicant, is_handover: flag, locks: rng.random_bool(0.5) },
         5 => FenceChange::Reopen { applicant, grant },

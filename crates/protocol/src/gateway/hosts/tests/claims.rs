@@ -14,6 +14,7 @@ fn a_claim_that_was_held_up_replaces_a_later_writer_only_if_its_caller_still_wai
             let id = fixture.connect(Identity::Claim {
                 seat: None,
                 is_handover: false,
+                source: Default::default(),
                 locks: true,
                 is_remote: false,
             });
@@ -48,6 +49,7 @@ fn a_claim_whose_caller_has_died_unnoticed_fences_no_later_guest() {
     let id = fixture.connect(Identity::Claim {
         seat: None,
         is_handover: false,
+        source: Default::default(),
         locks: true,
         is_remote: true,
     });

@@ -29,7 +29,13 @@ impl Fixture {
     }
 
     fn claim_with(&mut self, is_handover: bool, locks: bool) -> Identity {
-        let id = self.connect(Identity::Claim { seat: None, is_handover, locks, is_remote: false });
+        let id = self.connect(Identity::Claim {
+            seat: None,
+            is_handover,
+            locks,
+            is_remote: false,
+            source: Default::default(),
+        });
         self.tell(id, HostEvent::Gone { answered: true });
         let grant = self.socket(id).greeting.unwrap().unwrap().grant.unwrap();
         Identity::Token { seat: None, grant }
@@ -326,7 +332,13 @@ fn a_guest_with_a_seat_keeps_its_lock_when_its_gateway_stops() {
     let (mut fixture, seat) = (Fixture::new(Access::Shared), Some("db".to_owned()));
     let process =
         Identity::NewProcess { seat: seat.clone(), is_inherited: false, role: Role::Plain };
-    fixture.connect(Identity::Claim { seat, is_handover: false, locks: true, is_remote: false });
+    fixture.connect(Identity::Claim {
+        seat,
+        is_handover: false,
+        locks: true,
+        is_remote: false,
+        source: Default::default(),
+    });
     let guest = fixture.connect(process.clone());
     assert_eq!(fixture.write(guest), DONE);
     fixture.hosts.stop();

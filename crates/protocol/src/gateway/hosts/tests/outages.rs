@@ -89,6 +89,7 @@ fn a_claim_needs_the_shard() {
     let id = fixture.connect(Identity::Claim {
         seat: None,
         is_handover: false,
+        source: Default::default(),
         locks: false,
         is_remote: false,
     });

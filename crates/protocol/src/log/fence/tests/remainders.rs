@@ -11,7 +11,7 @@ fn writer(shard: &mut Shard) -> (GrantId, FencingToken) {
 }
 
 fn lock(shard: &mut Shard, is_handover: bool) -> GrantId {
-    shard.change(FenceChange::Claim { applicant: local(), is_handover, locks: true }).unwrap()
+    shard.lock(is_handover.then_some(Source::Announced))
 }
 
 fn take_by_claim(shard: &mut Shard, token: FencingToken) -> Result<(), Failure> {
@@ -163,13 +163,31 @@ fn known_issue_a_dead_destination_passes_for_the_guest_of_a_disk_that_was_locked
 }
 
 #[test]
-fn another_handover_ends_the_last_only_if_its_source_returns() {
+fn another_handover_ends_the_last_unless_it_is_claimed_by_that_guests_name() {
+    for (names_heir, names_source) in [(false, false), (true, false), (false, true)] {
+        let mut shard = Shard::new(Access::Auto);
+        let ((grant, source), heir) = (writer(&mut shard), lock(&mut shard, true));
+        let destination = shard.open(&local(), heir, false).unwrap();
+        shard.change(leave(source, source, true)).unwrap();
+        let by_hand = FenceChange::Claim { applicant: local(), is_handover: true, locks: true };
+        match names_heir.then_some(heir).or(names_source.then_some(grant)) {
+            Some(named) => shard.lock(Some(Source::Named(named))),
+            None => shard.change(by_hand).unwrap(),
+        };
+        // A tool that shows the name of a source which is known to have gone fences nobody.
+        assert!(!names_heir || shard.open(&local(), grant, false).is_err());
+        assert_eq!(take_by_claim(&mut shard, destination).is_ok(), names_heir);
+    }
+}
+
+#[test]
+fn an_announced_migration_ends_the_last_only_if_its_source_returns() {
     for returns in [false, true] {
         let mut shard = Shard::new(Access::Auto);
         let ((grant, source), heir) = (writer(&mut shard), shard.claim(&local(), true).unwrap());
         let destination = shard.open(&local(), heir, false).unwrap();
         shard.change(leave(source, source, true)).unwrap();
-        shard.claim(&local(), true).unwrap();
+        lock(&mut shard, true);
         let source = returns.then(|| shard.open(&local(), grant, true).unwrap());
         assert_eq!(take_by_claim(&mut shard, destination).is_err(), returns);
         shard.write(source.unwrap_or(destination), 0, 2).unwrap();
@@ -185,6 +203,15 @@ fn known_issue_a_destination_that_reads_a_header_and_has_no_handover_is_refused(
     shard.write(source, 99, 2).unwrap();
     shard.change(leave(source, source, true)).unwrap();
     shard.change(FenceChange::Take { token, taker }).expect("the destination is refused");
+}
+
+#[test]
+#[should_panic(expected = "the reader's flush fails")]
+fn known_issue_the_flush_of_a_reader_fails_after_a_takeover() {
+    let mut shard = Shard::new(Access::Auto);
+    let (_, reader) = shard.start(&local());
+    writer(&mut shard);
+    shard.log.check_flush(VOLUME, reader).expect("the reader's flush fails");
 }
 
 #[test]

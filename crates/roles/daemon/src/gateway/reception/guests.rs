@@ -10,7 +10,7 @@ use tokio::task::spawn_blocking;
 use twinsite_api::{Announced, Announcement, ExportName, GuestStep};
 use twinsite_nbd::{Caller, Origin, Process, Refusal};
 use twinsite_protocol::gateway::Identity;
-use twinsite_protocol::types::fence::{Fenced, Grant};
+use twinsite_protocol::types::fence::{Fenced, Grant, Source};
 use twinsite_protocol::types::outcome::Failure;
 
 use super::Reception;
@@ -153,6 +153,7 @@ impl Reception {
                     is_handover,
                     locks: true,
                     is_remote: false,
+                    source: Some(Source::Announced),
                 };
                 grants.push(match self.connect(target, claim, None).await {
                     Ok((_, accepted)) => accepted.grant,

@@ -5,7 +5,7 @@ use std::io;
 use twinsite_api::{BadExportName, ExportName, Name};
 use twinsite_nbd::{Caller, Export, Origin, Refusal, Terms};
 use twinsite_protocol::gateway::{Accepted, Identity};
-use twinsite_protocol::types::fence::{Fenced, ProcessRecord, Role};
+use twinsite_protocol::types::fence::{Fenced, ProcessRecord, Role, Source};
 use twinsite_protocol::types::outcome::Failure;
 
 use super::Reception;
@@ -112,7 +112,9 @@ impl Reception {
         let (name, target) = self.resolve(name, caller).await?;
         let seat = seat_of(&name);
         let is_remote = matches!(caller.origin, Origin::Tcp(_));
-        let claim = Identity::Claim { seat, is_handover, locks, is_remote };
+        let shown = name.grant.filter(|it| it.volume == target.address.volume);
+        let source = shown.map(|it| Source::Named(it.id));
+        let claim = Identity::Claim { seat, is_handover, locks, is_remote, source };
         let (_, Accepted { grant, .. }) = self.connect_as(&target, claim).await?;
         assert!(grant.is_some(), "a claim that is accepted has a grant");
         let granted = ExportName { grant, ..name };
