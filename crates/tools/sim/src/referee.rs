@@ -65,7 +65,7 @@ impl Referee {
             Ok(outcome) => outcome,
             Err(failure) => {
                 world.coverage.count(Mark::of("answer", failure));
-                p6_short_stall::on_failure(&request, *failure)?;
+                p6_short_stall::on_failure(evidence, &request, *failure)?;
                 return p9_recovery::on_failure(evidence, &request, *failure);
             }
         };

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use twinsite_protocol::types::extent::BLOCK;
 use twinsite_protocol::types::ids::{GatewayId, GroupId, Site};
 use twinsite_protocol::types::layout::WhenStale;
 use twinsite_protocol::types::outcome::Failure;
@@ -45,10 +46,15 @@ impl Stopwatch {
     }
 }
 
-/// A full disk refuses only data. A trim must work, since it is how a host makes room.
-pub(crate) fn on_failure(request: &Request, failure: Failure) -> Verdict {
+/// A full disk refuses only data. A trim must work, since it is how a host makes room, but part of a
+/// block that a snapshot holds takes a new one.
+pub(crate) fn on_failure(evidence: &Evidence, request: &Request, failure: Failure) -> Verdict {
+    let may_split_a_shared_block = || {
+        [request.extent.offset, request.extent.end()].iter().any(|it| it % BLOCK != 0)
+            && evidence.snapshots.ordered.values().any(|it| it.group == request.address.group)
+    };
     require!(
-        failure != Failure::NoSpace || request.has_payload,
+        failure != Failure::NoSpace || request.has_payload || may_split_a_shared_block(),
         "P6 a full disk refused a request without data",
         "{request}"
     );
