@@ -224,6 +224,59 @@ fn a_promotion_that_borrows_an_image_says_which_volumes_go_back() {
     assert_eq!(lab.report("group diverged g")["volumes"][0]["volume"], "w");
 }
 
+/// Site a leaves whole. Site b writes to `w` and then to `v`, and loses `w`. Returns what it wrote to `v`.
+fn lose_a_shard_of_the_survivor(scene: &Scene) -> Vec<u8> {
+    let lab = &scene.lab;
+    lab.admin("resync pause").succeeds();
+    scene.control("kill", &[("a", 0), ("a", 1)]);
+    eventually("site a has dropped out", || {
+        lab.admin("events").succeeds().contains("site b carries on alone")
+    });
+    lab.fill("b", "w", 0, MIB);
+    let v = lab.fill("b", "v", 0, MIB);
+    scene.control("kill", &[("b", 1)]);
+    scene.control("start", &[("a", 0), ("a", 1)]);
+    eventually("the preview offers the whole image", || {
+        let preview = lab.admin("group promote g --site b").output().unwrap();
+        String::from_utf8_lossy(&preview.stdout).contains("site a's image is taken whole")
+    });
+    v
+}
+
+#[test]
+fn a_survivor_that_has_lost_a_shard_goes_on_from_the_whole_image_of_the_other_site() {
+    let scene = Scene::start("--nodes-per-site 2");
+    let lab = &scene.lab;
+    lose_a_shard_of_the_survivor(&scene);
+    let promote = "group promote g --site b --accept-data-loss";
+    lab.admin(promote).fails_saying("--accept-older-image");
+    lab.admin(promote).arg("--accept-older-image").succeeds();
+    for site in SITES {
+        lab.expect_contents(site, "v", &scene.v);
+        lab.expect_contents(site, "w", &scene.w);
+    }
+
+    scene.control("start", &[("b", 1)]);
+    lab.admin("resync resume").succeeds();
+    lab.expect_mirrored("g", "v", &scene.v);
+    eventually("the newer writes to both volumes are kept", || {
+        let diverged = lab.report("group diverged g");
+        let kept = diverged["volumes"].as_array().unwrap();
+        ["v", "w"].iter().all(|name| kept.iter().any(|it| it["volume"] == *name))
+    });
+}
+
+#[test]
+fn the_operator_may_prefer_the_newest_images_to_the_order_of_writes() {
+    let scene = Scene::start("--nodes-per-site 2");
+    let v = lose_a_shard_of_the_survivor(&scene);
+    let promote = "group promote g --site b --accept-data-loss --keep-newest-images";
+    scene.lab.admin(promote).fails_saying("may hold a write while another lacks an earlier one");
+    scene.lab.admin(promote).arg("--accept-older-image").succeeds();
+    scene.lab.expect_contents("b", "v", &v);
+    scene.lab.expect_contents("b", "w", &scene.w);
+}
+
 #[test]
 fn a_rollback_brings_the_images_that_a_promotion_has_joined_to_one_instant() {
     let scene = Scene::start("--nodes-per-site 2");
@@ -236,7 +289,7 @@ fn a_rollback_brings_the_images_that_a_promotion_has_joined_to_one_instant() {
     });
     let v = lab.fill("b", "v", 0, MIB);
     scene.control("kill", &[("b", 1)]);
-    scene.expect_preview(&["order of writes is no longer promised"]);
+    scene.expect_preview(&["order of writes is no longer promised", "back to snapshot hourly"]);
     lab.admin(&format!("{PROMOTE} --accept-older-image")).succeeds();
 
     lab.admin("group rollback g --to hourly --keep-as joined").succeeds();

@@ -4,7 +4,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::ids::Site;
 
-use super::AtRisk;
+use super::{AtRisk, Promote};
 use crate::Name;
 
 /// A preview of the data that a promotion would lose.
@@ -14,8 +14,11 @@ pub struct Loss {
     /// no site is known to have run alone.
     pub exposure: Option<AtRisk>,
     /// While the group is unavailable, a plan for each site that has an image which the witness can
-    /// reach.
+    /// reach. If only the other site's images keep the order of writes, it takes those.
     pub promotions: Vec<PromotionPlan>,
+    /// The plan that `keep_newest_images` chooses instead, if it differs.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub with_newest_images: Option<PromotionPlan>,
 }
 
 /// The images from which the group would continue if `site` were promoted.
@@ -23,6 +26,12 @@ pub struct Loss {
 pub struct PromotionPlan {
     pub site: Site,
     pub shards: Vec<ShardPlan>,
+    /// Whether the images may hold a write without an earlier one to another volume.
+    #[serde(default)]
+    pub unordered: bool,
+    /// The newest snapshot that all the images have. A rollback to it restores the order of writes.
+    #[serde(default)]
+    pub newest_snapshot: Option<Name>,
     /// The snapshots that those images lack.
     #[serde(default)]
     pub snapshots_given_up: Vec<Name>,
@@ -92,6 +101,17 @@ impl Loss {
     pub fn plan(&self, site: Site) -> Option<&PromotionPlan> {
         self.promotions.iter().find(|plan| plan.site == site)
     }
+
+    /// Keeps only the plan that `request` would carry out.
+    pub fn narrow_to(&mut self, request: Promote) {
+        if request.keep_newest_images
+            && let Some(plan) = self.with_newest_images.take_if(|it| it.site == request.site)
+        {
+            self.promotions = vec![plan];
+        }
+        self.promotions.retain(|plan| plan.site == request.site);
+        self.with_newest_images = None;
+    }
 }
 
 impl PromotionPlan {
@@ -121,20 +141,41 @@ impl PromotionPlan {
         !self.goes_back() && self.shards_without_image().next().is_none()
     }
 
-    /// Whether the plan uses an image at the other site, so that the promoted group would need the
-    /// link.
+    /// Whether the plan uses images at both sites, so that the promoted group would need the link.
     pub fn needs_link(&self) -> bool {
-        self.images().any(|image| image.site != self.site)
+        Site::BOTH.into_iter().all(|site| self.images().any(|image| image.site == site))
+    }
+
+    /// Whether the other site's images take the place of all of this site's.
+    pub fn takes_other_site(&self) -> bool {
+        self.images().all(|image| image.site != self.site)
+    }
+
+    /// Whether the plan needs `accept_older_image`.
+    pub fn needs_consent(&self) -> bool {
+        self.older_images().next().is_some() || self.takes_other_site()
     }
 
     /// Describes what happens to each volume, in clauses that fit a preview, an error message or an
     /// event.
     pub fn consequences(&self) -> Vec<String> {
         let mut clauses: Vec<_> = self.shards.iter().map(ShardPlan::consequence).collect();
-        if self.older_images().next().is_some() && self.images().count() > 1 {
+        if self.takes_other_site() {
+            clauses.push(format!(
+                "site {}'s image is taken whole, which keeps the order of writes. Site {} saves what \
+                 it has beyond that as diverged data. With --keep-newest-images it would go on from \
+                 its own images, which may break that order",
+                self.site.other(),
+                self.site
+            ));
+        }
+        if self.unordered {
             let order = "the order of writes is no longer promised between volumes that stand at \
-                         different moments";
+                         different moments, so one may hold a write while another lacks an earlier one";
             clauses.push(order.to_owned());
+            clauses.extend(self.newest_snapshot.iter().map(|name| {
+                format!("to restore the order, roll back to snapshot {name} before you start hosts")
+            }));
         }
         let damaged = self.images().filter(|image| image.lacks_blocks);
         clauses.extend(damaged.map(|Image { node, .. }| {

@@ -205,6 +205,9 @@ pub struct Promote {
     /// Go on even from an image that lacks writes from while the site was in sync.
     #[serde(default)]
     pub accept_older_image: bool,
+    /// Go on from the site's own images, even if only the other site's keep the order of writes.
+    #[serde(default)]
+    pub keep_newest_images: bool,
     /// Delete the volumes that have no image at either site, so that the others can go on.
     #[serde(default)]
     pub give_up_lost_volumes: bool,

@@ -130,7 +130,8 @@ fn outage(group: &GroupView, context: ClusterContext) -> Problem {
     };
     let lacks_witness = any(&|copy| copy.condition == Condition::Waiting && !copy.heard_by_witness);
     let cost = |plan: &&PromotionPlan| {
-        (plan.goes_back(), plan.lacks_blocks(), plan.needs_link(), plan.site != group.prefer)
+        let harm = (plan.goes_back(), plan.lacks_blocks(), plan.unordered);
+        (harm, plan.needs_link(), plan.site != group.prefer)
     };
     let best = group.promotions.iter().min_by_key(cost);
     let incomplete = best.filter(|plan| plan.shards_without_image().next().is_some());

@@ -23,12 +23,19 @@ pub(super) struct Args {
     // `journal/older-images.md`.
     #[arg(long)]
     accept_data_loss: bool,
-    /// Go on even if an image lacks writes from while its site was in sync, or if the shards'
-    /// images are from different moments.
+    /// Go on even if an image lacks writes from while its site was in sync. If the shards' images
+    /// are from different moments, take the other site's whole image. If that has none, go on
+    /// although the order of writes between volumes may be broken.
     // It is off because it loses more than the writes at risk. Use it only if no better disk can be
     // brought back. No gain was measured. See `journal/older-images.md`.
     #[arg(long, requires = "accept_data_loss")]
     accept_older_image: bool,
+    /// Do not take the other site's whole image. This gives up fewer writes, but one volume may then
+    /// hold a write while another lacks an earlier one.
+    // It is off because it breaks the order of writes. Use it only if the group's volumes do not depend
+    // on each other. No gain was measured. See `journal/bugs/L22-crossed-group.md`.
+    #[arg(long)]
+    keep_newest_images: bool,
     /// Delete the volumes that have no image at either site, and recover the others. A disk that
     /// turns up later keeps those volumes for `group diverged`.
     // It is off because those disks may yet return. Use it once both are known to be lost. No gain
@@ -38,13 +45,26 @@ pub(super) struct Args {
 }
 
 pub(super) fn run(client: &Client, args: Args, format: Format) -> anyhow::Result<()> {
-    let Args { selection, site, accept_data_loss, accept_older_image, give_up_lost_volumes } = args;
-    let request = Promote { site, accept_data_loss, accept_older_image, give_up_lost_volumes };
+    let Args {
+        selection,
+        site,
+        accept_data_loss,
+        accept_older_image,
+        keep_newest_images,
+        give_up_lost_volumes,
+    } = args;
+    let request = Promote {
+        site,
+        accept_data_loss,
+        accept_older_image,
+        keep_newest_images,
+        give_up_lost_volumes,
+    };
     let Some(name) = selection.only() else {
         return promote_many::run(client, &selection, request, format);
     };
     let mut loss = client.loss(name)?;
-    loss.promotions.retain(|plan| plan.site == site);
+    loss.narrow_to(request);
     if !accept_data_loss {
         format.print(&loss, |loss| describe_loss(name, loss, site))?;
         return Err(not_accepted(&Vec::from_iter(loss.plan(site))));
@@ -65,8 +85,7 @@ pub(super) fn run(client: &Client, args: Args, format: Format) -> anyhow::Result
 }
 
 pub(super) fn not_accepted(plans: &[&PromotionPlan]) -> anyhow::Error {
-    let older =
-        plans.iter().find_map(|it| it.older_images().next()).map(|_| " --accept-older-image");
+    let older = plans.iter().any(|it| it.needs_consent()).then_some(" --accept-older-image");
     let lost = plans.iter().find_map(|it| it.shards_without_image().next());
     let flags = String::from_iter(older.into_iter().chain(lost.map(|_| " --give-up-lost-volumes")));
     anyhow!(

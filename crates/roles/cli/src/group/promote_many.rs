@@ -21,7 +21,7 @@ pub(super) fn run(
     if selection.dry_run || !request.accept_data_loss {
         let (names, mut losses) = (BTreeSet::from_iter(names), client.losses()?);
         losses.retain(|group| names.contains(&group.name));
-        losses.iter_mut().for_each(|it| it.loss.promotions.retain(|plan| plan.site == site));
+        losses.iter_mut().for_each(|it| it.loss.narrow_to(request));
         format.print(&json!({"selected": losses}), |_| {
             let serving = count((names.len() - losses.len()) as u64, "group");
             let stopped = count(losses.len() as u64, "group");
@@ -93,7 +93,7 @@ fn summary(groups: &[GroupLoss], site: Site) -> String {
 }
 
 fn is_unusual(plan: &PromotionPlan) -> bool {
-    plan.older_images().next().is_some()
+    plan.needs_consent()
         || plan.shards_without_image().next().is_some()
         || plan.lacks_blocks()
         || plan.needs_link()

@@ -155,9 +155,11 @@ pub(crate) fn loss(state: &State, name: &Name) -> Result<Loss, Error> {
 }
 
 pub(super) fn loss_of(state: &State, group: &Group) -> Loss {
+    let (promotions, with_newest_images) = GroupHealth::of(state, group).ordered_promotions();
     Loss {
         exposure: state.last_known_states.get(&group.id).and_then(health::exposure),
-        promotions: GroupHealth::of(state, group).promotions(),
+        promotions,
+        with_newest_images,
     }
 }
 

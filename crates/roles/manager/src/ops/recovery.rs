@@ -65,13 +65,18 @@ pub(super) async fn promote_with_loss(
     let granted = manager.now();
     let serves = |state: &State| {
         let health = GroupHealth::gathered_after(state, state.wanted.get(id)?, granted);
-        health.serves_at(site).then(|| health.view())
+        health.serves_at(source(&loss, site)).then(|| health.view())
     };
     let view = manager.wait_until(manager.command_timeout(), serves).await.ok_or_else(|| {
         Error::PromotionUnfinished { reason: reason(manager, name), group: name.clone(), site }
     })?;
     await_gateways(manager).await;
     Ok((view, loss))
+}
+
+/// The site whose images a promotion of `site` goes on from.
+fn source(loss: &Loss, site: Site) -> Site {
+    if loss.plan(site).is_some_and(PromotionPlan::takes_other_site) { site.other() } else { site }
 }
 
 /// Asks the witnesses for the promotion until one grants it or the refusal is final. Returns the
@@ -91,16 +96,25 @@ async fn request_promotion(
     let promotions_before = promotions();
     loop {
         await_fences(manager, name, group, site, began).await?;
-        let loss = inspect::loss(&manager.state(), name)?;
+        let mut loss = inspect::loss(&manager.state(), name)?;
+        // The other site's images are asked for only once the witness has refused this site's.
+        let mut asked = loss.clone();
+        let keep_newest_images = request.keep_newest_images || !accept_older;
+        asked.narrow_to(Promote { keep_newest_images, ..request });
+        loss.narrow_to(request);
+        let source = source(&asked, site);
+        if source != site {
+            await_fences(manager, name, group, source, began).await?;
+        }
         let known =
             manager.state().config(group).map(|config| config.id.timeline).unwrap_or_default();
-        let promotion = Promotion { site, known, accept_older, emptied: emptied.clone() };
+        let promotion = Promotion { site: source, known, accept_older, emptied: emptied.clone() };
         let answer =
             match loss.plan(site).filter(|it| would_wait_for_link(&manager.state(), group, it)) {
                 Some(_) => Err(None),
                 None => ask_witnesses(manager, name, group, promotion).await?.map_err(Some),
             };
-        let Err(refusal) = answer else { return Ok(loss) };
+        let Err(refusal) = answer else { return Ok(asked) };
         if manager.now() - began < REFUSAL_GRACE {
             tokio::time::sleep(ASK_AGAIN).await;
             continue;
@@ -112,7 +126,7 @@ async fn request_promotion(
         let (plan, group) = (loss.plan(site), name.clone());
         let consequences = plan.map(|plan| plan.consequences().join("; "));
         let takes_older = matches!(refusal, Some(PromotionRefused::OlderImages(_)))
-            || plan.is_some_and(|plan| plan.older_images().next().is_some());
+            || plan.is_some_and(PromotionPlan::needs_consent);
         let error = match (refusal, consequences) {
             (None, _) => Error::PromotionNeedsLink { group, site },
             (Some(PromotionRefused::ShardsWithoutImage(shards)), Some(consequences))

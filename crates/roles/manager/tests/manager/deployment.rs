@@ -24,6 +24,7 @@ pub(crate) const PROMOTE_B: Promote = Promote {
     site: Site::B,
     accept_data_loss: true,
     accept_older_image: false,
+    keep_newest_images: false,
     give_up_lost_volumes: false,
 };
 pub(crate) const A0: NodeId = NodeId(0);

@@ -26,15 +26,76 @@ impl GroupHealth<'_> {
                 let shared = group.to_mut().snapshots.iter_mut().filter(|it| it.shards.len() > 1);
                 shared.for_each(|it| _ = it.shards.remove(&shard));
             }
+            let snapshots_given_up = snapshots::lacking_from(&group, &chosen);
+            let kept = self.group.kept_snapshots().filter(|it| {
+                it.mark().is_some() && !it.is_given_up && !snapshots_given_up.contains(&it.name)
+            });
             Some(PromotionPlan {
                 site,
                 shards: self.shard_plans(images),
-                snapshots_given_up: snapshots::lacking_from(&group, &chosen),
+                unordered: !self.are_of_one_moment(images),
+                newest_snapshot: kept.max_by_key(|it| it.ordered_in).map(|it| it.name.clone()),
+                snapshots_given_up,
                 rollbacks_given_up: restores::rollbacks_lacking_from(&group, &chosen),
                 clones_given_up: restores::clones_lacking_from(self.group, &chosen),
             })
         };
         Site::BOTH.into_iter().filter_map(plan).collect()
+    }
+
+    /// Like [`Self::promotions`], but a site whose images may break the order of writes takes the other
+    /// site's, if those keep it. Also returns the plan that has been passed over.
+    pub(crate) fn ordered_promotions(&self) -> (Vec<PromotionPlan>, Option<PromotionPlan>) {
+        let mut plans = self.promotions();
+        let [a, b] = &mut plans[..] else { return (plans, None) };
+        let (own, other) = if a.unordered { (a, b) } else { (b, a) };
+        let is_better = own.unordered
+            && !other.unordered
+            && !other.needs_link()
+            && !other.lacks_blocks()
+            && (own.needs_link() || self.reaches_images_at(other.site));
+        if !is_better {
+            return (plans, None);
+        }
+        let mut whole = PromotionPlan { site: own.site, ..other.clone() };
+        let images = whole.shards.iter_mut().filter_map(|it| it.image.as_mut());
+        images
+            .filter(|it| it.kind == ImageKind::FromSplit)
+            .for_each(|it| it.kind = ImageKind::Older);
+        let passed_over = std::mem::replace(own, whole);
+        (plans, Some(passed_over))
+    }
+
+    /// Whether no member at the other site misses one of the images at `site`. Its hosts could not use them.
+    fn reaches_images_at(&self, site: Site) -> bool {
+        let images = self.images(site).unwrap_or_default().iter().map(|it| it.placement);
+        images.filter(|it| !self.is_member(it.node)).all(|image| {
+            let mut members = self.copies.iter().filter(|it| {
+                it.placement.shard == image.shard
+                    && it.placement.site != site
+                    && it.state != ReplicaState::Out
+                    && it.config.as_ref().is_some_and(|config| !config.has(image.node))
+            });
+            members.all(|it| it.within_reach.contains(&image.node))
+        })
+    }
+
+    /// Whether the images are known to keep the order of writes between their shards. The lanes of one
+    /// disk may have gone back by different amounts. A shard that has no volume does not count.
+    fn are_of_one_moment(&self, images: &[PromotedImage]) -> bool {
+        let has_volumes = |PromotedImage { placement, .. }: &&PromotedImage| {
+            self.group.volumes.iter().any(|it| it.spec.shard == placement.shard)
+                || self.copy(placement.node).is_some_and(|it| !it.volumes.is_empty())
+        };
+        let images = || images.iter().filter(has_volumes);
+        images().all(|image| {
+            let mut others = images().filter(|it| it.placement.shard != image.placement.shard);
+            match image.age {
+                ImageAge::Current | ImageAge::Unconfirmed | ImageAge::LeftWithSite(_) => true,
+                ImageAge::LeftEarlier(_) => others.all(|it| it.age == image.age),
+                ImageAge::Unknown => others.next().is_none(),
+            }
+        })
     }
 
     /// The shards that a promotion of `site` would lose.
