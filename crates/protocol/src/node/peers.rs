@@ -170,6 +170,16 @@ impl PeerReplica {
         was_heard && is_news
     }
 
+    /// Whether `peer_status` is the peer's first to this run, and lists another run of this node.
+    pub(super) fn is_first_met_after_another_run(
+        &self,
+        shared: &Shared,
+        peer_status: &PeerStatus,
+    ) -> bool {
+        let mut ours = peer_status.heard_runs.iter().filter(|it| it.node == shared.id);
+        self.runs.is_empty() && ours.any(|it| it.incarnation != shared.incarnation)
+    }
+
     pub(super) fn lose(&mut self) {
         (self.peer_status, self.reached, self.spent) = (None, None, None);
     }

@@ -397,16 +397,27 @@ fn a_replaced_process_does_not_go_on_alone_through_a_witness_that_has_heard_its_
     }
 }
 
+#[test]
+fn a_restarted_witness_that_has_heard_a_clone_keeps_the_replaced_process_from_going_on_alone() {
+    wake_beside_a_restarted_witness(true);
+}
+
 /// The witness keeps the runs that it has heard only in memory.
 #[test]
 #[should_panic = "it serves without its peer's word"]
 fn known_issue_a_restarted_witness_lets_a_replaced_process_go_on_alone() {
+    wake_beside_a_restarted_witness(false);
+}
+
+fn wake_beside_a_restarted_witness(hears_the_clone: bool) {
     let mut cluster = Cluster::new(&layout(), 1);
     cluster.run_until("both serve", |it| it.serving_nodes() == [A, B]);
     let sleeper = cluster.replace_by_clone(A);
     cluster.run_until("the clone serves", |it| it.serving_nodes() == [A, B]);
     cluster.restart_witness(WITNESS, cluster.witness_disk(WITNESS));
-    cluster.run_for(2000);
+    if hears_the_clone {
+        cluster.run_for(2000);
+    }
     cluster.cut(&[WITNESS], &[A, B]);
     commit(&mut cluster);
     cluster.run_for(1000);
@@ -421,8 +432,7 @@ fn known_issue_a_restarted_witness_lets_a_replaced_process_go_on_alone() {
 
 /// The witness's word to the clone is from before the node went on alone, and site b never hears of that.
 #[test]
-#[should_panic = "it lacks what its clone acknowledged"]
-fn known_issue_a_clone_that_has_lost_the_witness_serves_with_a_peer_that_it_meets_only_then() {
+fn a_clone_that_has_lost_the_witness_does_not_serve_with_a_peer_that_it_meets_only_then() {
     let mut cluster = Cluster::new(&layout(), 1);
     cluster.run_until("both serve", |it| it.serving_nodes() == [A, B]);
     cluster.cut(&[A], &[B]);

@@ -126,6 +126,14 @@ impl Replica {
             self.recorders.lose(peer.id());
         }
         let was_replaced = peer.tells_of_a_later_run(cx.shared, &peer_status);
+        // The witness may have confirmed this run, and then let another go on without that member.
+        if peer.is_first_met_after_another_run(cx.shared, &peer_status)
+            && self.trust != Fitness::Trusted
+            && !self.proposer_client.has_witness()
+            && cx.membership().is_some_and(|config| config.has(from))
+        {
+            self.proposer_client.drop_confirmation();
+        }
         peer.hear(cx.now, peer_status);
         // A clone of this node may have gone on without that member, which need not know. The witness's
         // next announcement will tell, and it sends one at the latest when one of us suspects the other.
