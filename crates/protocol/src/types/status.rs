@@ -248,6 +248,19 @@ pub enum ImageAge {
     /// Its disk has been rolled back or damaged, or the other members may have committed without it.
     /// It is an [`OlderImage`] too.
     Unknown,
+    /// Like `Unknown`, and the other site's image has a longer log.
+    Shorter,
+}
+
+impl GroupStatus {
+    /// Leaves out what may not be sent while `version` is in force.
+    pub fn restrict_to(&mut self, version: Version) {
+        for image in self.promoted_images.iter_mut().flatten() {
+            if image.age == ImageAge::Shorter && version < Version::SAFEGUARDS {
+                image.age = ImageAge::Unknown;
+            }
+        }
+    }
 }
 
 /// An image that lacks writes from while its site was in sync.

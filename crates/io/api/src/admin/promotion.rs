@@ -64,6 +64,9 @@ pub struct Image {
     /// Whether the copy has found damage on its disk, so that it may be unable to read any number of
     /// blocks, however old they are.
     pub lacks_blocks: bool,
+    /// Whether the other site's image, which is of unknown age too, has a longer log.
+    #[serde(default)]
+    pub has_shorter_log: bool,
 }
 
 /// How old an image is.
@@ -92,6 +95,11 @@ impl std::fmt::Display for Image {
                  witness's knowledge",
             ),
             (_, Some(time)) => write!(f, "from {time}"),
+            (_, None) if self.has_shorter_log => write!(
+                f,
+                "of unknown age, and may lack writes that site {} has, whose log is longer",
+                self.site.other()
+            ),
             (_, None) => f.write_str("of unknown age, and may lack writes"),
         }
     }

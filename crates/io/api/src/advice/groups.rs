@@ -131,7 +131,8 @@ fn outage(group: &GroupView, context: ClusterContext) -> Problem {
     let lacks_witness = any(&|copy| copy.condition == Condition::Waiting && !copy.heard_by_witness);
     let cost = |plan: &&PromotionPlan| {
         let harm = (plan.goes_back(), plan.lacks_blocks(), plan.unordered);
-        (harm, plan.needs_link(), plan.site != group.prefer)
+        let shorter = plan.images().filter(|image| image.has_shorter_log).count();
+        (harm, shorter, plan.needs_link(), plan.site != group.prefer)
     };
     let best = group.promotions.iter().min_by_key(cost);
     let incomplete = best.filter(|plan| plan.shards_without_image().next().is_some());

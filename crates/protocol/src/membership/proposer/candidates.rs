@@ -234,7 +234,10 @@ impl Proposer {
         let Some(base) = self.active_config.as_ref().filter(is_troubled) else {
             return Default::default();
         };
-        let describe = |candidate: Candidate| {
+        let images = Site::BOTH.map(|site| self.candidates(base, site, watermarks));
+        let is_shorter =
+            |it: &Candidate| images.iter().flatten().any(|other| self.outdoes(base, other, it));
+        let describe = |candidate: &Candidate| {
             let age = match (candidate.age, base.removed_replica(candidate.placement.node)) {
                 (Age::Latest, None) if self.would_know_of_removal(candidate.placement.node) => {
                     ImageAge::Current
@@ -242,12 +245,26 @@ impl Proposer {
                 (Age::Latest, None) => ImageAge::Unconfirmed,
                 (Age::Latest, Some(removed_replica)) => ImageAge::LeftWithSite(removed_replica.at),
                 (Age::LeftEarlier(at), _) => ImageAge::LeftEarlier(at),
+                (Age::RolledBack | Age::Omitted, None) if is_shorter(candidate) => {
+                    ImageAge::Shorter
+                }
                 (Age::RolledBack | Age::Omitted | Age::Abandoned, _) => ImageAge::Unknown,
             };
             PromotedImage { placement: candidate.placement, age }
         };
-        Site::BOTH
-            .map(|site| self.candidates(base, site, watermarks).into_iter().map(describe).collect())
+        images.each_ref().map(|candidates| candidates.iter().map(describe).collect())
+    }
+
+    /// Whether `member` has a longer log than `other`, where neither age is known. The log of a member
+    /// that has been omitted may end in entries that never committed, so it does not count.
+    fn outdoes(&self, base: &Config, member: &Candidate, other: &Candidate) -> bool {
+        let Placement { node, shard, .. } = member.placement;
+        let mut peers = self.peer_reports(base, member.placement);
+        base.has(node)
+            && member.age != Age::Latest
+            && shard == other.placement.shard
+            && member.log_point > other.log_point
+            && !peers.any(|it| it.omissions.omitted.contains(&node))
     }
 
     /// Gives `next` one [`RemovedReplica`] for each absent copy. Whatever any member has committed

@@ -114,11 +114,12 @@ fn follow_manager(
     senders: Vec<MailboxSender<WitnessInput, Changes<GroupStatus>>>,
     asked: Vec<mpsc::Sender<OrderId>>,
 ) -> WitnessSync {
-    let askers = senders.clone();
+    let (askers, in_force) = (senders.clone(), manager.in_force.clone());
     let status = move || {
         let mut all = Changes::default();
         for answer in Vec::from_iter(askers.iter().map(MailboxSender::ask_status)) {
-            let Changes { changed, gone } = answer?.blocking_recv().ok()?;
+            let Changes { mut changed, gone } = answer?.blocking_recv().ok()?;
+            changed.iter_mut().for_each(|status| status.restrict_to(in_force.get()));
             all.changed.extend(changed);
             all.gone.extend(gone);
         }

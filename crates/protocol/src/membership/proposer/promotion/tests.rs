@@ -197,7 +197,9 @@ fn the_newest_image_is_taken_and_an_older_one_only_by_consent() {
             ImageAge::LeftEarlier(at) => {
                 Some(OlderImage { placement: image.placement, left: Some(at) })
             }
-            ImageAge::Unknown => Some(OlderImage { placement: image.placement, left: None }),
+            ImageAge::Unknown | ImageAge::Shorter => {
+                Some(OlderImage { placement: image.placement, left: None })
+            }
         });
         assert_eq!(Vec::from_iter(foreseen), older, "{ends:?}");
 
@@ -264,6 +266,20 @@ fn member_report(node: u64, fitness: Fitness, omitted: &[NodeId]) -> Report {
 fn images_at_a(proposer: &Proposer) -> Vec<(u64, ImageAge)> {
     let [at_a, _] = proposer.promoted_images(&|_| None);
     at_a.iter().map(|image| (image.placement.node.0, image.age)).collect()
+}
+
+#[test]
+fn of_two_images_of_unknown_age_the_shorter_is_named_unless_the_longer_was_omitted() {
+    for (omitted, age) in [(&[][..], ImageAge::Shorter), (&[NodeId(3)], ImageAge::Unknown)] {
+        let mut proposer = Proposer::restored(four_members());
+        for node in 0..3 {
+            let report = member_report(node, Fitness::Stale, if node == 1 { omitted } else { &[] });
+            proposer.hear(NodeId(node), Report { log_point: log_point(17), ..report });
+        }
+        proposer.hear(NodeId(3), member_report(3, Fitness::Doubtful, &[]));
+        let ages = proposer.promoted_images(&|_| None).map(|images| images[0].age);
+        assert_eq!(ages, [age, ImageAge::Unknown]);
+    }
 }
 
 #[test]

@@ -93,7 +93,7 @@ impl GroupHealth<'_> {
             match image.age {
                 ImageAge::Current | ImageAge::Unconfirmed | ImageAge::LeftWithSite(_) => true,
                 ImageAge::LeftEarlier(_) => others.all(|it| it.age == image.age),
-                ImageAge::Unknown => others.next().is_none(),
+                ImageAge::Unknown | ImageAge::Shorter => others.next().is_none(),
             }
         })
     }
@@ -164,11 +164,12 @@ impl GroupHealth<'_> {
             ImageAge::Unconfirmed => (ImageKind::Unconfirmed, None),
             ImageAge::LeftWithSite(at) => (ImageKind::FromSplit, Some(at)),
             ImageAge::LeftEarlier(at) => (ImageKind::Older, Some(at)),
-            ImageAge::Unknown => (ImageKind::Older, None),
+            ImageAge::Unknown | ImageAge::Shorter => (ImageKind::Older, None),
         };
         let (node, site) = (self.fleet.name(image.placement.node), image.placement.site);
         let has_lost = self.copy(image.placement.node).is_some_and(|copy| copy.lost_blocks > 0);
         let lacks_blocks = has_lost || !self.is_whole(image.placement.node);
-        Image { node, site, kind, as_of: as_of.map(clock::rfc3339), lacks_blocks }
+        let has_shorter_log = image.age == ImageAge::Shorter;
+        Image { node, site, kind, as_of: as_of.map(clock::rfc3339), lacks_blocks, has_shorter_log }
     }
 }
