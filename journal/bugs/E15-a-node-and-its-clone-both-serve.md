@@ -37,3 +37,11 @@ One of a975e638 cannot until it has restarted or has met a peer that heard the c
 
 **Review.** An independent review restarted the witness while the clone served, and got the stale read again in six runs of seven. The witness forgets the first process, and takes it for a new run. That is open.
 One fix was tried: to refuse a run that is unknown, follows another, has promised this witness and is trusted already. It ended the stale read in six runs of six, but 5 of 400 seeds of `aftershocks` failed with groups left waiting, and 2 with shards of two copies a site left out.
+
+**Later.** Two more rules withhold trust, so the model is again unchanged.
+- A run that is not yet trusted drops the witness's confirmation when it first meets a peer that has heard another run, unless it still has the witness. So a node that restarts, and loses the witness before it has met its peer, waits for a witness, as one that restarts without any does.
+  `a_clone_that_has_lost_the_witness_does_not_serve_with_a_peer_that_it_meets_only_then` tests it.
+- A witness that restarts begins a new term, and promises are durable. So a trusted run that it does not know, and that lacks a promise which the last run has made, counts as replaced. A true successor has that promise, which the attempt above did not use.
+  `a_restarted_witness_that_has_heard_a_clone_keeps_the_replaced_process_from_going_on_alone` tests it.
+
+A witness that has not heard the clone since its restart still cannot tell, as `known_issue_a_restarted_witness_lets_a_replaced_process_go_on_alone` shows. It would have to save each run before it confirms it. The local read remains too.

@@ -37,3 +37,17 @@ An operator who gives `--accept-older-image` gets those images joined, and is to
 A second review looked at the hold on writes. `histories/crossed.rs` stops, wipes, shuts down and cuts off the nodes of groups with two and three shards. In 3,000 seeds of each of its tests, one fault at a time never held writes,
 and every hold ended with the faults. CI runs 60 of them. By reading, a drain, a move or a resync cannot start a hold either, since none takes a site's last member of a shard. A restart can, while the other site is still being rebuilt after a lost disk.
 A write to a shard that has no complement would spoil nothing. It is refused all the same, since part of a group is of no use to a database that spans it.
+
+**Later: a whole image comes first.** A review of the project's records found that the images were joined even where the site that had left was whole. So were the lanes of a survivor's disk that had gone back, and the preview was then silent about the order.
+The manager now judges whether each site's images are of one moment. If only the other site's are, it previews those and, once the witness has refused the named site and the operator has accepted an older image, promotes those. The witness's rules and the wire are unchanged.
+It costs the survivor's writes since the split, which become diverged data. `--keep-newest-images` gives the earlier result.
+
+| Option | Why not |
+|---|---|
+| Refuse, and name the other site | A script that follows the runbook would leave the group down. |
+| A further flag where no whole image exists | The same, and there is nothing else to choose. `--accept-older-image` is documented as that consent. |
+| Roll back to a common snapshot in the same command | A rollback needs a group that serves. Hosts could use the joined images first, and their acknowledged writes would then be undone. It needs a hold that outlives the manager, which is the fix left to try. The preview names the snapshot. |
+
+The manager goes by the witness's last report. If a disk fails between that and the order, the witness may still join images.
+
+`a_survivor_that_has_lost_a_shard_goes_on_from_the_whole_image_of_the_other_site` tests it. Five scenarios of the promise check are no longer excused, and the other two only if the preview called the images unordered.

@@ -17,3 +17,6 @@ A first attempt announced every saved change, and stopped a group during a drain
 `known_issue_the_admission_of_a_site_waits_for_a_slow_witness` shows it. The members cannot go on meanwhile, for the reasons given there.
 
 **Review.** An independent review saw the test fail without the fix, and read that nothing is announced while a save of the group is under way. It found no fault, and ran no real processes.
+
+**Why they must wait.** A save that has begun may end at any time, and the admission is then active. A member cannot tell a witness that is still saving from one that has saved and told the returning site.
+If it wrote on, that site would count as current without those writes, and could be promoted as losing nothing. The witness cannot take the admission back without another save on the same disk. Rules that would let a group of one shard go on are not ruled out, and have not been built.

@@ -335,9 +335,8 @@ async def mix_with_promotions(s, options):
             await s.lab.restore_disk(name, saved)
             await return_in_any_order(s)
             await operator.undo()
-            with s.open_bug():  # If the old disk was a survivor's, its shard goes back and the others do not.
-                if not await recover_or_promote(s, lossless=name.startswith("witness")):
-                    return
+            if not await recover_or_promote(s, lossless=name.startswith("witness")):
+                return
             continue
         lost = s.rng.choice("ab")
         await s.lab.power_loss(lost)
@@ -437,9 +436,8 @@ async def mix_with_damage(s, options, files=("data*", "index*")):
         await s.lab.undo_all()
         await commands
         await operator.undo()
-        with s.open_bug():  # A survivor whose files are old may lack writes, so its shard may go back alone.
-            if not await recover_or_promote(s, lossless=False):
-                return
+        if not await recover_or_promote(s, lossless=False):
+            return
         await s.command("group", "verify", "g", expect=None)
         await rewrite_unreadable(s)
         await s.command("group", "verify", "g")

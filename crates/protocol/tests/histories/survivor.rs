@@ -417,6 +417,9 @@ fn wake_beside_a_restarted_witness(hears_the_clone: bool) {
     cluster.restart_witness(WITNESS, cluster.witness_disk(WITNESS));
     if hears_the_clone {
         cluster.run_for(2000);
+    } else {
+        cluster.cut(&[WITNESS], &[A, B]);
+        cluster.tell_witness(WitnessInput::Vouch(layout().group));
     }
     cluster.cut(&[WITNESS], &[A, B]);
     commit(&mut cluster);

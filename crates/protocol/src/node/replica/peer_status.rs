@@ -131,6 +131,8 @@ impl Replica {
             && self.trust != Fitness::Trusted
             && !self.proposer_client.has_witness()
             && cx.membership().is_some_and(|config| config.has(from))
+            // This rule would hide that planted bug, since either rule prevents its history.
+            && !mutants::active(Mutant::OmitUnheard)
         {
             self.proposer_client.drop_confirmation();
         }
