@@ -44,4 +44,4 @@ One fix was tried: to refuse a run that is unknown, follows another, has promise
 - A witness that restarts begins a new term, and promises are durable. So a trusted run that it does not know, and that lacks a promise which the last run has made, counts as replaced. A true successor has that promise, which the attempt above did not use.
   `a_restarted_witness_that_has_heard_a_clone_keeps_the_replaced_process_from_going_on_alone` tests it.
 
-A witness that has not heard the clone since its restart still cannot tell, as `known_issue_a_restarted_witness_lets_a_replaced_process_go_on_alone` shows. It would have to save each run before it confirms it. The local read remains too.
+A witness that has heard the peer since its restart, but not the clone, still cannot tell, as `known_issue_a_restarted_witness_lets_a_replaced_process_go_on_alone` shows. It would have to save each run before it confirms it. The local read remains too.

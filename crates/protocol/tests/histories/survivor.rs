@@ -415,12 +415,10 @@ fn wake_beside_a_restarted_witness(hears_the_clone: bool) {
     let sleeper = cluster.replace_by_clone(A);
     cluster.run_until("the clone serves", |it| it.serving_nodes() == [A, B]);
     cluster.restart_witness(WITNESS, cluster.witness_disk(WITNESS));
-    if hears_the_clone {
-        cluster.run_for(2000);
-    } else {
-        cluster.cut(&[WITNESS], &[A, B]);
-        cluster.tell_witness(WitnessInput::Vouch(layout().group));
+    if !hears_the_clone {
+        cluster.cut(&[WITNESS], &[A]);
     }
+    cluster.run_for(2000);
     cluster.cut(&[WITNESS], &[A, B]);
     commit(&mut cluster);
     cluster.run_for(1000);
