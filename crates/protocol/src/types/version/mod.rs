@@ -34,6 +34,7 @@ pub const ADDITIONS: &[Addition] = &[
     (Version::SAFEGUARDS, "Taker", "Guest"),
     (Version::SAFEGUARDS, "StoredMarks", "All"),
     (Version::SAFEGUARDS, "Request", "Flush"),
+    (Version::SAFEGUARDS, "ImageAge", "Shorter"),
     (Version::SAFEGUARDS, "FenceChange", "Backlog"),
     (Version::SAFEGUARDS, "FenceChange", "DatedClaim"),
     (Version::SAFEGUARDS, "FenceChange", "Migration"),
