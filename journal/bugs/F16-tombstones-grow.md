@@ -6,6 +6,6 @@
 
 **Cause, as read.** A node or a backup of any age may turn up, so no tombstone is ever dropped. The growth in the soaks was not traced, and may have another cause.
 
-**Open.** No fix has been tried.
+**Open.** No fix has been built. Ids are random, so no single number can stand for the deleted ones. Without its tombstone, a group on an old disk is unlisted and stops the creation of volumes, and an old backup lists it again.
 
 **Test.** `tombstones_are_never_dropped` in `checks/known-issues`, expected to fail. It shows that they are kept, and measures no memory.

@@ -13,3 +13,5 @@ A stamp from the manager's clock would also cover a close that the network loses
 
 **What remains.** A command that had begun when its manager was paused goes on afterwards, and so does one whose caller's close never arrives. No caller can rule that out.
 So a change that may have been sent and gets no answer says that its outcome is unknown, and not that it has failed (`a_change_that_gets_no_answer_has_failed_only_if_it_was_never_sent`).
+
+**A deadline, considered and not built.** It helps only if a caller whose connection breaks waits it out before it reports. It would then cover a lost close, but not a pause after the first change, since an order can wait in a node's connection for any time.

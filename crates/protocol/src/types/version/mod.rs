@@ -32,6 +32,7 @@ pub const ADDITIONS: &[Addition] = &[
     (Version::SNAPSHOTS, "Attachment", "Renamed"),
     (Version::SAFEGUARDS, "LogVersion", "WithAuthors"),
     (Version::SAFEGUARDS, "Taker", "Guest"),
+    (Version::SAFEGUARDS, "NodeOrder", "SnapshotNote"),
     (Version::SAFEGUARDS, "StoredMarks", "All"),
     (Version::SAFEGUARDS, "Request", "Flush"),
     (Version::SAFEGUARDS, "ImageAge", "Shorter"),
