@@ -274,7 +274,9 @@ impl<P: Payload> Network<P> {
             visit(peer, *site, take(&mut heartbeat.sent_bytes) + take(&mut data.sent_bytes));
         }
         let unanswered = self.diallers.keys().filter(|peer| !self.connections.contains_key(peer));
-        unanswered.for_each(|&peer| visit(peer, None, 0));
+        // The dialler of a revoked peer only waits.
+        let dialled = unanswered.filter(|peer| !self.endpoint.revocations.contains(**peer));
+        dialled.for_each(|&peer| visit(peer, None, 0));
     }
 
     fn adopt(&mut self, Opened { proven, heartbeat, data, version, compress, in_use }: Opened) {

@@ -458,6 +458,18 @@ async fn a_dialler_closes_its_connection_to_a_revoked_peer_and_dials_once_it_is_
 }
 
 #[tokio::test]
+async fn a_revoked_peer_does_not_count_as_one_that_is_dialled_in_vain() {
+    let silent = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut dialler = End::dialler(&silent.local_addr().unwrap().to_string());
+    for is_revoked in [false, true, false] {
+        dialler.revocations.set(is_revoked.then_some(ACCEPTOR));
+        let mut is_counted = false;
+        dialler.network.survey(|peer, _, _| is_counted |= peer == ACCEPTOR);
+        assert_eq!(is_counted, !is_revoked);
+    }
+}
+
+#[tokio::test]
 async fn a_dialler_gives_up_on_silence_and_tries_again() {
     let silent = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let _dialler = End::dialler(&silent.local_addr().unwrap().to_string());

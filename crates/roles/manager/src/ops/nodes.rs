@@ -213,7 +213,15 @@ pub(crate) async fn remove(
         let revision = next_removal_revision(state, node.id);
         Ok(node.with_removal(Removal { revision, removed: true }))
     })
-    .await
+    .await?;
+    // Until their next metrics, those who dialled the node seem to miss one that is still listed.
+    let _fast_reports = manager.request_fast_reports();
+    let is_unmissed = |state: &State| {
+        let mut heard = state.metrics.processes().filter(|(_, it)| it.is_fresh(state.now));
+        heard.all(|(_, it)| !it.misses_a_peer()).then_some(())
+    };
+    manager.wait_until(REPORT_TTL, is_unmissed).await;
+    Ok(list(&manager.state()))
 }
 
 /// Returns the node's next removal revision. It is at least the wall-clock time in milliseconds, so
