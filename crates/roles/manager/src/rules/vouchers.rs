@@ -1,9 +1,12 @@
 //! What the manager tells a gateway that cannot reach a volume's shard, so that a host can connect.
 
 use twinsite_protocol::gateway::{VolumeAddress, Voucher};
+use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::fence::GrantId;
-use twinsite_protocol::types::status::ReplicaState;
+use twinsite_protocol::types::ids::VolumeId;
+use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 
+use crate::catalog::Group;
 use crate::state::State;
 
 /// The catalog may have gone back to before a growth, so it does not count by itself. This manager must
@@ -14,17 +17,96 @@ pub(crate) fn vouch(state: &State, address: VolumeAddress) -> Option<Voucher> {
     let volume = group.live_volumes().find(|it| it.spec.id == id && it.spec.shard == shard)?;
     let copies = state.reports.copies(group).map(|copy| copy.status);
     let copies = Vec::from_iter(copies.filter(|it| it.placement.shard == shard));
-    let current = Vec::from_iter(copies.iter().filter(|copy| {
-        copy.state != ReplicaState::Out
-            && copy.config.as_ref().is_some_and(|it| it.era == config.era)
-    }));
+    let mut current = copies.iter().filter(|copy| is_current(copy, config));
     let is_sure = state.orders.is_listed(group_id, shard);
-    if !is_sure && !current.iter().any(|it| config.members.contains(&it.placement)) {
+    if !is_sure && !current.any(|it| config.members.contains(&it.placement)) {
         return None;
     }
     let sizes = copies.iter().flat_map(|it| &it.volumes).filter(|it| it.0 == id);
     let size = sizes.map(|it| it.1).fold(volume.spec.size, Ord::max);
-    let fences = current.iter().flat_map(|it| &it.fences).filter(|it| it.0 == id);
-    let number = fences.map(|it| it.1.last_fence).max().unwrap_or_default();
-    Some(Voucher { size, is_sure, last_fence: GrantId { era: config.era, number } })
+    Some(Voucher { size, is_sure, last_fence: last_fence(group, config, &copies, id) })
+}
+
+fn is_current(copy: &ReplicaStatus, config: &Config) -> bool {
+    copy.state != ReplicaState::Out && copy.config.as_ref().is_some_and(|it| it.era == config.era)
+}
+
+/// A copy that is out may have a log that has diverged, whose indexes mean nothing. One that has
+/// committed a rollback of this timeline cannot, and it may be the only one to have reported that.
+fn last_fence(group: &Group, config: &Config, copies: &[&ReplicaStatus], id: VolumeId) -> GrantId {
+    let rollback = group.last_rollback.as_ref().map(|it| &it.order);
+    let kept = rollback.filter(|it| it.config.timeline == config.id.timeline).map(|it| it.keeps);
+    let counted = copies.iter().filter(|copy| {
+        is_current(copy, config) || copy.snapshots.iter().any(|it| Some(it.order) == kept)
+    });
+    let fences = counted.flat_map(|it| &it.fences).filter(|it| it.0 == id);
+    GrantId { era: config.era, number: fences.map(|it| it.1.last_fence).max().unwrap_or_default() }
+}
+
+#[cfg(test)]
+mod tests {
+    use twinsite_protocol::types::fence::FenceStatus;
+    use twinsite_protocol::types::ids::{NodeId, ShardIndex, Site};
+    use twinsite_protocol::types::layout::Placement;
+    use twinsite_protocol::types::position::Index;
+    use twinsite_protocol::types::snapshot::{
+        RollbackOrder, SnapshotId, SnapshotMark, SnapshotOrder,
+    };
+
+    use super::*;
+    use crate::catalog::Rollback;
+    use crate::rules::health::tests::copy;
+
+    const ROLLBACK: Index = Index(9);
+
+    /// Only site a's copy has reported a rollback. Returns a guest's date after `change` to that report.
+    fn date_after(change: impl FnOnce(&mut ReplicaStatus, &mut Config)) -> Index {
+        let place = |site: Site| Placement {
+            shard: ShardIndex(0),
+            site,
+            node: NodeId(site.index() as u64),
+        };
+        let placements = Site::BOTH.map(place);
+        let mut group =
+            Group::new("g".parse().unwrap(), Site::A, Default::default(), placements.to_vec());
+        let (mut config, volume) = (Config::first(&group.layout()), VolumeId(1));
+        let [to, kept] =
+            [1, 2].map(|it| SnapshotMark { order: SnapshotOrder(it), id: SnapshotId(it) });
+        let order = RollbackOrder {
+            keeps: kept.order,
+            to,
+            shards: group.shards().collect(),
+            holders: group.shards().collect(),
+            spared: Default::default(),
+            revision: group.revision,
+            config: config.id,
+        };
+        group.last_rollback = Some(Rollback { order, withdrawn_in: None, is_awaited: true }.into());
+        let [mut a, b] = placements.map(|it| copy(&group, &config, it.node, ReplicaState::Serving));
+        a.snapshots.push(kept);
+        a.fences.push((volume, FenceStatus { last_fence: ROLLBACK, ..Default::default() }));
+        change(&mut a, &mut config);
+        last_fence(&group, &config, &[&a, &b], volume).number
+    }
+
+    #[test]
+    fn a_guest_is_newer_than_a_rollback_even_if_the_copy_that_reported_it_has_left() {
+        assert_eq!(date_after(|copy, _| copy.state = ReplicaState::Out), ROLLBACK);
+    }
+
+    #[test]
+    fn a_copy_that_a_promotion_has_left_out_dates_no_guest() {
+        let date = date_after(|copy, config| {
+            copy.state = ReplicaState::Out;
+            config.id.timeline.promotions += 1;
+        });
+        assert_eq!(date, Index::default());
+    }
+
+    #[test]
+    #[should_panic = "the guest counts as older"]
+    fn known_issue_a_guest_is_older_than_a_rollback_that_no_latest_report_has() {
+        let date = date_after(|copy, _| (copy.snapshots, copy.fences) = Default::default());
+        assert_eq!(date, ROLLBACK, "the guest counts as older");
+    }
 }

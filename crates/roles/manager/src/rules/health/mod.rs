@@ -8,7 +8,7 @@ mod copies;
 mod promotion;
 mod resync;
 #[cfg(test)]
-mod tests;
+pub(super) mod tests;
 
 use std::collections::BTreeSet;
 

@@ -51,36 +51,45 @@ fn pair(members: &str) -> Fixture {
     fixture(1, 1, members)
 }
 
+pub(in crate::rules) fn copy(
+    group: &Group,
+    config: &Config,
+    node: NodeId,
+    state: ReplicaState,
+) -> ReplicaStatus {
+    ReplicaStatus {
+        fences: Vec::new(),
+        key: Default::default(),
+        omitted: Vec::new(),
+        group: group.id,
+        placement: group.layout().placement_of(node).unwrap(),
+        layout_revision: 1,
+        settings: group.layout().settings(),
+        config: Some(config.clone()),
+        state,
+        volumes: Vec::new(),
+        at_risk: Exposure::default(),
+        resyncs: Vec::new(),
+        verify: None,
+        scrub: None,
+        slowness: None,
+        within_reach: Vec::new(),
+        locks: Default::default(),
+        snapshots: Vec::new(),
+        is_rolling_back: false,
+        unvouched: false,
+        repaired_bytes: 0,
+        completeness: Completeness::Whole,
+        version: Default::default(),
+        lost_blocks: 0,
+        unsaved: None,
+    }
+}
+
 impl Fixture {
     fn says(mut self, names: &str, state: ReplicaState) -> Fixture {
         for name in names.split(' ') {
-            self.copies.push(ReplicaStatus {
-                fences: Vec::new(),
-                key: Default::default(),
-                omitted: Vec::new(),
-                group: self.group.id,
-                placement: self.group.layout().placement_of(node(name)).unwrap(),
-                layout_revision: 1,
-                settings: self.group.layout().settings(),
-                config: Some(self.last_known.config.clone()),
-                state: state.clone(),
-                volumes: Vec::new(),
-                at_risk: Exposure::default(),
-                resyncs: Vec::new(),
-                verify: None,
-                scrub: None,
-                slowness: None,
-                within_reach: Vec::new(),
-                locks: Default::default(),
-                snapshots: Vec::new(),
-                is_rolling_back: false,
-                unvouched: false,
-                repaired_bytes: 0,
-                completeness: Completeness::Whole,
-                version: Default::default(),
-                lost_blocks: 0,
-                unsaved: None,
-            });
+            self.copies.push(copy(&self.group, &self.last_known.config, node(name), state.clone()));
         }
         self
     }
