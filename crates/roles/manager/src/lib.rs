@@ -28,6 +28,7 @@ mod manager;
 mod monitoring;
 mod ops;
 pub mod relay;
+mod request;
 mod rules;
 mod server;
 mod state;

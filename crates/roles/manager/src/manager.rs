@@ -4,10 +4,13 @@
 //! from which orders are derived. So no layout is sent to a node before it is durable. Edits run
 //! one at a time, while reports keep updating the state.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use tokio::sync::{Notify, OwnedMutexGuard, watch};
+use twinsite_api::Name;
+use twinsite_api::admin::CatalogState;
 use twinsite_formats::InForce;
 use twinsite_identity::Credential;
 use twinsite_settings::NodeEntry;
@@ -16,6 +19,7 @@ use crate::COMMAND_TIMEOUT;
 use crate::caller::Command;
 use crate::catalog::{COMMIT_TIMEOUT, Catalog, CatalogError, Edit, Group, Record};
 use crate::error::Error;
+use crate::request::Request;
 use crate::rules::{attachments, reconcile};
 use crate::state::{Moment, State};
 
@@ -26,13 +30,15 @@ const POLL: Duration = Duration::from_millis(5);
 const IDLE_FACTOR: u32 = 3;
 /// The pause before reconciliation is retried after a catalog error.
 const CATALOG_RETRY: Duration = Duration::from_secs(1);
+/// How long a command's reply waits for its events to be saved.
+const SAVE_TIME: Duration = Duration::from_secs(5);
 
 /// A cheaply cloned handle on the running manager.
 #[derive(Clone)]
 pub(crate) struct Manager {
     shared: Arc<Shared>,
     /// The command for which this handle acts. `None` for the manager's own actions.
-    command: Option<Arc<Command>>,
+    command: Option<Arc<(Command, Arc<Request>)>>,
 }
 
 struct Shared {
@@ -49,6 +55,7 @@ struct Shared {
     /// also signalled whenever there may be new orders.
     fast_report_requests: watch::Sender<usize>,
     unreconciled: Notify,
+    is_stopping: AtomicBool,
 }
 
 /// While this guard exists, long polls are answered sooner, so nodes and witnesses report more
@@ -66,6 +73,7 @@ impl Manager {
         let mut state = State::new(nodes, catalog.load()?);
         state.versions.recorded.into_iter().for_each(|version| in_force.learn(version));
         in_force.check().map_err(|outdated| CatalogError(outdated.into()))?;
+        state.record_cut_off_commands();
         state.versions.in_force = in_force;
         state.versions.own_name = credential.identity().name().to_owned();
         let shared = Arc::new(Shared {
@@ -76,22 +84,48 @@ impl Manager {
             state: Mutex::new(state),
             fast_report_requests: watch::Sender::new(0),
             unreconciled: Notify::new(),
+            is_stopping: false.into(),
         });
         Ok(Manager { shared, command: None })
     }
 
     /// Returns a handle whose actions are recorded in the history under the operator's name.
-    pub(crate) fn acting_for(&self, command: Command) -> Manager {
-        Manager { shared: self.shared.clone(), command: Some(command.into()) }
+    pub(crate) fn acting_for(&self, command: Command, request: Arc<Request>) -> Manager {
+        Manager { shared: self.shared.clone(), command: Some((command, request).into()) }
     }
 
     pub(crate) fn operator(&self) -> Option<&str> {
-        self.command.as_ref().map(|it| &*it.operator)
+        self.command.as_ref().map(|it| &*it.0.operator)
     }
 
-    /// Fails if this would be the first change of a command whose caller has gone.
+    /// Called before a change that is not an edit. It fails if that would be the first change of a
+    /// command whose caller has gone.
     pub(crate) fn begin_change(&self) -> Result<(), Error> {
-        self.command.as_ref().map_or(Ok(()), |it| it.begin())
+        // Such a change needs no catalog, so it does not wait until its command has been saved.
+        self.begin_change_of(None).map(|()| self.reconcile_soon())
+    }
+
+    fn begin_change_of(&self, group: Option<&Name>) -> Result<(), Error> {
+        let Some((command, request)) = self.command.as_deref() else {
+            return Ok(());
+        };
+        command.begin()?;
+        if let Some(begun) = request.begin(&command.operator, group) {
+            self.state().history.begin(begun);
+        }
+        Ok(())
+    }
+
+    /// Saves that commands have ended, with their events. If this fails, reconciliation does it.
+    pub(crate) async fn save_ended_commands(&self) {
+        let plan = |state: &State| {
+            let mut edits = Vec::new();
+            state.save_commands_with(&mut edits);
+            Ok((edits, ()))
+        };
+        if self.state().catalog() == CatalogState::Up {
+            tokio::time::timeout(SAVE_TIME, self.edit(plan)).await.ok();
+        }
     }
 
     pub(crate) fn now(&self) -> Moment {
@@ -132,9 +166,10 @@ impl Manager {
         let work = tokio::task::spawn_blocking(move || {
             let (mut edits, outcome) = plan(&manager.state())?;
             if !edits.is_empty() {
-                manager.begin_change()?;
+                manager.begin_change_of(only_group(&edits))?;
                 let sets = Vec::from_iter(attachments::unsaved_exclusions(&manager.state()));
                 edits.splice(..0, sets.into_iter().map(|set| Edit::Put(Record::HostSet(set))));
+                manager.state().save_commands_with(&mut edits);
                 manager.state().save_count_with(&mut edits);
                 manager.commit(&mut **catalog, &edits)?;
                 manager.update(|state| edits.into_iter().for_each(|edit| state.apply(edit)));
@@ -147,8 +182,14 @@ impl Manager {
         }
     }
 
+    pub(crate) fn stop_committing(&self) {
+        self.shared.is_stopping.store(true, Ordering::SeqCst);
+    }
+
     fn commit(&self, catalog: &mut dyn Catalog, edits: &[Edit]) -> Result<(), Error> {
-        if self.state().catalog_health.is_leadership_unconfirmed {
+        if self.shared.is_stopping.load(Ordering::SeqCst)
+            || self.state().catalog_health.is_leadership_unconfirmed
+        {
             return Err(Error::CatalogDown);
         }
         self.state().catalog_health.commit_began = Some(self.now());
@@ -259,9 +300,12 @@ impl Manager {
             let has_lapsing = self.state().wanted.groups().any(may_lapse);
             // So may the wait for both sites, before a catalog is given its version.
             let lacks_version = self.state().versions.recorded.is_none();
+            // Nothing else saves the end of a command whose caller has gone.
+            let has_commands = !self.state().versions.roster.unfinished.is_empty();
+            let is_timed = has_unsaved || has_lapsing || lacks_version || has_commands;
             tokio::select! {
                 () = self.shared.unreconciled.notified() => {}
-                () = tokio::time::sleep(CATALOG_RETRY), if has_unsaved || has_lapsing || lacks_version => {}
+                () = tokio::time::sleep(CATALOG_RETRY), if is_timed => {}
             }
             let planned = self.edit(|state| {
                 let began = Instant::now();
@@ -288,6 +332,14 @@ impl Drop for FastReportGuard {
     }
 }
 
+fn only_group(edits: &[Edit]) -> Option<&Name> {
+    let mut names = edits.iter().filter_map(|edit| match edit {
+        Edit::Put(Record::Group(group)) => Some(&group.name),
+        _ => None,
+    });
+    names.next().filter(|_| names.next().is_none())
+}
+
 /// Awaits a task that is never aborted, and propagates its panic.
 pub(crate) async fn joined<T>(task: tokio::task::JoinHandle<T>) -> T {
     match task.await {
@@ -302,7 +354,7 @@ pub(crate) async fn joined<T>(task: tokio::task::JoinHandle<T>) -> T {
 mod tests {
     use std::sync::mpsc;
 
-    use twinsite_api::admin::{CatalogState, ResyncControl};
+    use twinsite_api::admin::ResyncControl;
     use twinsite_identity::{Authority, Identity, Role, Terms};
 
     use super::*;

@@ -39,6 +39,16 @@ pub struct Server {
     runtime: Runtime,
     address: SocketAddr,
     in_force: InForce,
+    leadership: Leadership,
+}
+
+impl Drop for Server {
+    /// The runtime drops its tasks one by one. No commit may save that as the end of their commands.
+    fn drop(&mut self) {
+        if let Some(leader) = self.leadership.leader() {
+            leader.manager.stop_committing();
+        }
+    }
 }
 
 impl Server {
@@ -85,8 +95,8 @@ impl Server {
         if let Some(address) = settings.metrics {
             twinsite_metrics::serve(address, "manager", leadership.clone())?;
         }
-        runtime.spawn(http::serve_tls(listener, credential, http::tls_service(leadership)));
-        Ok(Server { _election: election, runtime, address, in_force })
+        runtime.spawn(http::serve_tls(listener, credential, http::tls_service(leadership.clone())));
+        Ok(Server { _election: election, runtime, address, in_force, leadership })
     }
 
     pub fn address(&self) -> SocketAddr {

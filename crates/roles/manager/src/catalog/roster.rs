@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::ids::{NodeId, WitnessId};
 
 use crate::clock::{Counted, Reading};
+use crate::request::Unfinished;
 
 /// The names of the witnesses and managers that have been heard. An upgrade waits for them all.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,4 +26,7 @@ pub(crate) struct Roster {
     /// When a group last changed, or a lock ended. A restore takes up each lock as it stood then.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub changed: Option<Reading>,
+    /// The next manager records an event for each of these.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub unfinished: BTreeSet<Unfinished>,
 }

@@ -6,7 +6,7 @@ use aide::axum::ApiRouter;
 use axum::body::Bytes;
 use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
 use axum::extract::{Path, Query, Request, State};
-use axum::middleware::{map_request, map_request_with_state};
+use axum::middleware::{from_fn_with_state, map_request, map_request_with_state};
 use axum::{Json, Router};
 use twinsite_api::Name;
 use twinsite_api::admin::*;
@@ -14,7 +14,7 @@ use twinsite_api::admin::*;
 use super::auth::Acting;
 use super::openapi::{described_routes, document};
 use super::strict::Strict;
-use super::unexpected;
+use super::{recorded, unexpected};
 use crate::error::Error;
 use crate::manager::{Manager, joined};
 use crate::ops::backup::{self, Backup};
@@ -35,7 +35,8 @@ type Answer<T> = Result<Json<T>, Error>;
 pub(super) fn routes(manager: &Manager) -> Router<Manager> {
     let wait = map_request_with_state(manager.clone(), after_first_reports);
     let routes = routes_that_need_reports().route_layer(wait).merge(immediate_routes());
-    routes.route_layer(map_request(unexpected::refuse)).into()
+    let record = from_fn_with_state(manager.clone(), recorded::run);
+    routes.route_layer(record).route_layer(map_request(unexpected::refuse)).into()
 }
 
 /// The routes whose answers depend on reports. A manager that has just started delays them until

@@ -139,7 +139,8 @@ impl FromRequestParts<Manager> for Acting {
     async fn from_request_parts(parts: &mut Parts, manager: &Manager) -> Result<Acting, Error> {
         let operator = parts.extensions.remove::<Operator>().ok_or(Error::NoToken)?;
         let line = parts.extensions.remove::<Line>().ok_or(Error::AdminRequired)?;
+        let request = parts.extensions.get().cloned().ok_or(Error::AdminRequired)?;
         let command = Command::new(operator.name, line);
-        command.check().map(|()| Acting(manager.acting_for(command)))
+        command.check().map(|()| Acting(manager.acting_for(command, request)))
     }
 }

@@ -7,6 +7,7 @@ mod dispatch;
 pub(crate) mod joining;
 mod openapi;
 mod plain;
+mod recorded;
 mod strict;
 mod sync;
 mod tls;

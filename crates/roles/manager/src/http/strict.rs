@@ -1,6 +1,8 @@
 //! A JSON body that is refused if any of it would be ignored, as a misspelt field would be. Serde's own check
 //! does not work beside a flattened field.
 
+use std::sync::Arc;
+
 use aide::OperationInput;
 use aide::generate::GenContext;
 use aide::openapi::Operation;
@@ -11,6 +13,7 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 
 use crate::error::Error;
+use crate::request;
 
 pub(super) struct Strict<T>(pub T);
 
@@ -18,7 +21,9 @@ impl<T: Serialize + DeserializeOwned, S: Send + Sync> FromRequest<S> for Strict<
     type Rejection = Error;
 
     async fn from_request(request: Request, state: &S) -> Result<Self, Error> {
+        let asked = request.extensions().get::<Arc<request::Request>>().cloned();
         let Json(sent) = Json::<Value>::from_request(request, state).await?;
+        asked.inspect(|it| it.set_body(&sent));
         let Json(body) = Json::<T>::from_bytes(sent.to_string().as_bytes())?;
         match ignored(&sent, &serde_json::to_value(&body).expect("requests are plain data")) {
             Some(field) => Err(Error::Malformed(format!("this request has no field {field:?}"))),

@@ -18,7 +18,7 @@ use crate::state::State;
 pub(crate) fn edits(state: &State) -> Vec<Edit> {
     let groups = state.wanted.groups().filter_map(|group| advance(state, group)).map(Edit::from);
     let abandoned = state.wanted.abandoned().filter_map(|group| clean_up_abandoned(state, group));
-    groups
+    let mut edits = groups
         .chain(abandoned)
         .chain(turned_up(state))
         .chain(removals(state))
@@ -26,7 +26,9 @@ pub(crate) fn edits(state: &State) -> Vec<Edit> {
         .chain(gateways::edit(state))
         .chain(last_known_states(state))
         .chain(state.history.edits())
-        .collect()
+        .collect();
+    state.save_commands_with(&mut edits);
+    edits
 }
 
 /// Returns the group's next record, if the reports call for one.

@@ -111,12 +111,16 @@ impl State {
             _ => None,
         });
         if let revision @ Some(_) = revisions.max() {
-            let edited = edits.iter().rev().find_map(|edit| match edit {
-                Edit::Put(Record::Roster(roster)) => Some(roster),
-                _ => None,
-            });
-            edits.push(self.with_count(edited.unwrap_or(&self.versions.roster), true, revision));
+            edits.push(self.with_count(self.roster_after(edits), true, revision));
         }
+    }
+
+    pub(super) fn roster_after<'a>(&'a self, edits: &'a [Edit]) -> &'a Roster {
+        let edited = edits.iter().rev().find_map(|edit| match edit {
+            Edit::Put(Record::Roster(roster)) => Some(roster),
+            _ => None,
+        });
+        edited.unwrap_or(&self.versions.roster)
     }
 
     /// The edit that saves the count, if it is due.

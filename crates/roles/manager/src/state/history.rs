@@ -1,11 +1,14 @@
 //! The event history, and which of its events the catalog has saved.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
+use std::sync::{Arc, Weak};
 
 use twinsite_api::admin::{Event, EventKind};
 
-use crate::catalog::{Edit, Key, Record};
+use super::State;
+use crate::catalog::{Edit, Key, Record, Roster};
+use crate::request::Unfinished;
 
 /// The most events that are kept. It is enough for two splits and heals of 12,000 groups.
 const EVENTS_MAX: usize = 50_000;
@@ -15,9 +18,38 @@ pub(crate) struct History {
     events: VecDeque<(u64, Event)>,
     /// The catalog has no event whose number is outside this range.
     saved: Range<u64>,
+    /// The commands that have begun. Each holds its record until it ends.
+    commands: Vec<Weak<Unfinished>>,
+}
+
+impl State {
+    /// Called once, after the catalog has been loaded.
+    pub(crate) fn record_cut_off_commands(&mut self) {
+        self.versions.roster.unfinished.iter().for_each(|it| self.history.push(it.cut_off()));
+    }
+
+    /// Adds the commands that are under way to a commit, unless the catalog has exactly those. The
+    /// new events go with them, so a command leaves the roster only as its last event is saved.
+    pub(crate) fn save_commands_with(&self, edits: &mut Vec<Edit>) {
+        let running = self.history.commands.iter().filter_map(Weak::upgrade);
+        let unfinished = BTreeSet::from_iter(running.map(|it| (*it).clone()));
+        let roster = self.roster_after(edits);
+        if unfinished != roster.unfinished {
+            let roster = Roster { unfinished, ..roster.clone() };
+            edits.retain(|it| {
+                !matches!(it, Edit::Put(Record::Event(..)) | Edit::Remove(Key::Event(_)))
+            });
+            edits.extend(self.history.edits().chain([Edit::Put(Record::Roster(roster))]));
+        }
+    }
 }
 
 impl History {
+    pub(crate) fn begin(&mut self, command: &Arc<Unfinished>) {
+        self.commands.retain(|it| it.strong_count() > 0);
+        self.commands.push(Arc::downgrade(command));
+    }
+
     /// The events, oldest first.
     pub(crate) fn events(&self) -> impl DoubleEndedIterator<Item = &Event> {
         self.events.iter().map(|(_, event)| event)
@@ -81,10 +113,6 @@ impl History {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
-    use crate::state::State;
-
     use super::*;
 
     #[test]

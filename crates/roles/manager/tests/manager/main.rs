@@ -6,6 +6,7 @@ mod deployment;
 mod failures;
 mod fences;
 mod guests;
+mod history;
 mod hostile;
 mod lost_nodes;
 mod node_records;
