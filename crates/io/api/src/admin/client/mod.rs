@@ -2,6 +2,7 @@
 
 mod calls;
 mod joining;
+mod takeover;
 
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -106,9 +107,9 @@ impl Client {
         Ok(Client::new(&addresses.join(","), accesses.swap_remove(0)))
     }
 
-    /// Returns the leader's URL, and waits for one if an election is under way. If there is no
-    /// leader, it returns the best manager that answered, whose error will explain why.
-    fn locate(&self) -> &str {
+    /// Returns the leader's state and index, and waits for one if an election is under way. If there is
+    /// no leader, it returns the best manager that answered, whose error will explain why.
+    fn locate(&self) -> (LeaderState, usize) {
         let began = Instant::now();
         while self.urls.len() > 1 {
             let found = query_managers(&self.agent, &self.urls, self.token.as_deref());
@@ -116,11 +117,11 @@ impl Client {
             let successor_due = found.iter().any(|(it, _)| *it == LeaderState::Standby);
             let will_do = best.is_active() || best > LeaderState::Standby && !successor_due;
             if will_do || began.elapsed() >= FAILOVER_TIMEOUT {
-                return &self.urls[index];
+                return (best, index);
             }
             std::thread::sleep(FAILOVER_POLL_INTERVAL);
         }
-        &self.urls[0]
+        (LeaderState::Isolated, 0)
     }
 
     /// Retries a read-only call if its manager steps down or dies before it answers.
@@ -167,7 +168,7 @@ impl Client {
         &self,
         method: Method,
         path: &str,
-        body: impl ureq::AsSendBody,
+        body: impl ureq::AsSendBody + Send + 'static,
         timeout: Option<Duration>,
     ) -> Result<T, Error> {
         let reply = self.exchange(method, path, body, timeout)?;
@@ -182,7 +183,7 @@ impl Client {
         &self,
         method: Method,
         path: &str,
-        body: impl ureq::AsSendBody,
+        body: impl ureq::AsSendBody + Send + 'static,
         timeout: Option<Duration>,
     ) -> Result<Vec<u8>, Error> {
         self.exchange_at(method, &format!("/v1/{path}"), body, timeout)
@@ -192,10 +193,11 @@ impl Client {
         &self,
         method: Method,
         path: &str,
-        body: impl ureq::AsSendBody,
+        body: impl ureq::AsSendBody + Send + 'static,
         timeout: Option<Duration>,
     ) -> Result<Vec<u8>, Error> {
-        let url = self.locate();
+        let leader = self.locate();
+        let url = &self.urls[leader.1];
         let is_change = !method.is_safe();
         let unreachable = |reason| match is_change && !was_never_sent(&reason) {
             true => Error::OutcomeUnknown { url: url.to_owned(), reason },
@@ -212,9 +214,12 @@ impl Client {
             .body(body)
             .map_err(|reason| unreachable(reason.into()))?;
         let request = self.agent.configure_request(request).timeout_global(timeout).build();
-        let mut response = self.agent.run(request).map_err(unreachable)?;
-        let body = crate::read_body(&mut response).map_err(unreachable)?;
-        let status = response.status();
+        let agent = self.agent.clone();
+        let call = move || {
+            let mut response = agent.run(request)?;
+            Ok((response.status(), crate::read_body(&mut response)?))
+        };
+        let (status, body) = self.until_takeover(leader, call).map_err(unreachable)?;
         if !status.is_success() {
             let message = match serde_json::from_slice::<ErrorBody>(&body) {
                 Ok(body) => body.error,
