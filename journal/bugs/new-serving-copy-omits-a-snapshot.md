@@ -14,5 +14,5 @@
 
 | Flags | The checker said | Why it was wrong |
 |---|---|---|
-| `--upgrade --snapshots --restores --seed 7103001162` | Diverged data was not saved | The write had been replaced in the promoted image. The checker thought that a rollback could have brought it back, although that went to a snapshot from before the write. |
+| `--upgrade --snapshots --restores --seed 7103001162` | Diverged data was not saved | The write had been replaced in the promoted image. The checker thought that a rollback could have brought it back, although no shard had logged that it takes place. |
 | The same with `7103001801`, and five others | A full disk refused a request without data | Each was a trim of part of a block in a group with snapshots, which needs room. Only such a trim is now excused. |

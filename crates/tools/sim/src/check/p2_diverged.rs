@@ -205,10 +205,8 @@ fn is_stale(evidence: &Evidence, held: Held, left: Time) -> bool {
     let rollbacks = snapshots.rollbacks.iter().filter(|(_, it)| it.volumes.contains(&held.volume));
     let write = history.request(held.write);
     let later = rollbacks.filter(|(order, _)| snapshots.ordered[order].at > write.issued);
-    let cannot_restore = later.map(|(order, it)| {
-        let target = snapshots.ordered[&it.order.to.order].taken;
-        snapshots.ordered[order].at > left || target.is_some_and(|(at, _)| at < write.issued)
-    });
+    let cannot_restore =
+        later.map(|(order, it)| snapshots.ordered[order].at > left || it.commits.is_empty());
     cannot_restore.min() == Some(true)
         && history.writes(held.group).any(|later| {
             later.address.volume == held.volume

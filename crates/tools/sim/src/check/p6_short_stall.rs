@@ -46,15 +46,16 @@ impl Stopwatch {
     }
 }
 
-/// A full disk refuses only data. A trim must work, since it is how a host makes room, but part of a
-/// block that a snapshot holds takes a new one.
-pub(crate) fn on_failure(evidence: &Evidence, request: &Request, failure: Failure) -> Verdict {
-    let may_split_a_shared_block = || {
-        [request.extent.offset, request.extent.end()].iter().any(|it| it % BLOCK != 0)
+/// A trim is how a host makes room, but part of a block that a snapshot holds takes a new one.
+pub(super) fn may_take_room(evidence: &Evidence, request: &Request) -> bool {
+    request.has_payload
+        || [request.extent.offset, request.extent.end()].iter().any(|it| it % BLOCK != 0)
             && evidence.snapshots.ordered.values().any(|it| it.group == request.address.group)
-    };
+}
+
+pub(crate) fn on_failure(evidence: &Evidence, request: &Request, failure: Failure) -> Verdict {
     require!(
-        failure != Failure::NoSpace || request.has_payload || may_split_a_shared_block(),
+        failure != Failure::NoSpace || may_take_room(evidence, request),
         "P6 a full disk refused a request without data",
         "{request}"
     );

@@ -129,7 +129,10 @@ pub(crate) fn on_failure(evidence: &Evidence, request: &Request, failure: Failur
     let promoted = !evidence.membership(request.address.group).timeline_began().is_zero();
     let possible = match failure {
         Failure::Unavailable => true,
-        Failure::NoSpace => request.has_payload && met_a_full_member(evidence, request),
+        Failure::NoSpace => {
+            super::p6_short_stall::may_take_room(evidence, request)
+                && met_a_full_member(evidence, request)
+        }
         // Only a host that has gone fails its check.
         Failure::OldStamp(_) => evidence.connections.get(request.connection).ended < NEVER,
         Failure::InDoubt => super::p10_fences::may_repeat(evidence, request),
