@@ -24,10 +24,11 @@ A limit on the writes that one connection has under way was not enough.
 |---|---|---|
 | A process writes by several connections. | They share the 64. | `a_repeat_is_noticed_however_many_connections_its_process_has` |
 | Small writes overtake a large one whose first part has landed. A queue of two is enough. | The 64 count from the oldest write that is unanswered. | `a_repeat_is_noticed_however_many_later_writes_could_be_answered_first` |
-| A host leaves its replies unread. | On the Unix socket, at most 64 writes begin between two moments at which it has read them all. The rest wait, and get no error for that. | `writes_wait_for_their_client_to_read_its_replies_and_hold_up_no_other` |
+| A host leaves its replies unread. | Still open. | `known_issue_a_repeat_behind_128_requests_is_not_noticed` |
 
-**Cost.** The 64 writes in a round trip are now those of a whole process. Its small writes to a shared volume can wait for a large one of its own, which on a narrow link takes seconds. Every 16th write there costs a system call. In one run each on a busy machine, eight connections of one process fell from 42,000 writes a second to 15,000, and one with a queue of 32 from 11,700 to 10,500.
-A host that freezes with a long queue has the rest of it land when it wakes, as do the requests that it had yet to send.
+**Cost.** The 64 writes in a round trip are now those of a whole process. Its small writes to a shared volume can wait for a large one of its own, which on a narrow link takes seconds. In one run each on a busy machine, eight connections of one process fell from 42,000 writes a second to 15,000, and one with a queue of 32 from 11,700 to 10,500.
 
-**What remains.** Over TCP a host's machine acknowledges a reply that the host never reads, so the gateway cannot see that: `known_issue_a_repeat_behind_128_requests_is_not_noticed`.
-Nor does a write wait once the gateway cannot read ahead, because a host that reads only when it has sent everything would hang. The bounds of 256 grants and 4,096 parts also stay.
+**Tried and undone** (part of `6727ecbc`). On the Unix socket, writes waited once 64 had followed a reply that the host had not read. An independent review had such a held write land on a newer connection's, 12 s after that was acknowledged. It also had 1,097 of 3,000 writes fail for a host that read a reply every 4 ms.
+Over TCP the gateway cannot see an unread reply at all.
+
+**What remains.** That, and the bounds of 256 grants and 4,096 parts.

@@ -6,11 +6,7 @@
 
 **Cause.** A closed window takes no byte, so only the answer to the kernel's probe shows that the host is there. The pauses between those probes double.
 
-**Fix.** A write whose check meets a closed window that has been silent for 1 s gives up its place, and waits for the next sign of the host. It is then checked as usual.
-That wait is the host's own, so no deadline runs, and no newer connection waits for it.
+**Tried and undone** (`4ceebc4d`). Such a write gave up its place and waited for the next sign of the host, with no deadline, and newer connections passed it.
+An independent review had it land on a newer connection's write, 11 s after that was acknowledged. The error is the lesser harm.
 
-**Test.** `a_write_is_not_overdue_while_its_client_has_no_room_for_a_check`.
-
-**Cost.** If such a host dies, its connection stays until TCP gives up, and not just for 3 s after a newer one has opened.
-
-**What remains.** A write that has been sent to the nodes must end within its deadline. If it needs another check then, it can still fail.
+**Test.** `known_issue_a_write_is_overdue_while_its_client_has_no_room_for_a_check`.

@@ -86,12 +86,6 @@ pub trait Backend {
         true
     }
 
-    /// The most writes that may be submitted while the client leaves a reply unread, if there is a limit.
-    /// Only a Unix socket shows that. The server asks once in a few writes.
-    fn writes_past_unread_reply(&self, _: &Self::Volume) -> Option<usize> {
-        None
-    }
-
     /// The announced request gives up its place or its admission. It may be announced again.
     fn withdraw(&mut self, _: &Self::Volume) {}
 

@@ -45,10 +45,6 @@ pub trait Backend {
     /// Called if a connection that has gone was answered.
     fn closed(&self, _: &Self::Volume) {}
 
-    fn writes_past_unread_reply(&self) -> Option<usize> {
-        None
-    }
-
     fn permit(&self, _: &Self::Volume, _: RequestInfo) -> impl Future<Output = Self::Permit>;
 
     fn is_overdue(&self, _: &Self::Volume, _: RequestInfo) -> bool {
@@ -320,10 +316,6 @@ impl<'a, B: Backend> crate::Backend for Calls<'a, B> {
 
     fn is_admitted(&self, open: &Self::Volume) -> bool {
         open.permit.borrow().is_some()
-    }
-
-    fn writes_past_unread_reply(&self, _: &Self::Volume) -> Option<usize> {
-        self.backend.writes_past_unread_reply()
     }
 
     fn withdraw(&mut self, open: &Self::Volume) {

@@ -157,12 +157,6 @@ impl Gateway {
         self.hosts.is_admitted(connection)
     }
 
-    /// The most writes that the connection may begin while its host leaves a reply unread, if there is a
-    /// limit. Beyond it the log might not notice that the host sends a write again.
-    pub fn writes_past_unread_reply(&self, connection: ConnectionId) -> Option<usize> {
-        self.hosts.writes_past_unread_reply(connection)
-    }
-
     /// Whether a request that has not been sent should fail now, so that its host is answered in time.
     pub fn is_overdue(&self, now: Instant, connection: ConnectionId, demand: Demand) -> bool {
         self.hosts.is_overdue(now, connection, demand)

@@ -42,8 +42,6 @@ pub(super) struct ClientSocket {
     awaited: Cell<u64>,
     /// Whether the connection has taken every complete request that it has read, and waits for more.
     is_starved: Cell<bool>,
-    /// Whether a write has long waited for the client to read its replies.
-    leaves_replies_unread: Cell<bool>,
     failed: Cell<bool>,
     /// When another connection to the same export last opened.
     followed_at: Cell<Option<Instant>>,
@@ -95,10 +93,6 @@ impl ClientSocket {
     pub(super) fn awaited_bytes(&self) -> Option<usize> {
         let taken = self.taken.get();
         (taken < self.awaited.get()).then(|| (self.received.get() - taken) as usize)
-    }
-
-    pub(super) fn set_leaves_replies_unread(&self, does: bool) {
-        self.leaves_replies_unread.set(does);
     }
 
     pub(super) fn note_starved(&self) {
@@ -210,9 +204,7 @@ impl PriorConnection {
     }
 
     fn takes_no_replies(&self) -> bool {
-        self.socket.upgrade().is_some_and(|socket| {
-            socket.leaves_replies_unread.get() || !socket.state().contains(PollFlags::OUT)
-        })
+        self.socket.upgrade().is_some_and(|socket| !socket.state().contains(PollFlags::OUT))
     }
 }
 

@@ -14,7 +14,6 @@ use super::receiver::Step;
 use super::shed::Shedding;
 use super::stream::Stream;
 use super::turn::Turn;
-use super::unread::Unread;
 use super::{Budgets, Key};
 use crate::handshake::Session;
 use crate::server::{Places, log_ending};
@@ -28,7 +27,6 @@ pub(super) struct Connection<V> {
     pub(super) inbox: Inbox,
     pub(super) outbox: Outbox,
     pub(super) probe: Probe,
-    pub(super) unread: Unread,
     pub(super) step: Step,
     pub(super) shedding: Option<Box<Shedding>>,
     /// The earlier connections to the export, which the first write must wait for.
@@ -65,7 +63,6 @@ impl<V> Connection<V> {
             inbox: Inbox::new(budgets.read_ahead.clone()),
             outbox: Outbox::new(session.negotiated.structured, greeted, budgets),
             probe: Probe::default(),
-            unread: Unread::default(),
             step: Step::Header,
             shedding: None,
             prior_connections: sockets.add(&session.name, &stream.socket),

@@ -9,8 +9,8 @@
 //!
 //! `connection` notices a hang-up, `probe` finds out whether a client still waits for its replies, and
 //! `sightings` when it last did. The remaining modules handle overload and slow clients: `payload`
-//! awaits one that comes in pieces, `shed` fails requests that are overdue, `unread` holds writes back
-//! until replies are read, and `slow_buffer` bounds the memory that slow clients hold.
+//! awaits one that comes in pieces, `shed` fails requests that are overdue, and `slow_buffer` bounds
+//! the memory that slow clients hold.
 
 mod client_socket;
 mod connection;
@@ -28,7 +28,6 @@ mod slow_buffer;
 mod stream;
 mod table;
 mod turn;
-mod unread;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicIsize;

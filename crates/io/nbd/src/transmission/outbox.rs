@@ -21,7 +21,7 @@ const UNSENT_BYTES_MAX: u64 = 4 << 20;
 
 /// If writing a batch of replies takes this long, the client is slow, and the time until then does
 /// not count towards its requests' deadlines.
-pub(super) const SLOW_CLIENT_AFTER: Duration = Duration::from_secs(1);
+const SLOW_CLIENT_AFTER: Duration = Duration::from_secs(1);
 
 /// One connection's queue of replies.
 pub(super) struct Outbox {
@@ -46,7 +46,7 @@ pub(super) struct Outbox {
     lacking: Option<(usize, Instant)>,
     /// Whether a check has had to wait for those.
     pub(super) awaits_payload: bool,
-    /// When the client had last kept a reply waiting for over [`SLOW_CLIENT_AFTER`].
+    /// When the last write that took longer than [`SLOW_CLIENT_AFTER`] ended.
     slow_until: Option<Instant>,
 }
 
@@ -149,10 +149,6 @@ impl Outbox {
     /// The start of a request's wait, leaving out the time for which the client itself was slow.
     pub(super) fn waiting_since(&self, arrived: Instant) -> Instant {
         self.slow_until.map_or(arrived, |slow_until| slow_until.max(arrived))
-    }
-
-    pub(super) fn note_slow(&mut self, now: Instant) {
-        self.slow_until = Some(now);
     }
 
     pub(super) fn admit(&mut self, context: &ReplyContext) {

@@ -161,10 +161,6 @@ impl Probe {
         self.questions.push((number, question));
     }
 
-    pub(super) fn is_asked(&self) -> bool {
-        !self.questions.is_empty()
-    }
-
     pub(super) fn forget(&mut self, number: u64) {
         self.questions.retain(|(other, _)| *other != number);
     }

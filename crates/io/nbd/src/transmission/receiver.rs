@@ -63,8 +63,6 @@ pub(super) enum Gate {
     PriorConnections,
     /// A sighting of the client, since that time if its checks have begun.
     Sighting(Option<Instant>),
-    /// A sign of the client, whose window is closed. A write comes here from a check that has had none.
-    Window,
     Admission,
     /// Room in the slow-client buffer. The request gives its admission up meanwhile.
     SlowBuffer,
@@ -166,7 +164,6 @@ impl<V> Connection<V> {
     ) -> Poll<Result<Step, ConnectionError>> {
         ready!(self.may_go_on(turn, Some(pending.unread())))?;
         self.put_off_checks(turn, backend, pending);
-        self.wait_for_window_if_closed(turn, backend, pending);
         loop {
             pending.gate = match pending.gate {
                 Gate::Open => return Poll::Ready(Ok(self.submit(backend, pending))),
@@ -216,9 +213,6 @@ impl<V> Connection<V> {
         let (bytes, writes) = (context.data_bytes, action.is_ok_and(Action::writes));
         Poll::Ready(Ok(match &mut pending.gate {
             Gate::Room if !self.outbox.has_room_for(bytes) => return Poll::Pending,
-            Gate::Room if writes && !self.passes_unread_replies(turn, backend) => {
-                return Poll::Pending;
-            }
             Gate::Room if writes => Gate::PriorConnections,
             Gate::Room if action.is_err() => Gate::Open,
             Gate::Room => Gate::Admission,
@@ -246,8 +240,6 @@ impl<V> Connection<V> {
                 let is_there = ready!(self.see_writer(turn, since))?;
                 is_there.then_some(Gate::Admission).ok_or(ConnectionError::Gone)?
             }
-            Gate::Window if !self.passes_window(turn) => return Poll::Pending,
-            Gate::Window => self.way_to_admission(turn, writes),
             Gate::Admission => {
                 if !std::mem::replace(&mut pending.is_announced, true) {
                     backend.announce(&self.volume, self.info(pending), self.outbox.sent_ahead());
@@ -317,11 +309,11 @@ impl<V> Connection<V> {
         pending: &mut Pending,
     ) -> Poll<Step> {
         // A client that does not read its replies causes its own delay, so its requests need no
-        // timestamps. But one whose write is held for that must be able to finish sending.
+        // timestamps.
         self.inbox.read_ahead(
             turn,
             &mut self.stream,
-            !self.outbox.is_send_blocked() || self.unread.holds_a_write(),
+            !self.outbox.is_send_blocked(),
             self.outbox.awaits_payload,
         );
         let info = self.info(pending);

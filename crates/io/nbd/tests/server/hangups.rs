@@ -34,7 +34,6 @@ struct Recorder {
     has_given_permit: Cell<bool>,
     holds_reads: Cell<bool>,
     fences_late_writes: Cell<bool>,
-    writes_past_unread_reply: Cell<Option<usize>>,
     has_deadline: Cell<bool>,
     /// No request is admitted until it has found its client.
     admission_probe: RefCell<Option<ClientProbe>>,
@@ -61,10 +60,6 @@ impl Backend for Recorder {
 
     fn closed(&self, _: &Rc<()>) {
         self.was_closed.set(true);
-    }
-
-    fn writes_past_unread_reply(&self) -> Option<usize> {
-        self.writes_past_unread_reply.get()
     }
 
     fn is_overdue(&self, _: &Rc<()>, _: RequestInfo) -> bool {

@@ -313,13 +313,6 @@ impl Hosts {
         self.connections.get(&id).is_some_and(Connection::is_admitted)
     }
 
-    pub(super) fn writes_past_unread_reply(&self, id: ConnectionId) -> Option<usize> {
-        self.connections
-            .get(&id)?
-            .path_with_kept_writes()
-            .map(|_| repeats::WRITES_PAST_UNREAD_REPLY)
-    }
-
     pub(super) fn is_overdue(&self, now: Instant, id: ConnectionId, demand: Demand) -> bool {
         let link = self.connections.get(&id).map(|it| it.link);
         let link = link.or_else(|| Some(self.greetings.get(&id)?.link));

@@ -12,10 +12,8 @@ use crate::types::ids::VolumeId;
 use crate::types::position::Index;
 use crate::util::tables::Map;
 
+/// The rest of what the log keeps is for replies that are on their way.
 const WINDOW: usize = KEPT_WRITES_MAX / 2;
-
-/// The rest of what the log keeps is for the time until the host has read a reply.
-pub(super) const WRITES_PAST_UNREAD_REPLY: usize = KEPT_WRITES_MAX - WINDOW;
 
 pub(super) type PathId = (VolumeId, Index);
 

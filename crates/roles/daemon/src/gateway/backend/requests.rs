@@ -162,10 +162,6 @@ impl nbd::Backend for Events<'_> {
         self.backend.machine.get().is_admitted(handle.id)
     }
 
-    fn writes_past_unread_reply(&self, handle: &ExportHandle) -> Option<usize> {
-        self.backend.machine.get().writes_past_unread_reply(handle.id)
-    }
-
     fn withdraw(&mut self, handle: &ExportHandle) {
         self.tell(clock::now(), handle, HostEvent::Withdrawn);
     }
