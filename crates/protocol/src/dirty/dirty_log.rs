@@ -131,13 +131,22 @@ impl DirtyLog {
     }
 
     fn by_comparison(log: &Log) -> DirtyLog {
-        let (snapshots, all) = (log.snapshots(), log.volumes().keys());
-        let tops = all.clone().map(|it| (*it, snapshots.link_at(*it, snapshots.version()).level));
-        DirtyLog {
-            uncompared: Some(all.map(|volume| (*volume, 0)).collect()),
-            levels: tops.filter(|(_, level)| *level > Index(0)).collect(),
-            ..DirtyLog::since(Basis::Store)
-        }
+        let mut new =
+            DirtyLog { uncompared: Some(BTreeMap::new()), ..DirtyLog::since(Basis::Store) };
+        log.volumes().keys().for_each(|volume| new.compare_anew(*volume, log.snapshots()));
+        new
+    }
+
+    /// Leaves it to a comparison to find the dirty blocks of a volume of which nothing has been staged.
+    /// Its snapshots have not changed, so they keep their written sectors.
+    fn compare_anew(&mut self, volume: VolumeId, snapshots: &Snapshots) {
+        self.dirty.remove_volume(volume);
+        let sectors = std::mem::take(&mut self.dirty.sectors);
+        snapshots.images_of(volume).for_each(|image| self.dirty.remove_volume(image));
+        self.dirty.sectors = sectors;
+        self.uncompared.get_or_insert_default().insert(volume, 0);
+        let top = snapshots.link_at(volume, snapshots.version()).level;
+        self.levels.extend((top > Index(0)).then_some((volume, top)));
     }
 
     pub(crate) fn remaining_bytes(&self) -> u64 {
@@ -193,6 +202,11 @@ impl DirtyLog {
                 _ = self.uncompared.get_or_insert_default().insert(*volume, 0)
             }
             Applied::RolledBack(_) if mutants::active(Mutant::ResyncMissesRollback) => {}
+            Applied::RolledBack(all)
+                if !self.may_have_staged() && log.version() >= Version::SAFEGUARDS =>
+            {
+                all.iter().for_each(|(volume, _)| self.compare_anew(*volume, log.snapshots()))
+            }
             // Only the store knows which blocks have changed, and what has been staged of them must not
             // show through. This ends the attempt too.
             Applied::RolledBack(_) => *self = DirtyLog::by_comparison(log),
@@ -220,6 +234,10 @@ impl DirtyLog {
                     log.has_image(image) || moves.iter().any(|it| it.from == image)
                 });
                 for it in moves {
+                    // Nothing says yet which of its blocks the later layer has replaced.
+                    if it.from != it.volume && self.levels.contains_key(&it.volume) {
+                        self.dirty.sectors.remove_volume(it.from);
+                    }
                     if it.from != it.volume && mutants::active(Mutant::ForgetDeletedLayer) {
                         self.dirty.remove_volume(it.from);
                     }
@@ -378,8 +396,11 @@ impl DirtyLog {
             }
             DirtyLogStep::Compared { volume, differing, next } => {
                 self.basis = None;
+                let is_snapshot = log.snapshots().find(*volume).is_some();
                 for (kind, run) in differing {
-                    self.dirty.sectors.forget(*volume, *run);
+                    if !is_snapshot {
+                        self.dirty.sectors.forget(*volume, *run);
+                    }
                     self.dirty.add(*kind, *volume, *run);
                 }
                 let uncompared = self.uncompared.get_or_insert_default();

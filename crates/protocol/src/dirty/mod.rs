@@ -5,6 +5,7 @@ pub(crate) mod bad_sectors;
 pub(crate) mod blocks;
 pub(crate) mod dirty_log;
 pub(crate) mod dirty_map;
+pub(crate) mod restores;
 pub(crate) mod sealed;
 pub(crate) mod span;
 pub(crate) mod written_sectors;

@@ -17,6 +17,7 @@ use super::resync::{Kept, KeptStep, Staging, StagingStep};
 use crate::dirty::DirtyLogStep;
 use crate::dirty::at_risk::AtRisk;
 use crate::dirty::dirty_log::DirtyLog;
+use crate::dirty::restores::Restores;
 use crate::log::fence::WantedFences;
 use crate::log::history::Verdict;
 use crate::log::snapshots::{Move, Snapshots};
@@ -358,6 +359,8 @@ pub(super) struct DurableReplica {
     pub(super) recorded_count: Option<(ConfigId, Exposure)>,
     /// Whether any layout has had a rollback, on which another shard may need this one's vote.
     pub(super) may_be_polled: bool,
+    #[serde(skip)]
+    pub(super) restores: Restores,
     /// The entries of the latest commit that have more to say than that, for the leader that answers them.
     #[serde(skip)]
     pub(super) verdicts: Vec<(Index, Verdict)>,
@@ -389,6 +392,7 @@ impl DurableReplica {
             former_witnesses: SmallVec::new(),
             staging: None,
             kept: Kept::default(),
+            restores: Restores::default(),
             verdicts: Vec::new(),
             recorded_count: None,
             may_be_polled: layout.snapshots.rollback.is_some(),
@@ -526,6 +530,11 @@ impl DurableReplica {
 
     pub(super) fn note_applied(&mut self, applied: Applied, changes: &mut Vec<Change>) {
         DirtyLog::note_applied_in_all(&mut self.dirty_logs, &applied, &self.log);
+        if !self.dirty_logs.is_empty() {
+            self.restores.note_applied(&applied, &self.log);
+        } else if !self.restores.is_empty() {
+            self.restores = Restores::default();
+        }
         self.at_risk.note_applied(&applied);
         match applied {
             Applied::Write(..) | Applied::Grown(..) => {

@@ -66,6 +66,55 @@ fn they_also_stay_if_the_snapshot_is_deleted_after_a_write_elsewhere() {
     expect_after_the_resync(&lab, &rewrite(&lab, &block, 3, 0, 512));
 }
 
+/// Writes the first sector of a volume whose block is `old`, and has that block rot at site a.
+fn write_a_sector_and_spoil_it(lab: &Lab, volume: &str, old: &[u8], seed: u64) {
+    let sector = noise(seed, 512);
+    let mut host = lab.await_connection("a", volume);
+    eventually("the write is taken", || host.write(0, &sector).is_ok());
+    spoil_at_site_a(lab, &[&sector, &old[512..]].concat());
+}
+
+fn expect_all_but_the_first_sector(lab: &Lab, images: &[(&str, &[u8])]) {
+    lab.control("heal").succeeds();
+    lab.wait_in_sync();
+    for (image, old) in images {
+        for site in SITES {
+            let mut host = lab.await_connection(site, image);
+            eventually(&format!("the sectors of {image} can be read at site {site}"), || {
+                let read = host.read(512, BLOCK - 512);
+                read.inspect(|it| assert!(*it == old[512..], "{image} is wrong")).is_ok()
+            });
+            assert!(host.read(0, 512).is_err(), "{image} has an old sector at site {site}");
+        }
+    }
+}
+
+#[test]
+fn a_clone_that_is_made_in_a_cut_keeps_the_unwritten_sectors_of_a_rotten_block() {
+    let (lab, block) = lab();
+    take(&lab, "s");
+    lab.split(&[("g", "a")]);
+    lab.admin("volume clone v@s c").succeeds();
+    write_a_sector_and_spoil_it(&lab, "c", &block, 1);
+    expect_all_but_the_first_sector(&lab, &[("c", &block)]);
+}
+
+#[test]
+fn a_rollback_in_a_cut_costs_no_image_the_unwritten_sectors_of_a_rotten_block() {
+    let (lab, first) = lab();
+    take(&lab, "s");
+    let second = rewrite(&lab, &first, 1, 0, BLOCK);
+    lab.admin("volume create w --group g --size 1MiB").succeeds();
+    let other = lab.fill("a", "w", 0, BLOCK);
+    lab.split(&[("g", "a")]);
+    write_a_sector_and_spoil_it(&lab, "w", &other, 2);
+    write_a_sector_and_spoil_it(&lab, "v", &second, 3);
+    take(&lab, "t");
+    lab.admin("group rollback g --to s").succeeds();
+    write_a_sector_and_spoil_it(&lab, "v", &first, 4);
+    expect_all_but_the_first_sector(&lab, &[("v", &first), ("v@t", &second), ("w", &other)]);
+}
+
 #[test]
 fn a_replaced_copy_saves_a_lost_block_that_only_a_snapshot_has() {
     let lab = Lab::up("--lanes 1 --repair-after 2s");

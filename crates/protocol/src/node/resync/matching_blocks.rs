@@ -13,7 +13,7 @@
 use bytes::Bytes;
 
 use super::diverged_export::{READ_BUDGET, REPEAT_PAUSE, has_tail, unapplied_writes};
-use super::unread_extents;
+use super::{fill_lost, unread_extents};
 use crate::mutants::{self, Mutant};
 use crate::node::replica::Purpose;
 use crate::node::shared::Cx;
@@ -188,20 +188,7 @@ impl BlockSearch {
     }
 
     /// Puts what has been found in place of the lost sectors of `pieces`.
-    pub(super) fn fill(mut self, pieces: Vec<Piece>) -> Vec<Piece> {
-        self.found.sort_by_key(|piece| piece.offset);
-        let mut filled = Vec::with_capacity(pieces.len());
-        for piece in pieces {
-            let Extent { mut offset, len } = piece.extent();
-            let end = offset + len;
-            for found in self.found.iter().filter(|_| piece.is_lost()) {
-                let Some(found) = found.clip(piece.extent()) else { continue };
-                filled.extend(piece.clip(Extent { offset, len: found.offset - offset }));
-                offset = found.extent().end();
-                filled.push(found);
-            }
-            filled.extend(piece.clip(Extent { offset, len: end - offset }));
-        }
-        filled
+    pub(super) fn fill(self, pieces: Vec<Piece>) -> Vec<Piece> {
+        fill_lost(pieces, self.found)
     }
 }

@@ -33,7 +33,8 @@
 //! - A seal is offered to the witness only while the shard has been frozen ever since it was made.
 //! - The source sends sectors that it cannot read as lost, and does not seal until it has asked the
 //!   other members for them ([`bad_sectors`]). It leaves out those that the joiner is known to have
-//!   ([`DirtyLog`]). The joiner supplies those whose checksums its own blocks have
+//!   ([`DirtyLog`]), and takes those that a clone or a rollback has left as they were from the snapshot
+//!   ([`origin_sectors`]). The joiner supplies those whose checksums its own blocks have
 //!   ([`matching_blocks`]), and saves whatever else a lost sector replaces.
 //! - A joiner inherits the dirty logs of the replicas that are still absent ([`map_transfer`]).
 //! - Acknowledged writes that only the joiner has are saved before they are replaced
@@ -52,6 +53,7 @@ mod kept;
 mod lockstep;
 mod map_transfer;
 mod matching_blocks;
+mod origin_sectors;
 mod path;
 mod probe_rtt;
 mod quiesce_limiter;
@@ -91,4 +93,22 @@ fn unread_extents(extents: &[Extent], pieces: &[Piece]) -> Vec<Extent> {
         Extent { offset, len: extent.end() - offset }
     };
     extents.iter().filter(|extent| extent.end() > reached).map(trimmed).collect()
+}
+
+/// Puts `found` in place of the lost sectors of `pieces`.
+fn fill_lost(pieces: Vec<Piece>, mut found: Vec<Piece>) -> Vec<Piece> {
+    found.sort_by_key(|piece| piece.offset);
+    let mut filled = Vec::with_capacity(pieces.len());
+    for piece in pieces {
+        let Extent { mut offset, len } = piece.extent();
+        let end = offset + len;
+        for found in found.iter().filter(|_| piece.is_lost()) {
+            let Some(found) = found.clip(piece.extent()) else { continue };
+            filled.extend(piece.clip(Extent { offset, len: found.offset - offset }));
+            offset = found.extent().end();
+            filled.push(found);
+        }
+        filled.extend(piece.clip(Extent { offset, len: end - offset }));
+    }
+    filled
 }

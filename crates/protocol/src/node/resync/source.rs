@@ -7,6 +7,7 @@ use super::auto_converge::AutoConverge;
 use super::digest_compare::{DigestCompare, next_link};
 use super::lockstep::ShardLockstep;
 use super::map_transfer::MapTransfer;
+use super::origin_sectors::Incomplete;
 use super::path::QueuedChunk;
 use super::scheduler::{GroupRank, Importance, Rank};
 use super::throttle::Urgency;
@@ -87,6 +88,7 @@ struct PendingChunk {
     cost: u64,
     began: Instant,
     pieces: Option<Vec<Piece>>,
+    incomplete: Option<Incomplete>,
     sums: Vec<LostSum>,
     /// The bytes of data that the read returned.
     payload: u64,
@@ -601,6 +603,7 @@ impl Source {
             cost,
             began,
             pieces: None,
+            incomplete: None,
             sums: Vec::new(),
             payload: 0,
         });
@@ -615,10 +618,10 @@ impl Source {
                 comparison.listed = Some(listed)
             }
             (SourceQuery::Chunk(id), Answer::Read(pieces), _) => {
-                self.note_read(id, pieces, Vec::new())
+                self.note_read(cx, id, pieces, Vec::new())
             }
             (SourceQuery::Chunk(id), Answer::ReadWithSums(pieces, sums), _) => {
-                self.note_read(id, pieces, sums)
+                self.note_read(cx, id, pieces, sums)
             }
             _ => unreachable!("the answer does not match the query"),
         }
@@ -628,10 +631,30 @@ impl Source {
         }
     }
 
-    fn note_read(&mut self, id: ChunkId, pieces: Vec<Piece>, sums: Vec<LostSum>) {
+    fn note_read(&mut self, cx: &mut Cx, id: ChunkId, pieces: Vec<Piece>, sums: Vec<LostSum>) {
+        let is_outdated = self.is_outdated(cx);
         let pending = self.reading.iter_mut().find(|pending| pending.id == id);
         let pending = pending.expect("the chunk is being read");
-        (pending.pieces, pending.sums) = (Some(pieces), sums);
+        if let Some(incomplete) = pending.incomplete.take() {
+            pending.pieces = Some(incomplete.complete(pieces));
+            return;
+        }
+        pending.sums = sums;
+        let (restores, log) = (&cx.durable.restores, &cx.durable.log);
+        let origin = restores.origin_of(pending.volume, log).filter(|_| !is_outdated);
+        let incomplete = origin.and_then(|_| {
+            let volume = log.snapshots().volume_of(pending.volume);
+            Incomplete::of(&pieces, |lost| restores.unwritten(volume, lost))
+        });
+        match origin.zip(incomplete) {
+            None => pending.pieces = Some(pieces),
+            Some((_, it)) if it.wanted.is_empty() => pending.pieces = Some(it.complete(Vec::new())),
+            Some((volume, it)) => {
+                let extents = pending.incomplete.insert(it).wanted.clone();
+                let read = Query::Read { volume, extents, budget: PART_MAX };
+                self.query(cx, read, SourceQuery::Chunk(id));
+            }
+        }
     }
 
     fn send_chunk(&mut self, cx: &mut Cx, mut pending: PendingChunk) {

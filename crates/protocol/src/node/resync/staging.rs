@@ -389,7 +389,7 @@ impl DurableReplica {
         changes.extend(gone.map(|volume| Change::DropVolume { volume: self.image(volume) }));
         (self.timeline, self.log, self.at_risk, self.dirty_logs) =
             (timeline, log, at_risk, dirty_logs);
-        self.lacking = lacking;
+        (self.lacking, self.restores) = (lacking, Default::default());
         self.ask_again();
         self.damage.start_afresh();
         // The scrub continued while this replica was absent, so the replica needs a new pass.
