@@ -4,9 +4,22 @@
 
 **How it showed.** Under reads and writes of mixed sizes, with no fault, a node took 1.0 GiB with one lane, 1.7 with four and 3.5 with 16. The last two were still rising.
 
-**Cause, as read.** The bounds on buffers, such as `UNRECORDED_MAX` and `READ_AHEAD_MAX`, apply to each lane, and a node's allocator never gives memory back. It was not profiled.
+**Cause.** A counting allocator showed about 100 MiB in use while 2.3 GiB were resident, so the lanes' bounds on buffers were a wrong guess. mimalloc gives each thread pages of 512 KiB or 4 MiB for each class of size, and 16 lanes have over 250 threads. Memory rose as each met more sizes.
 
-**Open.** With 16 lanes, one run each of 16 to 26 s on a busy machine took 1.9 GiB as it is, 1.9 with a journal of 64 MiB, 1.9 with the allocator's huge pages off, 2.4 with no full pages retained, and 1.5 with writes alone.
-So neither the journal nor those settings mend it. The allocator's pages for each thread and size are the next suspect. No change of the code has been tried.
+**Fix.** A node takes objects above 40 KiB, and its readers' above 10 KiB, from the system's allocator, with four arenas (`memory/shared_heap.rs`). The payloads of writes stay with mimalloc, or each heap could keep a journal's worth.
 
-**Test.** `node_outgrows_its_memory` in `checks/known-issues`, expected to fail. It has a journal of 64 MiB, and lowers the allowance by what that saves, to 976 MiB.
+One run each, with 16 lanes and a journal of 64 MiB, on a busy machine:
+
+| From the system's allocator | MiB after 20 s |
+|---|---|
+| Nothing | 2,211 |
+| Nothing, and no huge pages | 1,818 |
+| Above 64 KiB | 1,181 |
+| Above 10 KiB, with eight arenas | 767 |
+| The fix | 671, and 740 after 60 s |
+
+With the default journal and hosts at both sites it took 723 MiB after 60 s. Both still rose by about 20 MiB in the last 30 s.
+
+**Cost.** Each allocation compares its size, and large buffers take a lock and are not touched ahead of need. The speed was not measured.
+
+**Test.** `node_outgrows_its_memory` in `checks/known-issues`, which must pass. It has a journal of 64 MiB, and lowers the allowance by what that saves, to 976 MiB.

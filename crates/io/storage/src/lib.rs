@@ -41,7 +41,7 @@ pub use deployment::OwnFolder;
 pub use disk::{
     Disk, DiskError, FileDisk, FileFault, FileId, FileKind, ReadDisk, ReadFault, SimDisk, Wanted,
 };
-pub use engine::{Engine, EngineOptions};
+pub use engine::{Engine, EngineOptions, is_reader_thread};
 pub use error::{OpenError, Senseless};
 pub use file_scrub::{FileScrub, SavedFiles};
 pub use folder::{ClaimError, Folder, lane_folder};

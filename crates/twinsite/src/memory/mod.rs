@@ -1,5 +1,7 @@
 //! The allocator. See `journal/fresh-memory.md`.
 
+mod shared_heap;
+
 use std::collections::BTreeSet;
 use std::ffi::c_long;
 use std::hint::black_box;
@@ -8,9 +10,9 @@ use std::{fs, io, thread};
 
 use rustix::mm::{Advice, madvise};
 
-/// The system's took a quarter of a node's time in a stampede.
+/// The system's alone took a quarter of a node's time in a stampede.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: shared_heap::Allocator = shared_heap::Allocator;
 
 /// `mi_option_purge_delay`, for which the bindings have no name.
 const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
@@ -40,6 +42,7 @@ const BUSY_WRITES: f64 = 2000.0;
 /// Call it before any thread is started.
 pub(crate) fn tune_for_node() {
     set_purge_delay(NEVER);
+    shared_heap::begin_sharing();
 }
 
 /// Starts the thread that touches a busy node's memory ahead of need. A fresh huge page would stop

@@ -37,6 +37,7 @@ use self::checkpointer::Checkpointer;
 use self::journal_writer::{JournalHandle, JournalJob};
 use self::performer::Performer;
 use self::readers::Readers;
+pub use self::readers::is_reader_thread;
 use self::threads::Threads;
 use crate::disk::{Disk, DiskError, FileId};
 use crate::error::OpenError;

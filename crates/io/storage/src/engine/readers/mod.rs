@@ -5,6 +5,7 @@
 //! for each, a bad range would delay the whole queue by many seconds. That would fail other hosts'
 //! reads and stop the journal, since no checkpoint is saved while a query needs an older one.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -47,6 +48,15 @@ struct Habits {
 /// Fewer of the hosts' queries share a wait, because one thread then reads what several would have.
 const FOR_HOSTS: Habits = Habits { batch_bytes: 0, sharers_max: 32 };
 const FOR_NODE: Habits = Habits { batch_bytes: 2 << 20, sharers_max: 256 };
+
+thread_local! {
+    static IS_READER: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether the caller is one of the threads that answer queries. It does not allocate, so an allocator may ask.
+pub fn is_reader_thread() -> bool {
+    IS_READER.get()
+}
 
 type Job = (QueryId, PendingRead);
 
@@ -103,6 +113,7 @@ impl Pool {
     /// Serves as the first of `size` threads. Each starts the next when it gets its first query, so a
     /// store that nobody reads has only one.
     fn serve(&self, size: usize, mut depth: impl FnMut() -> usize + Clone + Send) {
+        IS_READER.set(true);
         std::thread::scope(|scope| {
             let mut owes_thread = size > 1;
             let begin_batch = || {
