@@ -14,5 +14,8 @@ Joined layers are merged by blocks. A snapshot that was [restored during the spl
 
 **Cost.** A chunk with lost blocks may take one more read for each snapshot. Nothing is added to a write of whole blocks.
 
-**What remains.** A rollback has the resync compare, which knows only whole blocks. If a block has also been written in part since, and rot takes the written sector, its other sectors are lost with it, as after any comparison.
+**Blocks that were written in part.** A rollback had the whole shard compared, which knows only whole blocks. From version 19, one that comes before the resync has only its own volumes compared, and all snapshots and other volumes keep their written sectors.
+What is written after a rollback is [completed from the snapshot](new-clone-in-a-cut-loses-old-sectors.md). `a_rollback_in_a_cut_costs_no_image_the_unwritten_sectors_of_a_rotten_block` tests all three.
+
+**What remains.** Once a resync has begun, the written sectors are relative to its staged layer. A rollback or a lost origin sets that whole layer aside, and the record goes with it. To keep it, a joiner would have to set single volumes aside.
 Deleting a snapshot keeps the first 262,144 runs of written sectors of each volume, so that the shard is not held up.

@@ -78,3 +78,6 @@ A second review compared the full-size test with the older case, and found it as
 
 A third review read the argument against maps that forget, and did not run the prototypes. Its two histories had only the block rot, and the checksum in the index tells those apart, so they now lose the index's page.
 The argument does not show that the memory cannot be bounded, since exact parts on the disk would do that.
+
+**No encoding fits the allowance.** 256 MiB for each TB is 8.8 bits a block. To name one random block in every `d` takes at least `log2(d) + 1.44` bits each, which is more from about `d` = 165 on.
+So a map that fits must either be coarser, and copy what has not changed, or lie on disk and be read on the path of a write. Neither has been built.

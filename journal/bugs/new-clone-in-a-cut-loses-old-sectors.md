@@ -10,4 +10,12 @@
 
 **Test.** `a_clone_that_loses_its_origin_before_the_resync_costs_no_volume_its_written_sectors`.
 
-**Open.** The clone's own block, whose old sectors stay in the origin's snapshot, and any comparison, as [after a rollback](E12-resync-replaces-the-good-block.md). The fix to try is to record written sectors relative to the restored snapshot, and to have the joiner complete the block from that.
+While a copy is absent, each member records which sectors of a clone or a rolled-back volume have been written since (`dirty/restores.rs`). A source reads the other sectors of a lost block in the snapshot, and sends them as data (`node/resync/origin_sectors.rs`).
+It is then repaired from the joiner. The record is apart from the dirty logs, so it outlasts comparisons. Checkpoints save it from version 19.
+To have the joiner complete the block would have needed its store to put a snapshot beneath a staged layer, and a message that says which. To infer the written sectors from the rotten bytes is unsound, since a disk that drops a write leaves an older block there.
+
+`a_clone_that_is_made_in_a_cut_keeps_the_unwritten_sectors_of_a_rotten_block` tests that.
+
+**Cost.** A volume that is restored during a split has a second map of its written blocks until the split ends.
+
+**What remains.** A member that is admitted during the split gets no such record. Nor does the record help once the snapshot has been erased.

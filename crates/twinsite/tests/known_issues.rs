@@ -83,7 +83,6 @@ expected_to_fail! {
     both_sites_dip_one_returns: Always,
     site_returns_while_witness_down: ByTiming,
     survivor_loses_witness_then_site_returns: Always,
-    node_outgrows_its_memory: ByTiming,
     no_hole_is_ignored: Always,
     tombstones_are_never_dropped: Always,
     one_cut_pair_keeps_a_site_out: ByTiming,
@@ -95,7 +94,6 @@ expected_to_fail! {
     replugged_disk_is_fenced: ByTiming,
     lock_outlasts_a_guest_with_a_claimed_name: ByTiming,
     half_a_snapshot_is_ready: ByTiming,
-    clone_made_in_a_cut_loses_old_sectors: ByTiming,
     edited_backup_hides_a_locked_volume: ByTiming,
     two_clocks_that_are_ahead_shorten_a_lock: ByTiming,
     schedule_removed_unheard_comes_back: ByTiming,
@@ -123,6 +121,7 @@ macro_rules! fixed {
 }
 
 fixed! {
+    node_outgrows_its_memory,
     rolling_restart_on_a_full_link,
     purge_that_cannot_make_room,
     certified_process_keeps_its_lock,

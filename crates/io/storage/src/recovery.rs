@@ -279,4 +279,6 @@ fn the_format_is_pinned() {
     format_12::CHECKPOINT.pin::<Saved>();
     format_12::STATE.pin::<DurableState>();
     format_12::RECORD.pin::<Record>();
+    type Additions = Vec<(GroupId, twinsite_protocol::node::ReplicaAddition)>;
+    twinsite_formats::pin_stored::<Additions>("node-state-additions");
 }

@@ -529,6 +529,21 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the written sectors are forgotten")]
+    fn known_issue_a_rollback_during_a_resync_costs_the_other_volumes_their_written_sectors() {
+        let mut log = Log::default();
+        log.append(Entry::Version(Version::SAFEGUARDS));
+        log.apply_next();
+        let mut dirty_log = DirtyLog::since(Basis::Log(Default::default(), log.committed()));
+        let (bystander, sector) = (VolumeId(2), Extent { offset: 0, len: SECTOR });
+        dirty_log.track_sectors(bystander, sector, log.snapshots());
+        dirty_log.apply(&DirtyLogStep::Name(StagingId(1)), &log);
+        dirty_log.note_applied(&Applied::RolledBack(vec![(VOLUME, VolumeId(1))]), &log);
+        let is_known = dirty_log.dirty.sectors.within(bystander, sector).eq([sector]);
+        assert!(is_known, "the written sectors are forgotten");
+    }
+
+    #[test]
     fn a_repair_above_a_block_that_the_joiner_has_yet_to_get_is_copied_too() {
         let (snapshots, block) = (table(&[1, 2]), |at| Extent::of_blocks(at..at + 1));
         let piece = |at| Piece { offset: at * BLOCK, content: Content::Zero(BLOCK) };

@@ -20,7 +20,7 @@ use crate::types::position::Index;
 use crate::types::version::Version;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Restores {
+pub struct Restores {
     /// Each restored volume, with the image that it was given and the entry that did so.
     origins: BTreeMap<VolumeId, (VolumeId, Index)>,
     /// The blocks that have been written since, in whichever layer.
@@ -31,6 +31,10 @@ pub(crate) struct Restores {
 impl Restores {
     pub(crate) fn is_empty(&self) -> bool {
         self.origins.is_empty()
+    }
+
+    pub(crate) fn maps_mut(&mut self) -> impl Iterator<Item = &mut DirtyMap> {
+        [&mut self.blocks].into_iter().chain(self.sectors.maps_mut())
     }
 
     /// It must be told of every entry that `log` applies.

@@ -151,6 +151,13 @@ pub struct DurableState {
     pub(super) resync_limit: ResyncLimit,
 }
 
+/// What a copy has gained since version 18. In a checkpoint, a list of these follows the [`DurableState`],
+/// each with its group, unless there are none.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ReplicaAddition {
+    Restores(Restores),
+}
+
 impl DurableState {
     /// Applies one record, and appends what it means for the store to `changes`.
     pub fn apply(&mut self, record: &Record, changes: &mut Vec<Change>) {
@@ -272,8 +279,15 @@ impl DurableState {
         let (mut rest, empty) = (self.clone(), Arc::new(RoaringBitmap::new()));
         let take = |bitmap: &mut _| std::mem::replace(bitmap, empty.clone()) as Arc<dyn Part>;
         let parts = rest.bitmaps_mut().map(take).collect();
-        let rest = postcard::to_stdvec(&rest).expect("a durable state can be encoded").into();
-        EncodedState { rest, parts }
+        let restored = rest.replicas.iter().filter(|(_, it)| !it.restores.is_empty());
+        let additions = Vec::from_iter(
+            restored.map(|(group, it)| (*group, ReplicaAddition::Restores(it.restores.clone()))),
+        );
+        let encoded = match additions.is_empty() {
+            true => postcard::to_stdvec(&rest),
+            false => postcard::to_stdvec(&(&rest, additions)),
+        };
+        EncodedState { rest: encoded.expect("a durable state can be encoded").into(), parts }
     }
 
     pub fn decode_part(encoded: &[u8]) -> Option<Arc<dyn Part>> {
@@ -283,7 +297,13 @@ impl DurableState {
     /// The reverse of [`encode`](DurableState::encode).
     pub fn decode(encoded: EncodedState) -> postcard::Result<DurableState> {
         const MISMATCH: postcard::Error = postcard::Error::DeserializeBadEncoding;
-        let mut durable_state: DurableState = postcard::from_bytes(&encoded.rest)?;
+        let (mut durable_state, more): (DurableState, _) =
+            postcard::take_from_bytes(&encoded.rest)?;
+        let additions = if more.is_empty() { Vec::new() } else { postcard::from_bytes(more)? };
+        for (group, addition) in additions {
+            let ReplicaAddition::Restores(restores) = addition;
+            durable_state.replica_mut(group).ok_or(MISMATCH)?.restores = restores;
+        }
         let mut parts = encoded.parts.into_iter();
         for bitmap in durable_state.bitmaps_mut() {
             let part: Arc<dyn Any + Send + Sync> = parts.next().ok_or(MISMATCH)?;
@@ -295,7 +315,9 @@ impl DurableState {
     fn bitmaps_mut(&mut self) -> impl Iterator<Item = &mut Arc<RoaringBitmap>> {
         // The others have none, and need not be copied.
         let replicas = self.replicas.values_mut();
-        let with_maps = replicas.filter(|it| !it.dirty_logs.is_empty() || it.staging.is_some());
+        let with_maps = replicas.filter(|it| {
+            !it.dirty_logs.is_empty() || it.staging.is_some() || !it.restores.is_empty()
+        });
         with_maps.flat_map(|durable| Arc::make_mut(durable).bitmaps_mut())
     }
 
@@ -359,6 +381,7 @@ pub(super) struct DurableReplica {
     pub(super) recorded_count: Option<(ConfigId, Exposure)>,
     /// Whether any layout has had a rollback, on which another shard may need this one's vote.
     pub(super) may_be_polled: bool,
+    /// It is saved as a [`ReplicaAddition`].
     #[serde(skip)]
     pub(super) restores: Restores,
     /// The entries of the latest commit that have more to say than that, for the leader that answers them.
@@ -681,6 +704,8 @@ mod tests {
     use crate::types::ids::{ShardIndex, Site};
     use crate::types::layout::{Resume, WhenStale};
     use crate::types::resync::StagingId;
+    use crate::types::snapshot::{SnapshotId, SnapshotMark};
+    use crate::types::version::Version;
 
     const GROUP: GroupId = GroupId(0);
     const ME: NodeId = NodeId(0);
@@ -727,6 +752,37 @@ mod tests {
         assert_eq!(take(end.clone()), Rescrub::Wanted);
         assert_eq!(take(begin), Rescrub::Running);
         assert_eq!(take(end), Rescrub::NotNeeded);
+    }
+
+    #[test]
+    fn a_checkpoint_has_what_was_written_to_a_clone_but_only_from_version_19() {
+        let mark = SnapshotMark { order: SnapshotOrder(8), id: SnapshotId(8) };
+        let (volume, clone) = (VolumeId(1), VolumeId(2));
+        for version in [Version::SNAPSHOTS, Version::SAFEGUARDS] {
+            let mut state = DurableState::default();
+            state.apply(&Record::Layout(ME, Box::new(layout())), &mut Vec::new());
+            let durable = state.replica_mut(GROUP).unwrap();
+            durable.track_writes_missed_by(NodeId(1));
+            for entry in [
+                Entry::Version(version),
+                Entry::Resize { volume, size: 4096 },
+                Entry::Snapshot(mark),
+                Entry::Clone { volume: clone, origin: mark.id.image_of(volume), size: 4096 },
+            ] {
+                durable.log.append(entry);
+            }
+            durable.commit(durable.log.end().index, &mut Vec::new());
+            let sector = Piece { offset: 0, content: Content::Zero(512) };
+            durable.note_applied(Applied::Grown(clone, sector.into()), &mut Vec::new());
+
+            let (encoded, is_new) = (state.encode(), version == Version::SAFEGUARDS);
+            let more = postcard::take_from_bytes::<DurableState>(&encoded.rest).unwrap().1;
+            assert_eq!(!more.is_empty(), is_new);
+            let state = DurableState::decode(encoded).unwrap();
+            let restores = &state.replica(GROUP).unwrap().restores;
+            let rest = is_new.then_some(Extent { offset: 512, len: 3584 });
+            assert!(restores.unwritten(clone, Extent::of_blocks(0..1)).eq(rest));
+        }
     }
 
     #[test]

@@ -28,7 +28,7 @@ mod view;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-pub use self::durable_state::{DurableState, Record, Step};
+pub use self::durable_state::{DurableState, Record, ReplicaAddition, Step};
 use self::idleness::Idleness;
 pub use self::interface::{GiveUpId, NodeInput, NodeOptions, NodeOutput, OrderRefused};
 pub use self::lane_news::LaneNews;

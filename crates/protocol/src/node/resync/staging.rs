@@ -268,7 +268,8 @@ impl DurableReplica {
             inherited.values_mut().chain(sealed.map(|it| &mut it.dirty))
         });
         let all = self.dirty_logs.values_mut().map(|it| &mut it.dirty).chain(staged);
-        all.flat_map(DirtyBlocks::maps_mut).flat_map(DirtyMap::bitmaps_mut)
+        let maps = all.flat_map(DirtyBlocks::maps_mut).chain(self.restores.maps_mut());
+        maps.flat_map(DirtyMap::bitmaps_mut)
     }
 
     /// The layer, if a source with these `snapshots` [can resume](Staging::can_resume) it.

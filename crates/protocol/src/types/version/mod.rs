@@ -42,6 +42,7 @@ pub const ADDITIONS: &[Addition] = &[
     (Version::SAFEGUARDS, "ResyncMessage", "Reserve"),
     (Version::SAFEGUARDS, "ResyncMessage", "Reserved"),
     (Version::SAFEGUARDS, "ResyncMessage", "LastWrites"),
+    (Version::SAFEGUARDS, "ReplicaAddition", "Restores"),
     (Version::SAFEGUARDS, "StagingStep", "LastWrites"),
     (Version::SAFEGUARDS, "StagingStep", "SealWithLastWrites"),
 ];
