@@ -201,6 +201,15 @@ mod tests {
     }
 
     #[test]
+    #[should_panic = "the caller must start again"]
+    fn known_issue_a_flood_from_many_addresses_evicts_another_handshake() {
+        let handshakes = Handshakes::with_capacity(3);
+        let other = started(&handshakes, 1);
+        let _flood = [2, 3, 4].map(|host| started(&handshakes, host));
+        assert!(!is_evicted(&other), "the caller must start again");
+    }
+
+    #[test]
     fn a_slot_that_is_released_or_dropped_takes_no_room() {
         let handshakes = Handshakes::with_capacity(2);
         let (waiting, released) = (started(&handshakes, 1), started(&handshakes, 1));

@@ -91,6 +91,31 @@ fn an_inherited_process_that_the_log_never_heard_of_is_fenced_until_a_release() 
     assert_eq!(inherited_process_takes(&mut shard, GatewayId(3)), Ok(()));
 }
 
+#[test]
+#[should_panic = "it cannot write the volume"]
+fn known_issue_an_inherited_process_cannot_be_given_a_volume_that_a_grant_has_held() {
+    let mut shard = Shard::without_fences();
+    shard.commit(crate::log::Entry::Version(crate::types::version::Version::NEWEST)).unwrap();
+    shard.set_access(Access::Auto);
+    assert_eq!(inherited_process_takes(&mut shard.clone(), WRITER), Ok(()));
+    let (grant, token) = shard.start(&local());
+    assert_eq!(shard.take(token), Ok(()));
+    let mut policy = shard.policy();
+    policy.add_release(vec![grant]);
+    shard.follow(policy);
+    assert_eq!(inherited_process_takes(&mut shard, WRITER), Ok(()), "it cannot write the volume");
+}
+
+#[test]
+#[should_panic = "the replaced client has written"]
+fn known_issue_a_client_that_only_its_gateway_of_0_3_had_fenced_writes_under_auto() {
+    let mut shard = after_a_takeover(Some("successor"));
+    let write = |shard: &mut Shard| shard.write(shard.anonymous(&host("unlogged")), 0, 2);
+    assert_eq!(write(&mut shard), Err(Fenced::NeedsGrant.into()));
+    shard.set_access(Access::Auto);
+    assert!(write(&mut shard).is_err(), "the replaced client has written");
+}
+
 /// As the source of a live migration does.
 #[test]
 fn a_fenced_client_that_had_left_in_good_order_is_not_barred_by_the_catalog() {

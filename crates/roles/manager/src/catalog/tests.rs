@@ -352,6 +352,12 @@ fn nor_does_one_on_a_disk_that_fails_until_the_restart() {
 }
 
 #[test]
+#[should_panic = "the change that failed has taken effect"]
+fn known_issue_a_commit_that_fails_for_good_between_its_syncs_takes_effect() {
+    fail_for_good_after(1);
+}
+
+#[test]
 fn a_deletion_whose_commit_failed_between_its_syncs_is_not_ordered_after_a_restart() {
     let (folder, syncs) = (TempDir::new().unwrap(), Arc::<Syncs>::default());
     let mut catalog = open_with_failing_syncs(&folder, syncs.clone());
