@@ -163,9 +163,13 @@ pub(crate) fn nameless(state: &State) -> Vec<&Volume> {
 /// gone if the catalog records that, or if every node has reported and none has revealed it.
 fn may_exist(state: &State, listing: &Listing) -> bool {
     let (group, id) = (state.wanted.get(listing.address.group), listing.address.volume);
+    // A renaming shuts out each gateway that has missed it.
+    let may_be_served = |it: &Volume| {
+        !it.has_logged_name() && it.fence.revoked.last_renaming() <= listing.revoked.last_renaming()
+    };
     let is_kept = |group: &Group| {
         group.ignored.contains(&id)
-            || group.live_volumes().any(|it| it.spec.id == id && !it.has_logged_name())
+            || group.live_volumes().any(|it| it.spec.id == id && may_be_served(it))
     };
     if group.is_some_and(is_kept) {
         return true;
@@ -177,4 +181,29 @@ fn may_exist(state: &State, listing: &Listing) -> bool {
     let all_have_reported = state.has_heard_all_nodes()
         && listing.placements.iter().all(|placement| is_accounted_for(state, placement.node));
     !is_deleted && !all_have_reported
+}
+
+#[test]
+fn a_gateway_that_has_missed_a_forgotten_renaming_keeps_no_name_in_use() {
+    use twinsite_protocol::gateway::VolumeAddress;
+
+    let name = |it: &str| it.parse::<Name>().unwrap();
+    let mut group = Group::new(name("g"), Site::A, Default::default(), Vec::new());
+    let (id, shard) = (group.id, twinsite_protocol::types::ids::ShardIndex(0));
+    let volume = group.add_volume(name("v"), shard, 512);
+    let listing = |volume: &Volume| Listing {
+        address: VolumeAddress { group: id, shard, volume: volume.spec.id },
+        placements: Vec::new(),
+        revision: 1,
+        hosts: Default::default(),
+        revoked: volume.fence.revoked.clone(),
+        limits: Default::default(),
+        logged_name: None,
+    };
+    let stale = listing(volume);
+    volume.rename(name("w"));
+    volume.name = unlisted::volume_name(volume.spec.id);
+    let (current, mut state) = (listing(volume), State::new(Vec::new(), Vec::new()));
+    state.apply(group.into());
+    assert_eq!([stale, current].map(|it| may_exist(&state, &it)), [false, true]);
 }

@@ -35,6 +35,7 @@ impl State {
     pub(crate) fn hear_date(&mut self, node: NodeId, date: WallTime) {
         let latest = WallTime(date.0.saturating_sub(self.now.as_millis() as u64));
         self.reports.starts.entry(node).or_insert(Start { first: latest, latest }).latest = latest;
+        self.catch_up();
     }
 
     /// The median of the clocks of this manager and the two sites, so that one wrong clock changes no lock's length.
@@ -80,18 +81,30 @@ impl State {
         Reading { wall: now.wall.min(WallTime(revision)), ..now }
     }
 
-    /// Where a catalog that has just been loaded goes on from. One whose last change has not been
-    /// counted begins at that, and an empty one with its first group.
-    pub(super) fn loaded_count(&self) -> Option<Counted> {
+    /// Sets where a catalog that has just been loaded goes on from. One that has no count yet begins at its
+    /// last change, or else with its first group.
+    pub(super) fn resume_count(&mut self) {
         let Roster { counted, counted_in, .. } = self.versions.roster;
-        let is_uncounted =
-            |last: &u64| counted.is_none() || counted_in.is_some_and(|it| it < *last);
-        counted.max(self.last_revision().filter(is_uncounted).map(|revision| {
+        let changed = self.last_revision().map(|revision| {
             let changed = self.time_as_of(revision).wall;
             let event = self.history.events().next_back();
             let event = event.and_then(|it| humantime::parse_rfc3339(&it.at).ok());
-            Counted(event.map(clock::wall_time_of).unwrap_or_default().max(changed).0)
-        }))
+            event.map(clock::wall_time_of).unwrap_or_default().max(changed)
+        });
+        self.count_at_start = counted.or(changed.map(|it| Counted(it.0)));
+        self.uncounted_change =
+            changed.filter(|_| counted_in.is_some() && counted_in < self.last_revision());
+    }
+
+    /// One clock has dated a change by version 18, so the count follows it only as far as the sites agree.
+    fn catch_up(&mut self) {
+        let Some(changed) = self.uncounted_change else { return };
+        let heard = || self.fleet.present().filter(|it| self.reports.starts.contains_key(&it.id));
+        if Site::BOTH.iter().all(|site| heard().any(|it| it.site == *site)) {
+            let start = self.agreed_date().0.saturating_sub(self.now.as_millis() as u64);
+            self.count_at_start = self.count_at_start.max(Some(Counted(start.min(changed.0))));
+            self.uncounted_change = None;
+        }
     }
 
     fn last_revision(&self) -> Option<u64> {
@@ -137,7 +150,8 @@ impl State {
     }
 
     fn with_count(&self, roster: &Roster, is_change: bool, revision: Option<u64>) -> Edit {
-        let counted_in = roster.counted_in.max(revision).max(self.last_revision());
+        let latest = revision.max(self.last_revision()).filter(|_| self.uncounted_change.is_none());
+        let counted_in = roster.counted_in.max(latest);
         let now = self.steady_time();
         let changed = if is_change { Some(now) } else { roster.changed };
         Edit::Put(Record::Roster(Roster {
@@ -162,8 +176,8 @@ fn ends(group: &Group) -> impl Iterator<Item = Counted> {
     days.chain(lock_ends(group)).map(|end| end.counted).chain(turns)
 }
 
-#[test]
-fn the_clocks_of_one_site_never_decide_the_date() {
+#[cfg(test)]
+fn with_four_nodes() -> State {
     let node = |id| twinsite_settings::NodeEntry {
         id: NodeId(id),
         name: String::new(),
@@ -172,8 +186,14 @@ fn the_clocks_of_one_site_never_decide_the_date() {
         rack: None,
         host: None,
     };
-    let (began, mut state) = (clock::wall_time(), State::new(Vec::new(), Vec::new()));
+    let mut state = State::new(Vec::new(), Vec::new());
     state.fleet = super::Fleet::new((0..4).map(node).collect());
+    state
+}
+
+#[test]
+fn the_clocks_of_one_site_never_decide_the_date() {
+    let (began, mut state) = (clock::wall_time(), with_four_nodes());
     state.count_at_start = Some(Counted(began.0));
     for (id, date) in (0..).zip([WallTime(1), WallTime(1), WallTime(1), began]) {
         state.hear_date(NodeId(id), date);
@@ -184,19 +204,19 @@ fn the_clocks_of_one_site_never_decide_the_date() {
 #[test]
 fn the_count_catches_up_only_with_changes_by_a_manager_that_does_not_count() {
     let hours_ago = |hours: u64| clock::wall_time().0 - hours * 3_600_000;
-    let (counted, changed) = (hours_ago(9), hours_ago(2));
-    let mut group = Group::new("g".parse().unwrap(), Site::A, Default::default(), Vec::new());
-    let mut state = State::new(Vec::new(), Vec::new());
-    state.count_at_start = Some(Counted(counted));
-    group.revision = hours_ago(5);
-    let mut edits = vec![group.clone().into()];
-    state.save_count_with(&mut edits);
-    edits.into_iter().for_each(|edit| state.apply(edit));
-    assert_eq!(state.loaded_count(), Some(Counted(counted)));
-
-    group.revision = changed;
-    state.apply(group.into());
-    assert_eq!(state.loaded_count(), Some(Counted(changed)));
+    let hours_behind = |has_gone_back: bool, nodes_behind: u64| {
+        let mut group = Group::new("g".parse().unwrap(), Site::A, Default::default(), Vec::new());
+        let mut state = with_four_nodes();
+        (state.count_at_start, group.revision) = (Some(Counted(hours_ago(9))), hours_ago(5));
+        let mut edits = vec![group.clone().into()];
+        state.save_count_with(&mut edits);
+        edits.extend(has_gone_back.then(|| Group { revision: hours_ago(2), ..group }.into()));
+        edits.into_iter().for_each(|edit| state.apply(edit));
+        state.resume_count();
+        (0..4).for_each(|id| state.hear_date(NodeId(id), WallTime(hours_ago(nodes_behind))));
+        (hours_ago(0) - state.time().counted.0) / 3_600_000
+    };
+    assert_eq!([hours_behind(false, 0), hours_behind(true, 0), hours_behind(true, 7)], [9, 2, 7]);
 }
 
 #[test]
@@ -213,7 +233,7 @@ fn a_catalog_without_a_count_goes_on_from_its_last_change() {
 
     let mut state = State::new(Vec::new(), Vec::new());
     state.apply(group.into());
-    state.count_at_start = state.loaded_count();
+    state.resume_count();
     let has_ended = [0, 3, 4].map(|hours| {
         state.now = hour * hours;
         state.time().has_reached(end)

@@ -66,6 +66,8 @@ pub(crate) struct State {
     pub now: Moment,
     /// The count of time when `now` was zero. A new catalog has none until it saves a group.
     count_at_start: Option<clock::Counted>,
+    /// The date of the last change by a manager that does not count, until the count has caught up.
+    uncounted_change: Option<WallTime>,
     /// What the wall clock said then.
     started_at: WallTime,
     pub catalog_health: catalog_health::CatalogHealth,
@@ -117,6 +119,7 @@ impl State {
             run: RunId(rand::random()),
             now: Duration::ZERO,
             count_at_start: None,
+            uncounted_change: None,
             started_at: clock::wall_time(),
             catalog_health: Default::default(),
             own_fault: None,
@@ -166,7 +169,7 @@ impl State {
                 record => state.apply(Edit::Put(record)),
             }
         }
-        state.count_at_start = state.loaded_count();
+        state.resume_count();
         for (group, volume) in withdrawn {
             let message = format!(
                 "the deletion of volume {volume} was unfinished when this manager started; if the \
