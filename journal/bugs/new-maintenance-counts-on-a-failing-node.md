@@ -8,4 +8,6 @@
 
 **Fix.** A copy counts only if its disk is not full, slow or stalled. If no copy of the shard is better, it still counts, so that two full nodes can be given larger disks in turn.
 
+**Review.** An independent review found the same in `group switchover`, and had a hung disk count beside a full one. Both commands now ask one function, which ranks the troubles.
+
 **Test.** `a_copy_on_a_full_or_failing_disk_is_not_counted_on`.

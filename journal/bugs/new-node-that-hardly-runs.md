@@ -15,3 +15,5 @@ That needs other members that are quick. One that has paused twice within 4 s no
 
 **Left.** With pauses of 2 or 3 s, the fourth comes too late if the peer has been starved too, and so is patient. Fewer would remove a node whose sudden starvation passes.
 The test is `known_issue_a_patient_peer_waits_too_long_for_a_node_that_runs_every_few_seconds`.
+
+**Review.** An independent review had a node leave that paused for 0.63 s and ran for 0.7 s, although 0.4.0 failed no write there. The time that a node runs now counts too: `a_node_that_runs_for_a_good_part_of_the_time_does_not_ask_to_leave`.

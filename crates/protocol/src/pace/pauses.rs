@@ -31,11 +31,15 @@ pub(crate) const LAPSE: Duration = Duration::from_millis(600);
 /// A node hardly runs once a [`Spell`] has so many lapses, and they fill [`DETECTION_MAX`].
 const LAPSES_MIN: u32 = 4;
 
+/// They must also be so many times as long as it has run between them.
+const LAPSED_PER_RUN: u32 = 8;
+
 /// Pauses between which the node has never run for a whole lease.
 #[derive(Default)]
 struct Spell {
     lapses: u32,
     lapsed: Duration,
+    ran: Duration,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -84,6 +88,11 @@ impl Pauses {
             self.spell.lapsed += gap;
         } else if !is_within(self.latest[0], LEASE) {
             self.spell = Spell::default();
+        } else if gap <= PAUSE_MIN {
+            self.spell.ran += gap;
+            if self.spell.ran * LAPSED_PER_RUN > self.spell.lapsed.max(DETECTION_MAX) {
+                self.spell = Spell::default();
+            }
         }
         let hardly_runs = self.spell.lapses >= LAPSES_MIN && self.spell.lapsed >= DETECTION_MAX;
         let verdict = PauseVerdict {
@@ -106,6 +115,20 @@ impl Pauses {
         relapses
             .map_or(Duration::ZERO, |it| HOLD_OUT_MAX.min(HOLD_OUT_MIN * 2u32.saturating_pow(it)))
     }
+}
+
+#[test]
+fn a_node_that_runs_for_a_good_part_of_the_time_does_not_ask_to_leave() {
+    let hardly_runs = |ticks_between: usize| {
+        let (mut pauses, mut now) = (Pauses::default(), Instant(0));
+        let round = std::iter::once(650).chain(std::iter::repeat_n(100, ticks_between));
+        round.cycle().take(200).map(Duration::from_millis).any(|gap| {
+            now = now + gap;
+            pauses.tick(now, gap);
+            pauses.verdict().hardly_runs
+        })
+    };
+    assert_eq!([0, 2, 7].map(hardly_runs), [true, false, false]);
 }
 
 #[test]

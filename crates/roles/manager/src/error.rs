@@ -87,7 +87,8 @@ pub(crate) enum Error {
     NoSuchProcess(String),
     #[error(
         "nothing was changed: {0} could stop; first end the other maintenance, and see that \
-         `twinsite wait in-sync` and `twinsite wait witness` pass, or take out less at once"
+         `twinsite wait in-sync` and `twinsite wait witness` pass and that `twinsite status` names no \
+         full or failing disk, or take out less at once"
     )]
     MaintenanceWouldStop(String),
     #[error("the maintenance goes on, because {0}; repeat this later, or add --now")]
@@ -97,6 +98,11 @@ pub(crate) enum Error {
          after `twinsite wait settled` and `twinsite wait witness`"
     )]
     Unsettled { group: Name, reason: String },
+    #[error(
+        "nothing was changed: group {group} is on a full, slow or failing disk at site {site}; see \
+         `twinsite status`"
+    )]
+    UnfitSite { group: Name, site: Site },
     #[error(
         "nothing was changed: site {site} has no further node in service with room for a copy of \
          group {group}; add one, or see `twinsite capacity`"

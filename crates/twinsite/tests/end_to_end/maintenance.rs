@@ -119,8 +119,17 @@ fn a_copy_on_a_full_or_failing_disk_is_not_counted_on() {
         };
         eventually("either may stop", || may_stop("a-node-0") && may_stop("b-node-0"));
         lab.control(&format!("disk-fault b-node-0 {fault}")).succeeds();
-        eventually(&format!("the other must stay ({fault})"), || !may_stop("a-node-0"));
-        if fault == "nearly-full" {
+        eventually("the manager knows", || {
+            let status = lab.admin("status").succeeds();
+            ["Free space on b-node-0", "disk of b-node-0"].iter().any(|it| status.contains(it))
+        });
+        assert!(!may_stop("a-node-0"), "{fault}");
+        lab.admin("group switchover g --site b").fails_saying("nothing was changed");
+        if fault == "hang" {
+            lab.control("disk-fault a-node-0 nearly-full").succeeds();
+            eventually("it is full", || lab.report("status")["full_nodes"] == json!(["a-node-0"]));
+            assert!(!may_stop("a-node-0"), "a hung disk counts for as much as a full one");
+        } else if fault == "nearly-full" {
             eventually("the full one may stop", || may_stop("b-node-0"));
             lab.control("disk-fault a-node-0 nearly-full").succeeds();
             eventually("one of two full ones may stop", || may_stop("a-node-0"));

@@ -139,6 +139,7 @@ fn status_of(error: &Error) -> StatusCode {
         | MaintenanceWouldStop(_)
         | NotBack(_)
         | Unsettled { .. }
+        | UnfitSite { .. }
         | NoNodeForCopy { .. }
         | NodeExists { .. }
         | WrongSite { .. }

@@ -12,7 +12,7 @@ use crate::catalog::{Edit, Group};
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::health::GroupHealth;
-use crate::rules::{preference, revisions};
+use crate::rules::{preference, revisions, takeover};
 use crate::state::{Moment, REPORT_TTL, State};
 
 const PERIOD: Duration = Duration::from_secs(1);
@@ -67,6 +67,9 @@ pub(super) async fn switch_over(
     let plan = move |state: &State| {
         let group = state.wanted.founded_group(&planned)?;
         let health = GroupHealth::of(state, group);
+        if group.holders().all(|it| health.is_in_sync(*it)) && !is_whole_at(state, group, site) {
+            return Err(Error::UnfitSite { group: planned, site });
+        }
         if health.state() > GroupState::Degraded
             || !is_whole_at(state, group, site)
             || !health.witness_is_ready()
@@ -93,7 +96,7 @@ pub(super) async fn switch_over(
 fn is_whole_at(state: &State, group: &Group, site: Site) -> bool {
     let health = GroupHealth::of(state, group);
     group.shards().all(|shard| {
-        group.holders().any(|it| (it.shard, it.site) == (shard, site) && health.is_in_sync(*it))
+        takeover::able_copies(state, group, &health).any(|it| (it.shard, it.site) == (shard, site))
     })
 }
 

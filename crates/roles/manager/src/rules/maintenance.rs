@@ -7,7 +7,7 @@ use twinsite_protocol::types::ids::{NodeId, Peer, Site};
 use twinsite_protocol::types::layout::{Placement, WhenStale};
 
 use super::health::GroupHealth;
-use super::{gateways, guests};
+use super::{gateways, guests, takeover};
 use crate::catalog::Group;
 use crate::error::Error;
 use crate::state::State;
@@ -58,15 +58,6 @@ fn has_witness(processes: &Processes) -> bool {
     processes.values().any(|kind| *kind == RoleKind::Witness)
 }
 
-/// A copy on a full or failing disk stays in sync for as long as its group is idle.
-fn can_take_over(state: &State, group: &Group, lane: NodeId) -> bool {
-    let is_stalled =
-        state.metrics.of(Peer::Node(lane.disk())).is_some_and(|it| it.latest.disk_stalled);
-    !is_stalled
-        && state.reports.disk(lane.disk()).is_none_or(|it| !it.refuses_writes && !it.is_slow)
-        && state.reports.copy_at(lane, group.id).is_none_or(|it| it.status.slowness.is_none())
-}
-
 /// A process that is under maintenance already counts as stopped, even if it still runs.
 pub(crate) fn risk(state: &State, processes: &Processes) -> MaintenanceRisk {
     let is_out = |node| is_among(state, processes, node) || state.is_under_maintenance(node);
@@ -83,14 +74,9 @@ pub(crate) fn risk(state: &State, processes: &Processes) -> MaintenanceRisk {
     let sites = gateways::sites(state);
     for group in state.wanted.groups().filter(|group| group.founded) {
         let health = GroupHealth::of(state, group);
-        let current = || group.holders().filter(|it| health.is_in_sync(**it));
-        let is_as_sound_as_any = |copy: &Placement| {
-            can_take_over(state, group, copy.node)
-                || !current()
-                    .any(|it| it.shard == copy.shard && can_take_over(state, group, it.node))
-        };
-        let left =
-            Vec::from_iter(current().filter(|it| !is_out(it.node) && is_as_sound_as_any(it)));
+        let left = Vec::from_iter(
+            takeover::able_copies(state, group, &health).filter(|it| !is_out(it.node)),
+        );
         // A move may end at any time, and then only the wanted placements are left.
         let keeps = |shard, site| {
             let is_there =

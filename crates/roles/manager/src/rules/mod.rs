@@ -25,6 +25,7 @@ pub(crate) mod room;
 pub(crate) mod schedules;
 pub(crate) mod snapshots;
 pub(crate) mod spare;
+pub(crate) mod takeover;
 pub(crate) mod unlisted;
 pub(crate) mod versions;
 mod volumes;
