@@ -14,10 +14,6 @@ def stage():
     for step in reversed(steps) if CONTROL else steps:
         lab.ts(*step, "--group", "g")
     lab.lose_catalog()
-    # The nodes forget the manager's notes.
-    for node in "a-node-0", "b-node-0":
-        lab.lab("kill", node)
-        lab.lab("start", node)
     lab.lab("start", "manager-0")
     assert until(lambda: lab.attempt("catalog", "adopt")[0] and "w" in lab.volumes(), 10, 0.5)
     lab.sync()

@@ -19,7 +19,6 @@ def stage():
     # The gateway is cut off too, so that only the nodes can end this reader.
     reader = lab.nbd("a", "w@s")
     cut_off = lab.nodes_of("v")
-    nodes = cut_off + lab.nodes_of("w")
     for process in *cut_off, "a-gateway-0":
         lab.lab("cut", "manager-0", process)
     if not CONTROL:
@@ -27,11 +26,11 @@ def stage():
         assert until(lambda: reader.read(0, 4096) is None, 15), "the deletion has reached no shard"
         deletion.down()
     lab.lose_catalog()
-    # The nodes forget the manager's notes, and the order that waits in their connections.
-    for node in nodes:
+    # These nodes must not get the order that waits in their connections.
+    for node in cut_off:
         lab.lab("kill", node)
     lab.lab("heal")
-    for process in *nodes, "manager-0":
+    for process in *cut_off, "manager-0":
         lab.lab("start", process)
     lab.ts("catalog", "restore", backup)
     lab.sync()

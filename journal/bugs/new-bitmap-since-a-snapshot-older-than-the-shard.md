@@ -10,4 +10,4 @@
 
 **Test.** `a_bitmap_is_exact_since_a_snapshot_that_is_older_than_all_volumes_of_its_shard`.
 
-**Cost.** About 20 bytes of the layout for each such pair of a snapshot and a shard. A `found-` snapshot still gives the error if no node has kept a note of its shards.
+**Cost.** About 20 bytes of the layout for each such pair of a snapshot and a shard. A `found-` snapshot still gives the error, since the catalog does not know which shards it had.

@@ -13,6 +13,4 @@ A rollback names the volumes of any other shard as unchanged, and a clone of one
 
 **Test.** `a_forgotten_snapshot_that_only_one_shard_still_has_is_not_rolled_back_to`.
 
-**A second fix.** If the catalog has forgotten all of a shard's volumes too, [the nodes' note](new-restored-schedule-stops.md) names the snapshot's shards (`a_found_snapshot_that_a_forgotten_volumes_shard_has_lost_is_given_up`).
-
-**What remains.** If all the nodes have restarted as well, the rollback goes ahead, and names those volumes as unchanged.
+**What remains.** If the catalog has forgotten all of a shard's volumes too, nothing shows whether they are newer. The rollback goes ahead, and names them as unchanged.

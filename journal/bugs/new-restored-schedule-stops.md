@@ -10,15 +10,16 @@ And a schedule that was removed while its group was unheard came back unnoticed 
 **Fix of the second.** A command that ends or changes a rule first waits for the group to be heard, and succeeds only once a node has the new revision. If none can be reached, the change is made, and the error says that it could be lost.
 A first version also accepted an unchanged revision, which another review showed to reveal nothing. The two tests of E10 expect that error.
 
-**A failed fix of the first.** An attempt put a digest of the rules in the layout, and let a restored schedule go on if a member's matched. It passed the original case.
+**The first is open** (`known_issue_a_restored_schedule_fills_its_group_and_stops`). An attempt put a digest of the rules in the layout, and let a restored schedule go on if a member's matched. It passed the original case.
 But a layout's settings can gain no field without new formats for the nodes' state, messages and reports, so the digest lay in the nanoseconds of the scrub period. It was taken out, since that would have been a hidden stored format for ever.
 
-**Fix of the first.** The manager leaves a signed note with a group's nodes after each layout. It has the schedules in force and the snapshots that they are to delete. An old record takes both from a note that is as new as the nodes' layout.
-A spared snapshot is noted as nobody's, so a second restore revives nothing.
+**A second attempt, undone** (`4bdff208`). The manager left a signed note in the memory of a group's nodes, with the schedules in force, the snapshots that they were to delete, and each snapshot's volumes and shards. An old record took those from the note.
+It passed the original cases, also those of `found-` snapshots, unless all the nodes had restarted. An independent review then found three new faults:
 
-**Test.** `a_restored_schedule_that_is_still_in_force_goes_on_and_keeps_its_count`.
+| With the note | Without it |
+|---|---|
+| One node's stale note revived a schedule whose removal had succeeded, and all six of its snapshots were deleted. | All stay. |
+| A restored schedule deleted a snapshot whose clones the backup did not know. | It stays. |
+| A schedule lost its newer `--lock-for` unnoticed. | `status` warns. |
 
-**Cost.** A new order and a new route under version 19. About 2 KB and a signature for each layout and node.
-
-**What remains.** Nodes keep the note in memory only. Without it the schedule spares as before (`known_issue_a_restored_schedule_fills_its_group_and_stops`).
-A removal that no node has heard leaves no trace on them, so `schedule_removed_unheard_comes_back` stays. The note then confirms the schedule after a restore too, unless those nodes have restarted.
+A schedule that stops with a warning is the lesser harm.

@@ -12,5 +12,5 @@
 
 **Cost.** In so crowded a group, a promotion may leave fewer than one snapshot for each schedule.
 
-**What remains.** A restored schedule that [the nodes do not confirm](new-restored-schedule-stops.md) still stops at 64, since it could go on only by deleting on an old catalog's word, or sooner than its rule says. Its warning says so.
+**What remains.** A restored schedule still stops at 64, since it could go on only by deleting on an old catalog's word, or sooner than its rule says. Its warning says so.
 The test is `known_issue_a_restored_schedule_fills_its_group_and_stops`.

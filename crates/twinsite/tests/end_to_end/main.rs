@@ -15,7 +15,6 @@ mod crossed;
 mod doctor;
 mod documents;
 mod fences;
-mod found_snapshots;
 mod guests;
 mod harness;
 mod idle_sockets;

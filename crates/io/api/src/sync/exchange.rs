@@ -11,10 +11,9 @@ use twinsite_protocol::types::version::Version;
 use ureq::http::StatusCode;
 
 use super::discovery::LeaderDiscovery;
-use super::wire::{Call, Cursor, LONG_POLL_MAX, NOTES_PATH, Reply, Report, RunId, Stamp};
+use super::wire::{Call, Cursor, LONG_POLL_MAX, Reply, Report, RunId, Stamp};
 use super::{
     BUILD_HEADER, Build, Contact, DATE_HEADER, IN_FORCE_HEADER, KnownRemovals, MetricsCell,
-    SnapshotNote,
 };
 use crate::LeaderState;
 
@@ -38,9 +37,6 @@ pub(super) trait Role: Send + 'static {
     /// again.
     fn confirm(&mut self);
     fn apply_orders(&mut self, orders: Vec<Self::Order>);
-    fn notes(&self) -> Vec<&SnapshotNote> {
-        Vec::new()
-    }
 }
 
 /// Keeps the sync thread running. After it is dropped, the thread starts no new call.
@@ -136,17 +132,6 @@ impl<R: Role> Exchange<R> {
         }
     }
 
-    /// A manager does without them if this fails, so it never keeps a report back.
-    fn hand_back_notes(&self, url: &str) {
-        let (notes, url) = (self.role.notes(), url.replace(R::PATH, NOTES_PATH));
-        let send = || post::<()>(&self.agent, &self.in_force, &url, &notes);
-        if !notes.is_empty()
-            && let Err(error) = send().or_else(|_| send())
-        {
-            tracing::warn!(url, %error, "cannot hand the notes on snapshots back");
-        }
-    }
-
     /// Makes one call, and returns how long to pause before the next.
     fn once(&mut self, url: &str) -> Result<Duration, CallError> {
         let began = Instant::now();
@@ -182,15 +167,12 @@ impl<R: Role> Exchange<R> {
         if let Some(removals) = reply.removals {
             self.removals.learn(removals);
         }
-        let is_another = self.applied.is_none_or(|last| last.manager != reply.cursor.manager);
-        if is_another {
-            self.hand_back_notes(url);
-        }
         if !reply.orders.is_empty() {
             self.role.apply_orders(reply.orders);
         }
         // A manager that this process returns to lacks the changes that another has confirmed, and
         // cannot know that.
+        let is_another = self.applied.is_none_or(|last| last.manager != reply.cursor.manager);
         self.wants_full = reply.wants_full || is_another || self.wants_full && !reported;
         self.stamp = Some(reply.stamp);
         self.applied = Some(reply.cursor);

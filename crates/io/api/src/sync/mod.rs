@@ -12,7 +12,6 @@ mod diverged;
 mod exchange;
 mod figures;
 mod metrics;
-mod notes;
 mod removals;
 mod roles;
 mod tracker;
@@ -37,7 +36,6 @@ pub use diverged::{
 pub use exchange::SyncThread;
 pub use figures::Figure;
 pub use metrics::{Connectivity, MetricsCell, ProcessMetrics, Requests};
-pub use notes::{Expiry, NOTED_MAX, NotedSchedule, NotedSnapshot, SnapshotNote};
 pub use removals::{KnownRemovals, Removal, Removals, SavedRemovals, SignedRemovals};
 pub use roles::{LaneStatus, NodeStatus, WitnessSync, gateway, node, witness};
 pub use tracker::Update;

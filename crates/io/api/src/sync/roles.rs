@@ -10,7 +10,6 @@ use twinsite_protocol::witness::PromotionRefused;
 
 use super::Contact;
 use super::exchange::{self, Role, SyncThread};
-use super::notes::{Notes, SnapshotNote};
 use super::tracker::{Tracker, Update};
 use super::wire::{
     self, GatewayOrder, GatewayReport, GatewayStatus, LaneReport, NodeOrder, NodeReport, Notice,
@@ -52,12 +51,8 @@ pub fn node(
     status: impl FnMut() -> Option<NodeStatus> + Send + 'static,
     apply_orders: impl FnMut(Lane, Vec<NodeOrder>) + Send + 'static,
 ) -> SyncThread {
-    let role = Node {
-        status: Box::new(status),
-        apply_orders: Box::new(apply_orders),
-        lanes: Vec::new(),
-        notes: Notes::default(),
-    };
+    let role =
+        Node { status: Box::new(status), apply_orders: Box::new(apply_orders), lanes: Vec::new() };
     exchange::spawn(manager, id, role)
 }
 
@@ -143,7 +138,6 @@ struct Node {
     status: CollectStatus<NodeStatus>,
     apply_orders: Box<dyn FnMut(Lane, Vec<NodeOrder>) + Send>,
     lanes: Vec<LaneTracker>,
-    notes: Notes,
 }
 
 struct LaneTracker {
@@ -184,15 +178,9 @@ impl Role for Node {
         }
     }
 
-    fn notes(&self) -> Vec<&SnapshotNote> {
-        self.notes.all()
-    }
-
     fn apply_orders(&mut self, orders: Vec<Self::Order>) {
         let mut by_lane = BTreeMap::<_, Vec<_>>::new();
-        let orders =
-            orders.into_iter().filter_map(|(lane, it)| Some((lane, self.notes.follow(it)?)));
-        orders.for_each(|(lane, order)| by_lane.entry(lane).or_default().push(order));
+        orders.into_iter().for_each(|(lane, order)| by_lane.entry(lane).or_default().push(order));
         by_lane.into_iter().for_each(|(lane, orders)| (self.apply_orders)(lane, orders));
     }
 }

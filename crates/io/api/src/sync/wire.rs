@@ -21,14 +21,13 @@ use twinsite_protocol::witness::{Promotion, PromotionRefused, Recollection};
 
 use super::{
     DivergedSetId, DivergedStatus, Listing, OrderId, ProcessMetrics, Removals, SignedRemovals,
-    SnapshotNames, SnapshotNote,
+    SnapshotNames,
 };
 use crate::Name;
 
 // Bodies are postcard, so they change only as `docs/formats.md` says.
 pub const NODE_PATH: &str = "/sync/node";
 pub const EXPORT_CHUNK_PATH: &str = "/sync/excerpt";
-pub const NOTES_PATH: &str = "/sync/notes";
 pub const GATEWAY_PATH: &str = "/sync/gateway";
 pub const VOUCHER_PATH: &str = "/sync/voucher";
 pub const WITNESS_PATH: &str = "/sync/witness";
@@ -213,8 +212,6 @@ pub enum NodeOrder {
     NoteExported(GroupId, u64),
     /// Keeps a connection to just these nodes, besides those that the groups need.
     Probe(Vec<NodeId>),
-    /// The sync thread keeps it, and no lane gets it.
-    SnapshotNote(SnapshotNote),
 }
 
 /// A change to a gateway's directory.
@@ -254,6 +251,5 @@ fn the_format_is_pinned() {
     pin_message::<Exchange<GatewayId, GatewayReport, GatewayOrder>>("sync-gateway");
     pin_message::<Exchange<WitnessId, WitnessReport, WitnessOrder>>("sync-witness");
     pin_message::<super::Upload>("sync-excerpt");
-    pin_message::<Vec<SnapshotNote>>("sync-notes");
     pin_message::<(VolumeAddress, Option<Voucher>)>("sync-voucher");
 }

@@ -32,7 +32,6 @@ pub const ADDITIONS: &[Addition] = &[
     (Version::SNAPSHOTS, "Attachment", "Renamed"),
     (Version::SAFEGUARDS, "LogVersion", "WithAuthors"),
     (Version::SAFEGUARDS, "Taker", "Guest"),
-    (Version::SAFEGUARDS, "NodeOrder", "SnapshotNote"),
     (Version::SAFEGUARDS, "StoredMarks", "All"),
     (Version::SAFEGUARDS, "Request", "Flush"),
     (Version::SAFEGUARDS, "ImageAge", "Shorter"),

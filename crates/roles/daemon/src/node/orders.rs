@@ -60,7 +60,6 @@ impl LaneHandle {
             }
             NodeOrder::ResyncLimit(limit) => sender.order(NodeInput::ResyncLimit(limit)),
             NodeOrder::Probe(nodes) => sender.order(NodeInput::Probe(nodes)),
-            NodeOrder::SnapshotNote(_) => unreachable!("the sync thread keeps these"),
             NodeOrder::GiveUpUnsaved(group, below) => {
                 sender.order(NodeInput::GiveUpUnsaved(group, below));
             }

@@ -18,7 +18,7 @@ use twinsite_protocol::types::restores::Restores;
 use twinsite_protocol::types::time::WallTime;
 
 use super::restores::MissedRestores;
-use super::{Deleted, Origin, Phase, Recalled, Rollback, Schedule, Snapshot};
+use super::{Deleted, Origin, Phase, Rollback, Schedule, Snapshot};
 use crate::clock::{self, Counted, Reading};
 use twinsite_protocol::types::scrub;
 
@@ -96,8 +96,6 @@ pub(crate) struct Group {
     /// Set if it was restored or adopted: the count then, and the last date that is known to have come.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub recovered_at: Option<Reading>,
-    #[serde(skip)]
-    pub recalled: Option<Recalled>,
 }
 
 /// The wanted state of a volume, and how much of it the shard has committed.
@@ -221,7 +219,6 @@ impl Group {
             schedules: BTreeMap::new(),
             snapshots: Vec::new(),
             recovered_at: None,
-            recalled: None,
             priority: 0,
             limit: IoLimit::default(),
             resync_paused: false,

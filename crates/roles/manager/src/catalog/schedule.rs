@@ -39,8 +39,8 @@ pub(crate) struct Schedule {
 /// The turn of a schedule in which a snapshot was taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Turn {
-    pub(super) began: Counted,
-    pub(super) every_seconds: u64,
+    began: Counted,
+    every_seconds: u64,
 }
 
 impl Schedule {
@@ -66,16 +66,12 @@ impl Schedule {
         Turn { began, every_seconds: self.rule.every_seconds }
     }
 
-    pub(super) fn turn_of(&self, group: &Group, snapshot: &Snapshot) -> Turn {
-        let wall = snapshot.ordered_at;
-        let uncounted = || self.turn_at(group.id, Reading { wall, counted: group.count_at(wall) });
-        snapshot.turn.unwrap_or_else(uncounted)
-    }
-
     /// The count at which as many turns as it keeps have followed the snapshot's. A wall clock that
     /// jumps makes turns come sooner, but not this.
     pub(crate) fn keeps_until(&self, group: &Group, snapshot: &Snapshot) -> Counted {
-        let Turn { began, every_seconds } = self.turn_of(group, snapshot);
+        let wall = snapshot.ordered_at;
+        let uncounted = || self.turn_at(group.id, Reading { wall, counted: group.count_at(wall) });
+        let Turn { began, every_seconds } = snapshot.turn.unwrap_or_else(uncounted);
         let period = Duration::from_secs(every_seconds.min(self.rule.every_seconds));
         began.after(period * self.rule.keep.into())
     }

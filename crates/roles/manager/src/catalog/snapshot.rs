@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use twinsite_api::Name;
 use twinsite_api::sync::SnapshotNames;
-use twinsite_protocol::types::ids::{ShardIndex, VolumeId};
+use twinsite_protocol::types::ids::ShardIndex;
 use twinsite_protocol::types::snapshot::{SnapshotId, SnapshotMark, SnapshotOrder, SnapshotOrders};
 use twinsite_protocol::types::time::WallTime;
 
@@ -40,9 +40,6 @@ pub(crate) struct Snapshot {
     pub ordered_in: u64,
     /// Those that had volumes then.
     pub shards: BTreeSet<ShardIndex>,
-    /// For one that was found on the nodes: the volumes that are known to have been created after it.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub newer_volumes: BTreeSet<VolumeId>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub locked_until: Option<WallTime>,
     /// The count at which that lock ends.
@@ -85,7 +82,6 @@ impl Snapshot {
             ordered_at: WallTime::default(),
             ordered_in,
             shards,
-            newer_volumes: BTreeSet::new(),
             locked_until: None,
             lock_ends: None,
             schedule: None,
@@ -105,7 +101,7 @@ impl Snapshot {
 
     /// If so, the shard has an image of the volume, even of one that was deleted at the time.
     pub(crate) fn is_newer_than(&self, volume: &Volume) -> bool {
-        volume.created_in < self.ordered_in && !self.newer_volumes.contains(&volume.spec.id)
+        volume.created_in < self.ordered_in
     }
 
     pub(crate) fn has(&self, volume: &Volume) -> bool {
@@ -171,7 +167,7 @@ impl Group {
             deleted: deleted.filter(|it| !self.restores.defer_deletion(*it)).collect(),
             locks: taken.filter_map(|it| Some((it.order, it.locked_until?))).collect(),
         };
-        // Of one that was found on the nodes with no note, it is not known which shards have only deleted it.
+        // Of one that was found on the nodes, it is not known which shards have only deleted it.
         let known = self.snapshots.iter().filter(|it| it.ordered_at != WallTime::default());
         let in_use = BTreeSet::from_iter(self.volumes.iter().map(|it| it.spec.shard));
         for (mark, shards) in known.filter_map(|it| Some((it.mark()?, &it.shards))) {

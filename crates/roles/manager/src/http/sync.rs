@@ -42,13 +42,11 @@ const SIGNED_BYTES_MAX: usize = 4 << 20;
 const BODY_TIMEOUT: Duration = Duration::from_secs(8);
 
 pub(super) fn routes(manager: &Manager) -> Router<Manager> {
-    manager.state().sign_notes_with(manager.credential().clone());
     Router::new()
         .route(wire::NODE_PATH, post(exchange::<Nodes>))
         .route(wire::GATEWAY_PATH, post(exchange::<Gateways>))
         .route(wire::WITNESS_PATH, post(exchange::<Witnesses>))
         .route(wire::EXPORT_CHUNK_PATH, post(receive_upload))
-        .route(wire::NOTES_PATH, post(receive_notes))
         .route(wire::VOUCHER_PATH, post(vouch))
         .route_layer(from_fn_with_state(manager.clone(), versions::agree))
         .route(versions::PATH_OF_0_3, post(versions::refuse_0_3))
@@ -63,17 +61,6 @@ async fn vouch(
     let (address, _) = read(&manager, &caller, body).await?;
     let voucher = crate::rules::vouchers::vouch(&manager.state(), address);
     Ok(postcard::to_stdvec(&voucher).expect("replies are plain data"))
-}
-
-async fn receive_notes(
-    State(manager): State<Manager>,
-    ConnectInfo(caller): ConnectInfo<Caller>,
-    body: Body,
-) -> Result<(), Error> {
-    let node = caller.must_be_a_node()?;
-    let (notes, _) = read(&manager, &caller, body).await?;
-    manager.state().hear_notes(node, notes);
-    Ok(())
 }
 
 async fn receive_upload(

@@ -97,6 +97,7 @@ pub(crate) async fn restore(manager: Manager, file: Vec<u8>) -> Result<Restored,
     let survivors = former_survivors(&manager.state(), &last_known_states);
     restored.stopped_groups = HashSet::<_>::from_iter(survivors.iter().map(|it| it.group)).len();
     manager.update(|state| {
+        schedules.into_iter().for_each(|it| state.record_as(EventKind::Warning, None, it));
         for FormerSurvivor { group_name, node, .. } in &survivors {
             let message = format!(
                 "{} had missed a promotion that the backup knows of, and was serving old data, so \
@@ -125,14 +126,6 @@ pub(crate) async fn restore(manager: Manager, file: Vec<u8>) -> Result<Restored,
     record(&manager, None, format!("restored {groups} group(s) and {volumes} volume(s)"));
     record_removals(&manager, before);
     await_confirmation(&manager).await;
-    manager.update(|state| {
-        let doubtful = schedules.into_iter().filter(|(group, name, _)| {
-            !state.wanted.get(*group).is_some_and(|it| it.recalls_schedule(name))
-        });
-        for event in BTreeSet::from_iter(doubtful.map(|(.., event)| event)) {
-            state.record_as(EventKind::Warning, None, event);
-        }
-    });
     manager.wait_until(REPORT_TTL, |state| state.witnesses_have_recalled().then_some(())).await;
     let serving = |state: &State| survivors.iter().find(|it| it.serves(state));
     manager.wait_until(STOP_TIMEOUT, |state| serving(state).is_none().then_some(())).await;
@@ -143,14 +136,13 @@ pub(crate) async fn restore(manager: Manager, file: Vec<u8>) -> Result<Restored,
     })
 }
 
-/// Describes the schedules that the backup has and the catalog lacks, and what becomes of them unless
-/// the nodes confirm them.
-fn lost_schedules(state: &State, records: &[Record]) -> Vec<(GroupId, Name, String)> {
-    let mut events = Vec::new();
+/// Describes the schedules that the backup has and the catalog lacks, and what becomes of them.
+fn lost_schedules(state: &State, records: &[Record]) -> BTreeSet<String> {
+    let mut events = BTreeSet::new();
     for record in records {
         let Record::Group(saved) = record else { continue };
         for (name, schedule) in saved.schedules.iter().filter(|_| !state.is_deleted(saved.id)) {
-            let event = match state.wanted.get(saved.id) {
+            events.insert(match state.wanted.get(saved.id) {
                 None => schedules::describe_restored(name, schedule),
                 Some(listed) if listed.schedules.contains_key(name) => continue,
                 Some(_) => format!(
@@ -158,8 +150,7 @@ fn lost_schedules(state: &State, records: &[Record]) -> Vec<(GroupId, Name, Stri
                      it again if it is still wanted",
                     schedule.rule
                 ),
-            };
-            events.push((saved.id, name.clone(), event));
+            });
         }
     }
     events

@@ -88,9 +88,7 @@ pub(super) fn raised(group: &Group) -> Group {
 /// Rebuilds the record from a node's layout, if that is newer than the catalog's. The record takes
 /// exactly that revision, so that a still newer layout is recognised when another node reports it.
 pub(super) fn refreshed(state: &State, group: &Group) -> Option<Group> {
-    let mut next = with_layout_of(group, newer_layout(state, group)?, state.config(group.id)?)?;
-    next.recall(state.recall(&next, group.is_restored()));
-    Some(next)
+    with_layout_of(group, newer_layout(state, group)?, state.config(group.id)?)
 }
 
 /// Returns the record with the revision and settings of `copy`'s layout, unless those are invalid.

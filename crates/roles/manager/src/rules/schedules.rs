@@ -77,7 +77,7 @@ pub(crate) fn surplus(state: &State, group: &Group) -> Vec<SnapshotOrder> {
 }
 
 /// The snapshots that are older than all those that their schedule keeps. One that a promotion has given
-/// up takes no good one's place, and nor does one that may have been deleted.
+/// up takes no good one's place.
 fn outdated(state: &State, group: &Group) -> Vec<SnapshotOrder> {
     let mut surplus = Vec::new();
     for (name, schedule) in &group.schedules {
@@ -87,9 +87,7 @@ fn outdated(state: &State, group: &Group) -> Vec<SnapshotOrder> {
         }
         for snapshot in taken_by(group, name).rev() {
             if wanted > 0 {
-                wanted -= usize::from(
-                    !snapshot.unconfirmed && !snapshots::is_given_up(state, group, snapshot),
-                );
+                wanted -= usize::from(!snapshots::is_given_up(state, group, snapshot));
             } else if !snapshot.is_spared
                 && schedule.keeps_until(group, snapshot) <= state.time().counted
                 && erasure::may_delete_unasked(state, group, snapshot)

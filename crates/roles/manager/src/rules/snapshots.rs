@@ -50,7 +50,6 @@ pub(crate) fn has_volume(
 /// The shards that have the snapshot, if others lack it and have none of its volumes left. That is so
 /// once a shard has started again without its lost volumes.
 fn remaining_shards(
-    state: &State,
     group: &Group,
     serving: &[&ReplicaStatus],
     snapshot: &Snapshot,
@@ -64,11 +63,7 @@ fn remaining_shards(
     let may_be_lacked = |it: &Volume| {
         it.unconfirmed || snapshot.is_newer_than(it) && others.contains(&it.spec.shard)
     };
-    let lacks_any = || {
-        group.volumes.iter().any(may_be_lacked)
-            || !super::unlisted::volumes(state, group).is_empty()
-    };
-    (!remaining.is_empty() && !lacks_any()).then_some(remaining)
+    (!remaining.is_empty() && !group.volumes.iter().any(may_be_lacked)).then_some(remaining)
 }
 
 /// Whether each site has each shard's part of the snapshot, by its own report or as a member.
@@ -117,7 +112,7 @@ pub(super) fn follow(state: &State, group: &Group) -> Option<Group> {
     let missed_lock = |it: &Snapshot| missed_lock(&serving, it, state.time().wall);
     let has_missed_a_lock = group.snapshots.iter().any(|it| missed_lock(it).is_some());
     let is_newly_mirrored = |it: &Snapshot| !it.is_mirrored && is_at_both_sites(state, group, it);
-    let remaining_shards = |it: &Snapshot| remaining_shards(state, group, &serving, it);
+    let remaining_shards = |it: &Snapshot| remaining_shards(group, &serving, it);
     let is_news = taken.is_some()
         || group.snapshots.iter().any(|it| remaining_shards(it).is_some())
         || group.snapshots.iter().any(is_newly_mirrored)
@@ -255,8 +250,7 @@ fn unlisted(group: &Group, serving: &[&ReplicaStatus]) -> Vec<Snapshot> {
     let marks = serving.iter().flat_map(|copy| &copy.snapshots);
     let record = |mark: &SnapshotMark| {
         let shards = super::unlisted::shards_of_snapshot(group, serving, *mark);
-        let mut snapshot = Snapshot::new(found_name(*mark), mark.order, group.revision, shards);
-        group.recall_snapshot(&mut snapshot);
+        let snapshot = Snapshot::new(found_name(*mark), mark.order, group.revision, shards);
         Snapshot { phase: Phase::Taken(mark.id), ..snapshot }
     };
     marks.filter(|mark| known.insert(mark.order)).map(record).collect()

@@ -147,9 +147,7 @@ impl Role for Nodes {
 
     fn orders(state: &State, id: NodeId, version: u64) -> (Vec<Self::Order>, u64) {
         let feed = state.orders.nodes.get(&id);
-        let signed =
-            |(lane, order): &Self::Order| Some((*lane, state.with_signature(order.clone())?));
-        feed.map(|feed| (feed.since(version).filter_map(signed).collect(), feed.version()))
+        feed.map(|feed| (feed.since(version).cloned().collect(), feed.version()))
             .unwrap_or_default()
     }
 }

@@ -13,7 +13,6 @@ mod fleet;
 mod history;
 mod meter;
 mod metrics;
-mod notes;
 mod orders;
 mod placements;
 mod probes;
@@ -103,7 +102,6 @@ pub(crate) struct State {
     pub rebalancing: bool,
     pub traffic: traffic::Traffic,
     pub usage: usage::Usage,
-    notes: notes::Notes,
     pub room: crate::rules::room::Rounds,
     pub writers: writers::Writers,
     unreached_since: BTreeMap<NodeId, Moment>,
@@ -145,7 +143,6 @@ impl State {
             rebalancing: false,
             traffic: Default::default(),
             usage: Default::default(),
-            notes: Default::default(),
             room: Default::default(),
             writers: Default::default(),
             unreached_since: BTreeMap::new(),

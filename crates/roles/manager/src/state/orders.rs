@@ -23,7 +23,6 @@ use crate::catalog::{Group, Tombstone, Volume};
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum Subject {
     Group(GroupId),
-    SnapshotNote(GroupId),
     ResyncLimit,
     Probes,
     OrderId(OrderId),
@@ -78,16 +77,6 @@ impl Orders {
             BTreeSet::from_iter(group.holders().map(|placement| placement.node).chain(others))
         {
             self.tell(node, Subject::Group(group.id), NodeOrder::Layout(layout.clone()));
-            self.withdraw_note(node, group.id);
-        }
-        if let Some(note) = group.snapshot_note() {
-            for node in BTreeSet::from_iter(group.holders().map(|it| it.node.disk())) {
-                self.tell(
-                    node,
-                    Subject::SnapshotNote(group.id),
-                    NodeOrder::SnapshotNote(note.clone()),
-                );
-            }
         }
         self.withdraw(group.id, &group.deleted_volumes);
         if !group.snapshots.is_empty() {
@@ -152,7 +141,6 @@ impl Orders {
         let volumes = tombstone.volume_ids();
         for node in tombstone.placements.iter().map(|placement| placement.node).chain(others) {
             self.tell(node, Subject::Group(group), NodeOrder::DeleteGroup(group, volumes.clone()));
-            self.withdraw_note(node, group);
         }
         self.deleted.insert(group, volumes);
         self.withdraw(group, &tombstone.deleted_volumes);
@@ -279,11 +267,6 @@ impl Orders {
     /// The lanes that may have been given an order, on any node.
     pub(super) fn lanes(&self) -> impl Iterator<Item = Lane> + use<> {
         (0..=self.last_lane.0).map(Lane)
-    }
-
-    fn withdraw_note(&mut self, node: NodeId, group: GroupId) {
-        let subject = (node.disk().lane(), Subject::SnapshotNote(group));
-        self.nodes.entry(node.disk()).or_default().remove(&subject);
     }
 
     fn withdraw(&mut self, group: GroupId, volumes: &[(VolumeId, Name)]) {

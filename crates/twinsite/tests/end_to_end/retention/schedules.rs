@@ -59,12 +59,9 @@ fn check_revived_schedule(save: impl Fn(&Lab), go_back: impl Fn(&Lab)) {
     let kept = Vec::from_iter(ready(&lab).into_iter().filter(|it| saved.contains(it)));
     assert!(!kept.is_empty());
 
-    // The second time, the nodes have heard of the revived schedule.
-    for _ in 0..2 {
-        go_back(&lab);
-        await_turns(&lab, 6);
-        assert_eq!(ready(&lab)[..kept.len()], kept);
-    }
+    go_back(&lab);
+    await_turns(&lab, 6);
+    assert_eq!(ready(&lab)[..kept.len()], kept);
     lab.expect_status_says(&["comes from an old catalog"]);
     lab.admin(set).succeeds();
     eventually("it deletes them once it is confirmed", || !ready(&lab).contains(&kept[0]));
@@ -127,50 +124,15 @@ fn schedules_that_keep_the_most_go_on_during_a_split() {
     }
 }
 
-/// The group has 62 snapshots, of which a schedule keeps four. They are in the backup `saved`.
-fn lab_with_a_crowded_group() -> Lab {
+#[test]
+#[should_panic = "the restored schedule has filled the group"]
+fn known_issue_a_restored_schedule_fills_its_group_and_stops() {
     let lab = lab_with_own_catalog();
     (0..58).for_each(|number| crate::snapshots::take(&lab, &format!("s{number}")));
     lab.admin("snapshot schedule set often --group g --every 1s --keep 4").succeeds();
     eventually("it has all that it keeps", || ready(&lab).len() >= 62);
     lab.admin("catalog backup saved").succeeds();
-    lab
-}
-
-#[test]
-fn a_restored_schedule_that_is_still_in_force_goes_on_and_keeps_its_count() {
-    let lab = lab_with_a_crowded_group();
-    // The second time, the backup has none of the schedule's snapshots.
-    for _ in 0..2 {
-        await_turns(&lab, 1);
-        for verb in ["kill", "wipe", "start"] {
-            lab.control(&format!("{verb} manager-0")).succeeds();
-        }
-        eventually("both nodes have reported", || {
-            lab.report("node list")["nodes"]
-                .as_array()
-                .unwrap()
-                .iter()
-                .all(|it| it["presence"] == "up")
-        });
-        lab.admin("catalog restore saved").succeeds();
-        await_turns(&lab, 6);
-        eventually("it keeps four", || ready(&lab).len() == 62);
-        assert_eq!(ready(&lab).iter().filter(|it| it.starts_with('s')).count(), 58);
-        assert!(!lab.group("g")["warnings"].to_string().contains("old catalog"));
-    }
-}
-
-#[test]
-#[should_panic = "the restored schedule has filled the group"]
-fn known_issue_a_restored_schedule_fills_its_group_and_stops() {
-    let lab = lab_with_a_crowded_group();
     let saved = ready(&lab);
-    for command in
-        ["kill manager-0", "kill a-node-0", "kill b-node-0", "start a-node-0", "start b-node-0"]
-    {
-        lab.control(command).succeeds();
-    }
     restore_catalog(&lab, "saved");
     let is_new = |it: &String| it.starts_with("often") && !saved.contains(it);
     let goes_on = || ready(&lab).into_iter().filter(is_new).count() >= 4;
