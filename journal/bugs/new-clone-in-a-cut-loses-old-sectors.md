@@ -19,3 +19,5 @@ To have the joiner complete the block would have needed its store to put a snaps
 **Cost.** A volume that is restored during a split has a second map of its written blocks until the split ends.
 
 **What remains.** A member that is admitted during the split gets no such record. Nor does the record help once the snapshot has been erased.
+
+**Review.** An independent review found that the source was not repaired until a host read those sectors, so the loss of the other site then cost them. The source now notes that it lacks them.

@@ -17,3 +17,4 @@ That needs other members that are quick. One that has paused twice within 4 s no
 The test is `known_issue_a_patient_peer_waits_too_long_for_a_node_that_runs_every_few_seconds`.
 
 **Review.** An independent review had a node leave that paused for 0.63 s and ran for 0.7 s, although 0.4.0 failed no write there. The time that a node runs now counts too: `a_node_that_runs_for_a_good_part_of_the_time_does_not_ask_to_leave`.
+It also had a slow disk stay in, and 15 writes fail, because the other node paused for 0.45 s in every 2 and so said that it was slow too. A node now says that only after two lapses of one spell.

@@ -44,7 +44,7 @@ struct Spell {
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct PauseVerdict {
-    /// Whether the node has paused twice within [`DETECTION_MAX`], so that no other should leave it alone.
+    /// Whether the node is well into a [`Spell`], so that no other should leave it alone.
     pub(crate) is_slow: bool,
     pub(crate) hardly_runs: bool,
     pub(crate) holds_out: bool,
@@ -52,8 +52,8 @@ pub(crate) struct PauseVerdict {
 
 #[derive(Default)]
 pub(crate) struct Pauses {
-    /// When the last two pauses ended, the later first.
-    latest: [Option<Instant>; 2],
+    /// When the last pause ended.
+    latest: Option<Instant>,
     spell: Spell,
     /// When the last pause ended, unless it has been counted.
     uncounted: Option<Instant>,
@@ -79,14 +79,13 @@ impl Pauses {
             (true, false) => self.uncounted = Some(now),
             (false, _) => {}
         }
-        let is_within = |pause: Option<Instant>, span| pause.is_some_and(|it| now.since(it) < span);
         if gap > PAUSE_MIN {
-            self.latest = [Some(now), self.latest[0]];
+            self.latest = Some(now);
         }
         if gap > LAPSE {
             self.spell.lapses += 1;
             self.spell.lapsed += gap;
-        } else if !is_within(self.latest[0], LEASE) {
+        } else if self.latest.is_none_or(|it| now.since(it) >= LEASE) {
             self.spell = Spell::default();
         } else if gap <= PAUSE_MIN {
             self.spell.ran += gap;
@@ -96,7 +95,7 @@ impl Pauses {
         }
         let hardly_runs = self.spell.lapses >= LAPSES_MIN && self.spell.lapsed >= DETECTION_MAX;
         let verdict = PauseVerdict {
-            is_slow: hardly_runs || is_within(self.latest[1], DETECTION_MAX),
+            is_slow: self.spell.lapses >= LAPSES_MIN / 2,
             hardly_runs,
             holds_out: now < self.held_out_until,
         };

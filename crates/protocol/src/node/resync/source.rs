@@ -651,6 +651,7 @@ impl Source {
             Some((_, it)) if it.wanted.is_empty() => pending.pieces = Some(it.complete(Vec::new())),
             Some((volume, it)) => {
                 let extents = pending.incomplete.insert(it).wanted.clone();
+                cx.note_lacking(pending.volume, extents.clone());
                 let read = Query::Read { volume, extents, budget: PART_MAX };
                 self.query(cx, read, SourceQuery::Chunk(id));
             }

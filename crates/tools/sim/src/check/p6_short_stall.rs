@@ -10,7 +10,7 @@ use twinsite_protocol::types::outcome::Failure;
 
 use super::{Verdict, require};
 use crate::agenda::{NEVER, Time, ms};
-use crate::evidence::{Evidence, Request};
+use crate::evidence::{Evidence, Request, Verb};
 use crate::scenario::{Fault, Weather};
 use crate::script::Demand;
 
@@ -49,7 +49,8 @@ impl Stopwatch {
 /// A trim is how a host makes room, but part of a block that a snapshot holds takes a new one.
 pub(super) fn may_take_room(evidence: &Evidence, request: &Request) -> bool {
     request.has_payload
-        || [request.extent.offset, request.extent.end()].iter().any(|it| it % BLOCK != 0)
+        || request.verb == Verb::Zero
+            && [request.extent.offset, request.extent.end()].iter().any(|it| it % BLOCK != 0)
             && evidence.snapshots.ordered.values().any(|it| it.group == request.address.group)
 }
 
