@@ -2,12 +2,14 @@
 
 mod shared_heap;
 
+use std::alloc::{GlobalAlloc, Layout};
 use std::collections::BTreeSet;
 use std::ffi::c_long;
 use std::hint::black_box;
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
+use mimalloc::MiMalloc;
 use rustix::mm::{Advice, madvise};
 
 /// The system's alone took a quarter of a node's time in a stampede.
@@ -70,9 +72,13 @@ fn keep_ahead() {
 /// so that is what it will use next. Nothing stays allocated meanwhile, or others would go past it.
 #[allow(unsafe_code)]
 fn touch_from_next(len: usize, touched: &mut BTreeSet<usize>) {
-    let probe = black_box(Vec::<u8>::with_capacity(len));
-    let next = probe.as_ptr().addr();
-    drop(probe);
+    let layout = Layout::array::<u8>(len).expect("the length is a constant");
+    // SAFETY: the length is not zero, and the block goes back unused, to the heap that it came from.
+    let next = unsafe {
+        let probe = black_box(MiMalloc.alloc(layout));
+        MiMalloc.dealloc(probe, layout);
+        probe.addr()
+    };
     let start = next - next % TOUCH_STEP;
     for address in (start..start + TOUCHED_AHEAD).step_by(TOUCH_STEP) {
         if touched.contains(&address) {
