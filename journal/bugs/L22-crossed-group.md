@@ -51,3 +51,6 @@ It costs the survivor's writes since the split, which become diverged data. `--k
 The manager goes by the witness's last report. If a disk fails between that and the order, the witness may still join images.
 
 `a_survivor_that_has_lost_a_shard_goes_on_from_the_whole_image_of_the_other_site` tests it. Five scenarios of the promise check are no longer excused, and the other two only if the preview called the images unordered.
+
+**Review of taking the other site's image.** An independent review promoted a site during a cut, and was left with the image of the site that it could not reach. The tests also showed consent asked for where the named site merely had no image of its own.
+It is now taken only if it has every shard, and a copy at the named site reaches it.

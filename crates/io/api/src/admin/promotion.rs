@@ -29,6 +29,9 @@ pub struct PromotionPlan {
     /// Whether the images may hold a write without an earlier one to another volume.
     #[serde(default)]
     pub unordered: bool,
+    /// Whether the other site's images take the place of this site's, for the sake of that order.
+    #[serde(default)]
+    pub takes_other_site: bool,
     /// The newest snapshot that all the images have. A rollback to it restores the order of writes.
     #[serde(default)]
     pub newest_snapshot: Option<Name>,
@@ -149,26 +152,21 @@ impl PromotionPlan {
         !self.goes_back() && self.shards_without_image().next().is_none()
     }
 
-    /// Whether the plan uses images at both sites, so that the promoted group would need the link.
+    /// Whether the plan borrows an image from the other site, so that the promoted group would need the link.
     pub fn needs_link(&self) -> bool {
-        Site::BOTH.into_iter().all(|site| self.images().any(|image| image.site == site))
-    }
-
-    /// Whether the other site's images take the place of all of this site's.
-    pub fn takes_other_site(&self) -> bool {
-        self.images().all(|image| image.site != self.site)
+        !self.takes_other_site && self.images().any(|image| image.site != self.site)
     }
 
     /// Whether the plan needs `accept_older_image`.
     pub fn needs_consent(&self) -> bool {
-        self.older_images().next().is_some() || self.takes_other_site()
+        self.older_images().next().is_some() || self.takes_other_site
     }
 
     /// Describes what happens to each volume, in clauses that fit a preview, an error message or an
     /// event.
     pub fn consequences(&self) -> Vec<String> {
         let mut clauses: Vec<_> = self.shards.iter().map(ShardPlan::consequence).collect();
-        if self.takes_other_site() {
+        if self.takes_other_site {
             clauses.push(format!(
                 "site {}'s image is taken whole, which keeps the order of writes. Site {} saves what \
                  it has beyond that as diverged data. With --keep-newest-images it would go on from \

@@ -76,7 +76,7 @@ pub(super) async fn promote_with_loss(
 
 /// The site whose images a promotion of `site` goes on from.
 fn source(loss: &Loss, site: Site) -> Site {
-    if loss.plan(site).is_some_and(PromotionPlan::takes_other_site) { site.other() } else { site }
+    if loss.plan(site).is_some_and(|it| it.takes_other_site) { site.other() } else { site }
 }
 
 /// Asks the witnesses for the promotion until one grants it or the refusal is final. Returns the

@@ -33,6 +33,7 @@ impl GroupHealth<'_> {
             Some(PromotionPlan {
                 site,
                 shards: self.shard_plans(images),
+                takes_other_site: false,
                 unordered: !self.are_of_one_moment(images),
                 newest_snapshot: kept.max_by_key(|it| it.ordered_in).map(|it| it.name.clone()),
                 snapshots_given_up,
@@ -53,17 +54,27 @@ impl GroupHealth<'_> {
             && !other.unordered
             && !other.needs_link()
             && !other.lacks_blocks()
+            && other.shards.iter().all(|it| it.image.is_some())
+            && self.is_in_touch_with(other.site)
             && (own.needs_link() || self.reaches_images_at(other.site));
         if !is_better {
             return (plans, None);
         }
-        let mut whole = PromotionPlan { site: own.site, ..other.clone() };
+        let mut whole = PromotionPlan { site: own.site, takes_other_site: true, ..other.clone() };
         let images = whole.shards.iter_mut().filter_map(|it| it.image.as_mut());
         images
             .filter(|it| it.kind == ImageKind::FromSplit)
             .for_each(|it| it.kind = ImageKind::Older);
         let passed_over = std::mem::replace(own, whole);
         (plans, Some(passed_over))
+    }
+
+    /// Whether a copy at the other site reaches a node that has one of the images at `site`.
+    fn is_in_touch_with(&self, site: Site) -> bool {
+        let images = self.images(site).unwrap_or_default();
+        let others = self.copies.iter().filter(|it| it.placement.site != site);
+        let mut reached = others.flat_map(|it| &it.within_reach);
+        reached.any(|node| images.iter().any(|it| it.placement.node.disk() == node.disk()))
     }
 
     /// Whether no member at the other site misses one of the images at `site`. Its hosts could not use them.
