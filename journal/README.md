@@ -169,6 +169,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 
 ## Measuring
 - [what-the-fixes-of-0.4-cost](what-the-fixes-of-0.4-cost.md): `peak` and `survivor`, against the release.
+- [leads-of-two-seeds-and-three-scenarios](leads-of-two-seeds-and-three-scenarios.md): what became of five failures that were each seen once.
 - [guards-of-older-bugs](guards-of-older-bugs.md): the tests for bugs whose first scripts no longer run.
 - [the-first-version](the-first-version.md): the figures that later ones are compared with.
 - [link-timing](link-timing.md): an emulated link that keeps time to 0.1 ms.
@@ -550,29 +551,41 @@ U comes from a review of the documents. The new ones were found while these were
 - [New](bugs/new-abandoned-command-runs-later.md): A rollback that had failed was carried out minutes later.
 - [New](bugs/new-adopted-clone-reads-zeros.md): A promotion made an adopted clone again as zeros.
 - [New](bugs/new-anonymous-client-reconnects.md): An anonymous client reconnects, and passes for a new one.
+- [New](bugs/new-backup-crawls-under-a-limit.md): A backup crawled beside hosts that used up a limit.
 - [New](bugs/new-backup-fails-under-a-limit.md): A backup failed under a saturated limit.
 - [New](bugs/new-bitmap-since-a-snapshot-older-than-the-shard.md): A dirty bitmap gave `EIO` since a snapshot that is older than its shard's volumes.
 - [New](bugs/new-catalog-backup-overwrites-a-marked-file.md): An empty catalog's backup replaced a good one that had a byte order mark.
 - [New](bugs/new-certified-process-keeps-its-lock.md): The lock of a process that uses TLS on the Unix socket outlasts it.
 - [New](bugs/new-change-of-access-revives-a-writer.md): A change of access revived a replaced writer.
+- [New](bugs/new-clone-from-a-found-snapshot.md): A clone from a found snapshot stays pending.
 - [New](bugs/new-clone-in-a-cut-loses-old-sectors.md): A clone that was made in a cut let the resync lose sectors from before it.
 - [New](bugs/new-commands-trust-old-reports.md): `node remove` and `group switchover` went by reports from before the command.
 - [New](bugs/new-deleted-file-stops-the-scrub.md): A node's deleted file stops the scrub of the other copy.
 - [New](bugs/new-deleted-snapshot-is-served.md): A deleted snapshot was served under the name of a new one.
+- [New](bugs/new-disk-within-its-limit.md): A disk within its limit carried too little of a queue of large writes.
+- [New](bugs/new-ended-handover-takes-the-disk.md): A handover that the operator had ended still took the disk.
 - [New](bugs/new-erasure-hits-a-namesake.md): The command that erases a deleted snapshot could erase its namesake.
+- [New](bugs/new-events-miss-a-command.md): `events` had no word of a command that was cut off and carried out.
 - [New](bugs/new-first-clock-lengthens-locks.md): A clock that was behind when the count began lengthens later locks.
 - [New](bugs/new-flushes-fail-after-a-refused-read.md): Flushes kept failing after a host was attached again.
 - [New](bugs/new-frozen-debtor-keeps-its-successor-out.md): A limited guest froze, and its successor was fenced for good.
 - [New](bugs/new-given-up-clone-wrong-messages.md): Commands take a clone that was given up for a sound one.
+- [New](bugs/new-guest-counts-as-older-than-a-rollback.md): A guest that started in an outage just after a rollback counted as older than it.
 - [New](bugs/new-half-a-snapshot-is-ready.md): Half a snapshot was listed as ready, and a rollback returned half the group.
+- [New](bugs/new-hung-disk-costs-a-gateway-its-points.md): A gateway whose disk hung forgot its acknowledgements in a crash.
 - [New](bugs/new-killed-update-leaks-its-snapshot.md): A killed update left its snapshot for good.
 - [New](bugs/new-limited-reader-stalls-a-new-writer.md): Under a limit, a first write waits for a reader's whole queue.
+- [New](bugs/new-loosened-tests-of-flow-control.md): Tests of flow control had been loosened.
+- [New](bugs/new-maintenance-counts-on-a-failing-node.md): Maintenance counted on a node that could not take over.
+- [New](bugs/new-node-that-hardly-runs.md): A node that ran for a moment in every 0.8 s stayed in while writes failed.
 - [New](bugs/new-old-catalog-detaches-a-renamed-volume.md): A catalog from before a rename took every attachment from the volume.
 - [New](bugs/new-old-catalog-withdraws-an-undeleted-volume.md): An old catalog took an undeleted volume from every gateway.
 - [New](bugs/new-open-volume-is-purged-without-force.md): A volume that a guest was writing was purged without `--force`.
+- [New](bugs/new-orderly-restart-leaves-a-write-in-doubt.md): After an orderly restart of its gateway, a new write to a shared volume got `EIO`.
 - [New](bugs/new-prune-drops-the-only-sound-point.md): A prune erased the only point that could be restored.
 - [New](bugs/new-regressions-of-kept-claims.md): Seven regressions of the claims that the gateway keeps.
 - [New](bugs/new-release-fences-other-writers.md): A release fenced every writer of a shared volume.
+- [New](bugs/new-removed-node-counts-as-unreached.md): Just after `node remove`, `status` blamed a gateway's network and `doctor` failed.
 - [New](bugs/new-rename-hides-a-detachment.md): An old catalog attached a detached host again, if the volume had been renamed.
 - [New](bugs/new-repeat-behind-a-long-queue.md): A write that is sent again behind a long queue takes effect twice.
 - [New](bugs/new-replaced-copy-drops-a-snapshots-block.md): A replaced copy was dropped with the last good copy of a snapshot's block.
@@ -584,13 +597,23 @@ U comes from a review of the documents. The new ones were found while these were
 - [New](bugs/new-schedules-fill-their-group.md): Schedules filled their group with the snapshots that they spared.
 - [New](bugs/new-second-restore-leaves-a-volume-shared.md): A restored volume came back shared.
 - [New](bugs/new-seeds-that-still-fail.md): Four seeds of the simulator that failed.
+- [New](bugs/new-serving-copy-omits-a-snapshot.md): A copy said that it served before it listed all of its snapshots.
+- [New](bugs/new-short-hold-restarts-a-deadline.md): A moment's wait for a limit began a request's deadline again.
 - [New](bugs/new-slow-disk-purges-a-second-volume.md): On a slow disk, more deleted volumes were purged than made room.
 - [New](bugs/new-slow-migration-fences-its-guest.md): A migration whose destination was slow to prepare fenced its guest.
+- [New](bugs/new-slow-sender-is-checked-in-mid-write.md): A client that took over a second to send a write could hang.
 - [New](bugs/new-snapshot-gives-way-for-nothing.md): A snapshot that held nothing gave way.
 - [New](bugs/new-snapshot-reader-reconnects-to-other-data.md): A reader of a snapshot reconnected to other data.
 - [New](bugs/new-snapshots-do-not-give-way.md): Writes failed while an unlocked snapshot held a quarter of the disk.
 - [New](bugs/new-split-stops-schedules-beside-other-snapshots.md): A split still stops schedules in a group that has many other snapshots.
+- [New](bugs/new-stale-gateway-keeps-a-name-in-use.md): Two volumes could not get their names back.
+- [New](bugs/new-step-back-stops-the-count.md): After a step back to 0.4.0, schedules stopped and locks outlasted their date.
 - [New](bugs/new-stray-writer-waits-out-a-limited-guest.md): A stray writer at a limited guest's own gateway took its disk.
+- [New](bugs/new-switchover-to-a-site-that-lacks-blocks.md): A switchover succeeded to a site that would lose a split.
 - [New](bugs/new-two-gaps-in-grants.md): A lock outlived its process, and a detached host could use a claim.
+- [New](bugs/new-two-images-of-unknown-age.md): `status` did not say which of two images of unknown age was newer.
 - [New](bugs/new-undelete-gives-another-volume.md): After a restore of the catalog, `volume undelete` brought back an earlier holder of the name.
+- [New](bugs/new-unread-replies-fail-a-check.md): A TCP host that left its replies unread got `EIO` for a write.
 - [New](bugs/new-update-is-stuck-on-a-lost-block.md): One lost block stopped a group's backups for good.
+- [New](bugs/new-wait-outlasts-a-silent-manager.md): A command went on waiting for a silent manager that another had replaced.
+- [New](bugs/new-wrong-mtu-found-path-by-path.md): The paths of a link with a wrong MTU were found one after another.

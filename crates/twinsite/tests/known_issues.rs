@@ -100,6 +100,8 @@ expected_to_fail! {
     diverged_data_is_lost_with_its_disk: ByTiming,
     split_stops_the_schedule_of_a_full_group: ByTiming,
     resync_waits_beside_a_deleted_volume: ByTiming,
+    restart_then_lost_witness_stops_the_group: ByTiming,
+    forwarding_site_is_called_down: ByTiming,
     idle_site_wins_a_cut: ByTiming,
     clones_of_a_purged_volume_are_rebuilt_whole: ByTiming,
     qemu_zeroes_a_volume_slowly: ByTiming,

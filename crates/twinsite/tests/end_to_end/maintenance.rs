@@ -119,9 +119,11 @@ fn a_copy_on_a_full_or_failing_disk_is_not_counted_on() {
         };
         eventually("either may stop", || may_stop("a-node-0") && may_stop("b-node-0"));
         lab.control(&format!("disk-fault b-node-0 {fault}")).succeeds();
-        eventually("the manager knows", || {
+        eventually(&format!("the manager knows of the fault {fault}"), || {
             let status = lab.admin("status").succeeds();
+            // A node whose journal was syncing just then has stopped.
             ["Free space on b-node-0", "disk of b-node-0"].iter().any(|it| status.contains(it))
+                || fault == "fail-sync" && status.contains("Start b-node-0")
         });
         assert!(!may_stop("a-node-0"), "{fault}");
         lab.admin("group switchover g --site b").fails_saying("nothing was changed");
