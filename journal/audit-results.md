@@ -301,6 +301,22 @@ No overload split a group, and those with no fault delayed another group's small
 | 16 hosts with 32 of 128 KiB | 100 | 8.4 and 8.5 s | **2 and 6** of about 2,900 |
 | 64 hosts with 1 MiB | 100 | 8.1 s | **29** of 327 |
 
+## While the bugs of 0.4 were fixed
+The promise check ran 294 of its 361 scenarios on `38bcd1ba` with seed 9601, and was then cut short by the loss of its output folder. 286 passed, six showed known issues, and two failed.
+
+| Scenario | What failed |
+|---|---|
+| `names_change_behind_a_gateway` | [A bug](bugs/new-stale-gateway-keeps-a-name-in-use.md), since fixed. |
+| `snapshots_among_faults_two_copies` | Two snapshots gave way while the scenario kept a disk nearly full, as D57 allows. The scenario does not expect that, and has not been changed. |
+
+The simulator ran 32,000 fresh seeds on `050e7a5e`, in 16 settings. Four failed, and none has been traced.
+
+| Flags | Seeds | The checker said |
+|---|---|---|
+| `--scenario restores --lanes 2` | 7202001358, 7202001989 | A resync replaced the last good copy |
+| The same | 7202000177 | Verify raised an alarm |
+| `--upgrade --snapshots --restores` | 7203001606 | A needless split |
+
 ## Findings
 
 | | What was found | Now |

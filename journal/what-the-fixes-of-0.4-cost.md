@@ -45,3 +45,18 @@ That adds the fixes of the window for large writes and of the journal's batches 
 | `survivor`: thousands carried | 208, 197, 196 | 213, 192, 209 |
 
 No cost shows. The hypervisor took more from the release's runs, so they show no gain either.
+
+## Against `050e7a5e`
+That adds the shared heap for a node's large buffers (F9), limits that are shared by cost, the window of a grant's writes, and the tests of stuck paths. The seeds were 9230 to 9232, with no warm-up.
+
+| Case | `a975e638` | With the fixes |
+|---|---|---|
+| `peak` at 200,000: p99, ms | 4,920, 3.86, 184.16 | 6.44, 6.11, 7.07 |
+| The floor's p99, ms | 2.91, 1.98, 2.03 | 2.05, 1.98, 2.02 |
+| CPU time a write, µs | 127.1, 95.8, 96.0 | 96.8, 97.4, 97.1 |
+| Cores that the hypervisor took there | 0.01, 0.01, 0.82 | 0.05, 0.05, 0.21 |
+| `peak` at 400,000: thousands carried | 285, 309, 286 | 281, 284, 274 |
+| `survivor`: thousands carried | 200, 218, 212 | 203, 213, 197 |
+
+The medians carried are 2% and 4% lower. The p99 is 3.1 to 3.5 times the floor's, against 1.9 in the release's one undisturbed run and 1.5 to 2.2 at `39972331`. So these fixes probably cost about 2 ms there.
+The shared heap is the likeliest cause, since nothing warms it. That has not been measured apart.

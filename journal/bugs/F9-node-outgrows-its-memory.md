@@ -23,3 +23,6 @@ With the default journal and hosts at both sites it took 723 MiB after 60 s. Bot
 **Cost.** Each allocation compares its size, and large buffers take a lock and are not touched ahead of need. The speed was not measured.
 
 **Test.** `node_outgrows_its_memory` in `checks/known-issues`, which must pass. It has a journal of 64 MiB, and lowers the allowance by what that saves, to 976 MiB.
+
+**Review.** An independent review saw that the probe which warms a node's memory had moved to the shared heap, so that it warmed nothing. It probes the allocator's own heap again.
+With that the original script finds nothing, but `node_outgrows_its_memory` once took 991 MiB where 976 are allowed. So the issue stays listed.

@@ -14,3 +14,5 @@ Comparing revisions with the count's date would need no field, but one wrong clo
 **Test.** `the_count_catches_up_only_with_changes_by_a_manager_that_does_not_count`.
 
 **Cost.** An optional field in the catalog, which 0.4.0 ignores.
+
+**What remains.** Nodes of 0.4.0 tell no date. So the count stays behind until a node at each site is upgraded, and the original script, which upgrades only the manager, shows the bug again.

@@ -83,6 +83,7 @@ expected_to_fail! {
     both_sites_dip_one_returns: Always,
     site_returns_while_witness_down: ByTiming,
     survivor_loses_witness_then_site_returns: Always,
+    node_outgrows_its_memory: ByTiming,
     no_hole_is_ignored: Always,
     tombstones_are_never_dropped: Always,
     one_cut_pair_keeps_a_site_out: ByTiming,
@@ -124,7 +125,6 @@ macro_rules! fixed {
 }
 
 fixed! {
-    node_outgrows_its_memory,
     rolling_restart_on_a_full_link,
     purge_that_cannot_make_room,
     certified_process_keeps_its_lock,
