@@ -28,12 +28,13 @@ class Guest:
         self._answer()
 
     @classmethod
-    def start_by_hook(cls, lab, path, export):
+    def start_by_hook(cls, lab, path, export, has_hwuuid=False):
         """Calls the packaged hook as libvirt does, and starts a guest with that disk."""
         identity = str(uuid.uuid4())
+        ids = f"<uuid>{uuid.uuid4()}</uuid><hwuuid>{identity}</hwuuid>" if has_hwuuid else f"<uuid>{identity}</uuid>"
         disk = (PROJECT / "docs/attaching.md").read_text().split("```xml")[1].split("```")[0]
         disk = disk.replace("'data'", f"'{export}'").replace(DEFAULT_SOCKET, path)
-        xml = f"<domain><uuid>{identity}</uuid><devices><emulator>{EMULATOR}</emulator>{disk}</devices></domain>"
+        xml = f"<domain>{ids}<devices><emulator>{EMULATOR}</emulator>{disk}</devices></domain>"
         hook = (PROJECT / "packaging/libvirt/hook").read_text()
         hook = hook.replace("/usr/bin/twinsite", BIN).replace(DEFAULT_SOCKET, path)
         subprocess.run(["sh", "-c", hook, "hook", "vm", "prepare", "begin", "-"], input=xml, text=True, check=True)

@@ -128,6 +128,7 @@ fixed! {
     rolling_restart_on_a_full_link,
     purge_that_cannot_make_room,
     certified_process_keeps_its_lock,
+    guest_with_a_hwuuid_has_its_lock,
 }
 
 /// This bug has been fixed. The slow copy rightly stays if the machine's own disk is slow too, so the

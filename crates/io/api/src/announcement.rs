@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Announcement {
-    /// It is the same at each step.
+    /// It is the same at each step. See [`Announcement::guest_at`].
     pub guest: String,
     /// What the guest's process will have after `-uuid`. Without one, each disk goes to the next process
     /// that asks for it.
@@ -14,6 +14,13 @@ pub struct Announcement {
     pub written: Vec<String>,
     /// Those of its other exports.
     pub others: Vec<String>,
+}
+
+impl Announcement {
+    /// What the guest that libvirt knows by `name` is announced as. One gateway may have several sockets.
+    pub fn guest_at(name: &str, socket: &str) -> String {
+        format!("{name} at {socket}")
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

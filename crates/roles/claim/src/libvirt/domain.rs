@@ -30,8 +30,9 @@ pub(super) fn disks(xml: &str) -> Result<Vec<Disk>, roxmltree::Error> {
 /// What libvirt passes to the guest's emulator as `-uuid`.
 pub(super) fn uuid_of_emulator(xml: &str) -> Option<String> {
     let document = Document::parse(xml).ok()?;
-    child(child(document.root_element(), "devices")?, "emulator")?;
-    Some(child(document.root_element(), "uuid")?.text()?.trim().into())
+    let domain = document.root_element();
+    child(child(domain, "devices")?, "emulator")?;
+    Some(child(domain, "hwuuid").or(child(domain, "uuid"))?.text()?.trim().into())
 }
 
 fn disk(source: Node) -> Option<Disk> {

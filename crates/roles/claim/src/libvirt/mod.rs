@@ -155,8 +155,7 @@ impl<'a> Guest<'a> {
             let disks = self.disks_at(socket).filter(|it| it.is_written == is_written);
             Vec::from_iter(disks.map(|it| it.export.to_string()))
         });
-        // One gateway may have several sockets.
-        let guest = format!("{} at {socket}", self.args.guest);
+        let guest = Announcement::guest_at(&self.args.guest, socket);
         let (uuid, is_needed) = (domain::uuid_of_emulator(self.xml), !written.is_empty());
         self.gateway(socket, self.disks_at(socket).any(|it| it.uses_tls))
             .announce(&Announcement { guest, uuid, step, written, others })

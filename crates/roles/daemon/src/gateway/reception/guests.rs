@@ -92,7 +92,11 @@ impl Reception {
         let arguments = arguments.map_err(io::Error::from).flatten().map_err(unrecorded)?;
         let value_of = |option| arguments.iter().skip_while(|it| *it != option).nth(1);
         let Some(uuid) = value_of("-uuid") else { return Ok(()) };
-        records.change_guests(|it| it.recognise(process, uuid)).await.map_err(unrecorded)?;
+        let name = value_of("-name").and_then(|it| name_of_guest(it));
+        records
+            .change_guests(|it| it.recognise(process, uuid, name.as_deref()))
+            .await
+            .map_err(unrecorded)?;
         // The hook sees the same of an offline migration and a start as of a live migration.
         if value_of("-incoming").is_none() {
             let started = Vec::from_iter(records.guests().of(process).cloned());
@@ -188,7 +192,19 @@ impl Reception {
     }
 }
 
+/// The name in what libvirt puts after `-name`, where a comma is doubled unless it ends the name.
+fn name_of_guest(options: &str) -> Option<String> {
+    let options = options.strip_prefix("guest=")?.replace(",,", "\0");
+    Some(options.split(',').next()?.replace('\0', ","))
+}
+
 fn is_valid(Announcement { guest, uuid, written, others, .. }: &Announcement) -> bool {
     guest.len() + uuid.as_ref().map_or(0, String::len) <= NAME_MAX
         && written.iter().chain(others).all(|it| it.parse::<ExportName>().is_ok())
+}
+
+#[test]
+fn a_guests_name_is_found_among_its_options() {
+    let names = ["guest=db", "guest=a,,b,,,debug-threads=on", "db"].map(name_of_guest);
+    assert_eq!(names, [Some("db".into()), Some("a,b,".into()), None]);
 }

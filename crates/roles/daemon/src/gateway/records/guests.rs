@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use twinsite_api::Announcement;
 use twinsite_nbd::Process;
 use twinsite_protocol::types::fence::Grant;
 
@@ -101,9 +102,19 @@ impl Guests {
     }
 
     /// Takes `process` for the guest that has been announced with its `uuid`, if any.
-    pub(in crate::gateway) fn recognise(&mut self, process: Process, uuid: &str) {
+    /// Guests may share a `<hwuuid>`, and then the `name` that libvirt has given the process tells them apart.
+    pub(in crate::gateway) fn recognise(
+        &mut self,
+        process: Process,
+        uuid: &str,
+        name: Option<&str>,
+    ) {
+        let prefix = name.map(|it| Announcement::guest_at(it, ""));
+        let has_uuid = |it: &Guest| it.uuid.as_deref() == Some(uuid);
+        let has_name = |it: &Guest| prefix.as_ref().is_some_and(|name| it.name.starts_with(name));
+        let is_name_known = self.prepared.iter().any(|it| has_uuid(it) && has_name(it));
         for guest in &mut self.prepared {
-            if guest.may_be(process) && guest.uuid.as_deref() == Some(uuid) {
+            if guest.may_be(process) && has_uuid(guest) && (has_name(guest) || !is_name_known) {
                 guest.process = Some((process.pid, process.started));
             }
         }
@@ -160,12 +171,27 @@ mod tests {
     }
 
     #[test]
+    fn guests_that_share_a_uuid_and_start_together_each_get_their_own_claims() {
+        let (mut guests, all) = (Guests::default(), [(1, "db"), (2, "db2")]);
+        let announced = |name| Announcement::guest_at(name, "/s");
+        for (_, name) in all {
+            guests.keep(Guest::new(announced(name), Some("uuid".into()), false, [].into()));
+        }
+        // A process is looked at again for each disk that it opens.
+        for (pid, name) in all.into_iter().flat_map(|it| [it; 2]) {
+            let process = Process { pid, started: u64::MAX };
+            guests.recognise(process, "uuid", Some(name));
+            assert_eq!(Vec::from_iter(guests.of(process).map(|it| &it.name)), [&announced(name)]);
+        }
+    }
+
+    #[test]
     fn a_name_whose_grant_a_start_has_replaced_can_be_plugged_in_again() {
         let key = (Process { pid: 1, started: u64::MAX }, "v~0000000000000007-0-1".to_owned());
         let claimed = Disk::Claimed("0000000000000007-0-2".parse().unwrap());
         let (mut guests, disks) = (Guests::default(), [(key.1.clone(), claimed)].into());
         guests.keep(Guest::new("db".into(), Some("uuid".into()), false, disks));
-        guests.recognise(key.0, "uuid");
+        guests.recognise(key.0, "uuid", None);
         let given = [(); 3].map(|()| guests.take(&key));
         assert_eq!(given, [claimed, Disk::Unclaimed, Disk::Unclaimed].map(Some));
     }
