@@ -23,3 +23,8 @@ It passed the original cases, also those of `found-` snapshots, unless all the n
 | A schedule lost its newer `--lock-for` unnoticed. | `status` warns. |
 
 A schedule that stops with a warning is the lesser harm.
+
+**It leaves the last three places.** A schedule that would fill its group stops at 61, so backups and rollbacks go on. One that has room for all it keeps is not held back.
+The test is `a_restored_schedule_leaves_the_last_places_to_backups_and_rollbacks`.
+
+**Rejected.** Deleting spared snapshots in a full group brings E10 back, and deleting newer ones sooner breaks `--keep`. Trusting a backup whose revision is the nodes' would revive a schedule that was removed unheard, or under 0.4.0.

@@ -15,4 +15,8 @@ Comparing revisions with the count's date would need no field, but one wrong clo
 
 **Cost.** An optional field in the catalog, which 0.4.0 ignores.
 
-**What remains.** Nodes of 0.4.0 tell no date. So the count stays behind until a node at each site is upgraded, and the original script, which upgrades only the manager, shows the bug again.
+**Second review.** Nodes of 0.4.0 tell no date, so that wait brought the bug back. A schedule now measures the snapshots that 0.4.0 recorded against 0.4.0's last change, without waiting.
+They still need `--keep` newer ones, which is all that 0.4.0 asks. The test is `after_a_step_back_a_schedule_prunes_as_far_as_version_18_had_come`.
+
+**What remains.** Locks wait for a date from each site, since one clock cannot tell time that has passed from a jump (`known_issue_after_a_step_back_a_lock_waits_for_the_dates_of_both_sites`).
+A schedule that such locks keep from pruning pauses at 61 (`locks_that_outlast_their_date_stay_but_leave_the_last_places_free`).

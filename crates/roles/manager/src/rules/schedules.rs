@@ -10,7 +10,7 @@ use twinsite_protocol::types::time::WallTime;
 
 use super::{erasure, snapshots};
 use crate::catalog::{Group, Schedule, Snapshot};
-use crate::clock;
+use crate::clock::{self, Counted};
 use crate::state::State;
 
 /// A schedule needs one place for its next snapshot, and `backup update` two.
@@ -34,7 +34,31 @@ pub(crate) fn due<'a>(state: &State, group: &'a Group) -> Option<(WallTime, &'a 
             && is_resyncing()
     };
     let awake = group.schedules.iter().filter(|(_, it)| !rests(it));
-    awake.map(|(name, it)| (it.next_turn(group.id, now), name)).min().filter(|it| it.0 <= now)
+    let turns = awake.map(|(name, it)| (it.next_turn(group.id, now), name));
+    let has_room = |name| {
+        let taken = snapshots::places_taken(state, group);
+        !(leaves_last_places(group, name, taken)
+            || taken + SPARE_PLACES >= SNAPSHOTS_MAX && awaits_uncounted_time(state, group, name))
+    };
+    turns.filter(|(turn, name)| *turn <= now && has_room(name)).min()
+}
+
+/// Whether the schedule would fill the group, because an old catalog has left snapshots
+/// that it may not delete. It then stops a little sooner, so that backups and rollbacks go on.
+fn leaves_last_places(group: &Group, name: &Name, places_taken: usize) -> bool {
+    let free = SNAPSHOTS_MAX.saturating_sub(places_taken);
+    let deletable = taken_by(group, name).filter(|it| !it.is_spared).count();
+    let is_from_old_catalog = |it: &Snapshot| it.is_spared || it.ordered_at == WallTime::default();
+    free <= SPARE_PLACES
+        && deletable + free <= usize::from(group.schedules[name].rule.keep)
+        && group.kept_snapshots().any(is_from_old_catalog)
+}
+
+/// Whether locks that outlast their dates keep the schedule from pruning. One is usual after a restart.
+fn awaits_uncounted_time(state: &State, group: &Group, name: &Name) -> bool {
+    let (keep, now) = (usize::from(group.schedules[name].rule.keep), state.time());
+    let locks = taken_by(group, name).rev().skip(keep).filter_map(|it| it.lock(group, now));
+    locks.filter(|date| *date < now.wall).count() > 1
 }
 
 /// Such as `hourly-20260131T120412Z`.
@@ -89,7 +113,7 @@ fn outdated(state: &State, group: &Group) -> Vec<SnapshotOrder> {
             if wanted > 0 {
                 wanted -= usize::from(!snapshots::is_given_up(state, group, snapshot));
             } else if !snapshot.is_spared
-                && schedule.keeps_until(group, snapshot) <= state.time().counted
+                && schedule.keeps_until(group, snapshot) <= count_for(state, snapshot)
                 && erasure::may_delete_unasked(state, group, snapshot)
             {
                 surplus.push(snapshot.order);
@@ -97,6 +121,12 @@ fn outdated(state: &State, group: &Group) -> Vec<SnapshotOrder> {
         }
     }
     surplus
+}
+
+/// The count against which a snapshot's age is measured. Version 18 recorded no turn, and would itself have
+/// deleted the snapshot whatever the time. So its dates are good enough for this, though not to end a lock.
+fn count_for(state: &State, snapshot: &Snapshot) -> Counted {
+    if snapshot.turn.is_some() { state.time().counted } else { state.count_once_caught_up() }
 }
 
 pub(crate) fn views(group: &Group) -> impl Iterator<Item = ScheduleView> {
@@ -122,13 +152,21 @@ pub(super) fn warnings(group: &Group) -> impl Iterator<Item = String> {
         )
     });
     let sparing = group.schedules.iter().filter(|it| taken_by(group, it.0).any(|it| it.is_spared));
-    late.chain(sparing.map(|(name, schedule)| describe_restored(name, schedule)))
+    let sound = group.kept_snapshots().filter(|it| !it.is_given_up).count();
+    let stopped = group.schedules.keys().filter(move |name| leaves_last_places(group, name, sound));
+    let stopped = stopped.map(|name| {
+        format!(
+            "schedule {name} takes no snapshots, since it cannot delete its old ones, and backups and \
+             rollbacks need the last of the group's {SNAPSHOTS_MAX} places; delete some snapshots"
+        )
+    });
+    late.chain(sparing.map(|(name, schedule)| describe_restored(name, schedule))).chain(stopped)
 }
 
 pub(crate) fn describe_restored(name: &Name, Schedule { rule, .. }: &Schedule) -> String {
     format!(
         "schedule {name} ({rule}) comes from an old catalog, so it deletes none of its earlier \
-         snapshots, and stops if the group reaches {SNAPSHOTS_MAX}; confirm it with `twinsite snapshot schedule set`, or remove it"
+         snapshots, and stops if the group nears {SNAPSHOTS_MAX}; confirm it with `twinsite snapshot schedule set`, or remove it"
     )
 }
 
@@ -156,4 +194,69 @@ fn what_is_kept_for_an_absent_site_leaves_a_place_for_the_next_snapshot() {
         surplus(&State::new(Vec::new(), Vec::new()), &group)
     };
     assert_eq!([55, 58].map(deleted_beside), [vec![], vec![SnapshotOrder(0)]]);
+}
+
+/// A manager that hears no node's date, after version 18 has run for 100 hours and left 42 hourly snapshots
+/// of a schedule that keeps 40. The last was taken `ahead` hours after that version's last change.
+#[cfg(test)]
+fn after_a_step_back(lock_hours: u64, ahead: u64) -> (State, Group) {
+    use twinsite_api::admin::ScheduleRule;
+    use twinsite_protocol::types::ids::{NodeId, ShardIndex, Site};
+    use twinsite_protocol::types::layout::Placement;
+    use twinsite_protocol::types::snapshot::SnapshotId;
+
+    use crate::catalog::{Phase, Record, Roster};
+
+    let (name, now) = (|text: &str| text.parse::<Name>().unwrap(), clock::wall_time());
+    let hour = |number: u64| WallTime(now.0 + number * 3_600_000 - 100 * 3_600_000);
+    let place =
+        |site: Site| Placement { shard: ShardIndex(0), site, node: NodeId(site.index() as u64) };
+    let mut group =
+        Group::new(name("g"), Site::A, Default::default(), Site::BOTH.map(place).into());
+    (group.founded, group.revision) = (true, now.0);
+    let (counted, counted_in) = (Some(Counted(hour(0).0)), Some(hour(0).0));
+    let roster = Roster { counted, counted_in, ..Roster::default() };
+    let state = State::new(Vec::new(), vec![Record::Roster(roster), Record::Group(group.clone())]);
+
+    let lock_seconds = lock_hours * 3600;
+    let rule = ScheduleRule { every_seconds: 3600, offset_seconds: 0, keep: 40, lock_seconds };
+    group.schedules.insert(name("x"), Schedule { rule, served_at: WallTime(0) });
+    group.snapshots.extend((0..42).zip(59 + ahead..).map(|(number, at)| Snapshot {
+        schedule: Some(name("x")),
+        is_mirrored: true,
+        ordered_at: hour(at),
+        locked_until: (lock_hours > 0).then(|| hour(at + lock_hours)),
+        phase: Phase::Taken(SnapshotId(number)),
+        ..Snapshot::new(name("s"), SnapshotOrder(number), 1, Default::default())
+    }));
+    (state, group)
+}
+
+#[test]
+fn after_a_step_back_a_schedule_prunes_as_far_as_version_18_had_come() {
+    let deleted = [0, 1, 2].map(|ahead| {
+        let (state, group) = after_a_step_back(0, ahead);
+        surplus(&state, &group).len()
+    });
+    assert_eq!(deleted, [2, 1, 0]);
+}
+
+#[test]
+fn locks_that_outlast_their_date_stay_but_leave_the_last_places_free() {
+    let (state, mut group) = after_a_step_back(1, 0);
+    assert_eq!(surplus(&state, &group), []);
+    let by_hand = Snapshot { schedule: None, ..group.snapshots[0].clone() };
+    let is_due = [60, 61].map(|taken| {
+        group.snapshots.resize(taken, by_hand.clone());
+        due(&state, &group).is_some()
+    });
+    assert_eq!(is_due, [true, false]);
+}
+
+#[test]
+#[should_panic = "the lock has outlasted its date"]
+fn known_issue_after_a_step_back_a_lock_waits_for_the_dates_of_both_sites() {
+    let (state, group) = after_a_step_back(1, 0);
+    let lock = group.snapshots[0].lock(&group, state.time());
+    assert_eq!(lock, None, "the lock has outlasted its date");
 }

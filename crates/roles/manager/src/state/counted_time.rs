@@ -107,6 +107,12 @@ impl State {
         }
     }
 
+    /// The count as it will be if the sites agree with all the dates of version 18.
+    pub(crate) fn count_once_caught_up(&self) -> Counted {
+        let caught_up = self.uncounted_change.map(|it| Counted(it.0).after(self.now));
+        self.time().counted.max(caught_up.unwrap_or_default())
+    }
+
     fn last_revision(&self) -> Option<u64> {
         self.wanted.groups().map(|it| it.revision).max()
     }

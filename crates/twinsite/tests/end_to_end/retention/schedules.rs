@@ -124,18 +124,52 @@ fn schedules_that_keep_the_most_go_on_during_a_split() {
     }
 }
 
-#[test]
-#[should_panic = "the restored schedule has filled the group"]
-fn known_issue_a_restored_schedule_fills_its_group_and_stops() {
+const KEEP_FOUR: &str = "snapshot schedule set often --group g --every 1s --keep 4";
+
+/// Also returns the snapshots from before the restore.
+fn crowded_and_restored(by_hand: usize) -> (Lab, Vec<String>) {
     let lab = lab_with_own_catalog();
-    (0..58).for_each(|number| crate::snapshots::take(&lab, &format!("s{number}")));
-    lab.admin("snapshot schedule set often --group g --every 1s --keep 4").succeeds();
-    eventually("it has all that it keeps", || ready(&lab).len() >= 62);
+    (0..by_hand).for_each(|number| crate::snapshots::take(&lab, &format!("s{number}")));
+    lab.admin(KEEP_FOUR).succeeds();
+    eventually("it has all that it keeps", || ready(&lab).len() >= by_hand + 4);
     lab.admin("catalog backup saved").succeeds();
     let saved = ready(&lab);
     restore_catalog(&lab, "saved");
+    (lab, saved)
+}
+
+fn has_stopped(lab: &Lab) -> bool {
+    lab.group("g").to_string().contains("takes no snapshots") || ready(lab).len() >= 64
+}
+
+#[test]
+fn a_restored_schedule_leaves_the_last_places_to_backups_and_rollbacks() {
+    let (lab, _) = crowded_and_restored(57);
+    eventually("it stops", || has_stopped(&lab));
+    // The records of snapshots that were deleted since the backup take places for a moment.
+    eventually("a rollback has a place", || {
+        lab.admin("group rollback g --to s0").output().unwrap().status.success()
+    });
+    // The catalog may have been lost between a turn and its pruning.
+    for extra in 62..ready(&lab).len() {
+        lab.admin(&format!("snapshot delete s{} --group g", extra - 61)).succeeds();
+    }
+    let update = format!("backup update kept --group g --gateway {}", lab.gateway("a"));
+    (0..2).for_each(|_| drop(lab.admin(&update).succeeds()));
+
+    for found in ready(&lab).iter().filter(|it| it.starts_with("found-")) {
+        lab.admin(&format!("snapshot delete {found} --group g")).succeeds();
+    }
+    lab.admin(KEEP_FOUR).succeeds();
+    await_turns(&lab, 6);
+}
+
+#[test]
+#[should_panic = "the restored schedule has filled the group"]
+fn known_issue_a_restored_schedule_fills_its_group_and_stops() {
+    let (lab, saved) = crowded_and_restored(58);
     let is_new = |it: &String| it.starts_with("often") && !saved.contains(it);
     let goes_on = || ready(&lab).into_iter().filter(is_new).count() >= 4;
-    eventually("it goes on or stops", || goes_on() || ready(&lab).len() >= 64);
+    eventually("it goes on or stops", || goes_on() || has_stopped(&lab));
     assert!(goes_on(), "the restored schedule has filled the group");
 }
