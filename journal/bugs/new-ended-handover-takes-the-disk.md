@@ -12,3 +12,6 @@ That also ends a second find: a tool that showed the first source's old name und
 **Test.** `another_handover_ends_the_last_unless_it_is_claimed_by_that_guests_name`.
 
 **Cost.** A second handover by hand and by the plain name fences a migrated guest that has not written, as in 0.4.0. The log gets the same entries if a guest is shut down after an aborted migration and its handover is then ended, so no rule can serve both.
+
+**What remains.** A claim by the plain name does not end a handover that the log has presumed complete: `known_issue_a_plain_handover_does_not_end_one_that_is_presumed_complete`.
+The log gets the same entries when that guest does run and its second migration is ended, which takes fewer faults. To end both handovers would fence it.

@@ -32,3 +32,6 @@ A limit on the writes that one connection has under way was not enough.
 Over TCP the gateway cannot see an unread reply at all.
 
 **What remains.** That, and the bounds of 256 grants and 4,096 parts.
+
+**Errors that the limit costs.** On a link of 40 Mb/s, a process kept three writes of 8 MiB and 1,000 small ones queued. 1,500 of 5,034 small writes failed, and none on a volume that is not shared. With 256 queued beside two of 12 MiB none failed, but some took 7.7 s.
+To let them pass would bring the repeat back, so this stays open: `small_writes_fail_behind_slow_ones_on_a_shared_volume`.

@@ -204,8 +204,10 @@ pub enum Mutant {
     ConfirmByOnePeer,
     /// A restarted member omits a peer that may have accepted a proposal with it.
     OmitUnheard,
-    /// An untrusted copy keeps a confirmation from before its latest promise. `OmitUnheard` includes this.
+    /// An untrusted copy keeps a confirmation from before its latest promise.
     KeepOldConfirmation,
+    /// An untrusted copy keeps a confirmation although a member has met another run of its node.
+    KeepConfirmationAfterOtherRun,
     /// A member accepts a proposal that the only other member may have accepted and forgotten.
     AcceptForgottenProposal,
     /// A health check or a proposal goes on although a member has restarted.
@@ -391,18 +393,25 @@ impl Mutant {
 
 #[cfg(debug_assertions)]
 thread_local! {
-    static PLANTED: std::cell::Cell<Option<Mutant>> = const { std::cell::Cell::new(None) };
+    static PLANTED: std::cell::Cell<[Option<Mutant>; 3]> = const { std::cell::Cell::new([None; 3]) };
 }
 
 /// Plants a bug in every machine that this thread drives, or removes it.
 #[cfg(debug_assertions)]
 pub fn plant(bug: Option<Mutant>) {
-    PLANTED.set(bug);
+    plant_all(bug.as_slice());
+}
+
+/// The same for up to three bugs, where each of several rules prevents a history.
+#[cfg(debug_assertions)]
+pub fn plant_all(bugs: &[Mutant]) {
+    assert!(bugs.len() <= PLANTED.get().len());
+    PLANTED.set(std::array::from_fn(|at| bugs.get(at).copied()));
 }
 
 #[cfg(debug_assertions)]
 pub fn active(bug: Mutant) -> bool {
-    PLANTED.get() == Some(bug)
+    PLANTED.get().contains(&Some(bug))
 }
 
 #[cfg(not(debug_assertions))]

@@ -79,6 +79,8 @@ expected_to_fail! {
     restore_revives_an_abandoned_promotion: ByTiming,
     new_authority_and_lost_catalog_forget_a_removal: ByTiming,
     overload_gives_eio: ByTiming,
+    small_writes_fail_behind_slow_ones_on_a_shared_volume: ByTiming,
+    inherited_guest_reconnects_to_a_namesake: Always,
     rolling_restart_fails_a_long_write: ByTiming,
     both_sites_dip_one_returns: Always,
     site_returns_while_witness_down: ByTiming,

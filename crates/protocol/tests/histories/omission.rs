@@ -128,10 +128,22 @@ fn three_members_wait_out_the_leases_that_they_gave_to_the_fourth() {
 
 #[test]
 fn a_restarted_member_omits_no_peer_that_it_has_not_heard() {
-    // Another rule prevents this history too, and must not hide the loss of this one.
-    #[cfg(debug_assertions)]
-    twinsite_protocol::mutants::plant(Some(Mutant::KeepOldConfirmation));
-    is_safe_but_for(Mutant::OmitUnheard, a_replaced_witness_confirms_an_old_disk);
+    assert!(!a_replaced_witness_confirms_an_old_disk());
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn each_of_three_rules_alone_keeps_an_old_disk_that_a_replaced_witness_confirms_from_serving() {
+    use twinsite_protocol::mutants::plant_all;
+
+    let bugs =
+        [Mutant::OmitUnheard, Mutant::KeepOldConfirmation, Mutant::KeepConfirmationAfterOtherRun];
+    for spared in bugs {
+        plant_all(&Vec::from_iter(bugs.into_iter().filter(|it| *it != spared)));
+        assert!(!a_replaced_witness_confirms_an_old_disk(), "the code has {spared:?}");
+    }
+    plant_all(&bugs);
+    assert!(a_replaced_witness_confirms_an_old_disk(), "a fourth rule hides these");
 }
 
 #[test]

@@ -97,3 +97,17 @@ fn a_local_read_is_stale_only_if_both_clocks_have_stood_still() {
         assert_eq!(replies.iter().any(|it| matches!(it, Reply::Done(_))), have_both_stopped);
     }
 }
+
+#[test]
+#[should_panic = "the replaced process has answered"]
+fn known_issue_a_process_that_a_clone_has_just_replaced_answers_a_local_read() {
+    let mut cluster = with_local_reads();
+    let replaced = cluster.replace_by_clone(Peer::Node(A));
+    cluster.write(Site::B, 0..8, 2);
+    cluster.wake(Peer::Node(A), replaced);
+    let now = cluster.now;
+    let read = Request::LocalRead(VolumeId(1), Extent::of_blocks(0..1), <_>::default(), now);
+    let replies = cluster.replies_at(now, GroupMessage::Request(RequestId(99), read));
+    let is_answered = replies.iter().any(|it| matches!(it, Reply::Done(_)));
+    assert!(!is_answered, "the replaced process has answered");
+}

@@ -804,3 +804,20 @@ fn pauses_in_quick_turn_are_not_blamed_on_an_idle_path() {
         assert_eq!(cluster.serving_members(), Some([A, B].into()), "after pause {pause}");
     }
 }
+
+#[test]
+#[should_panic = "a write has failed"]
+fn known_issue_the_first_pause_of_a_survivor_fails_writes_while_a_pausing_node_is_kept_out() {
+    let mut cluster = Cluster::in_sync();
+    for node in [B, B, B, A] {
+        cluster.stop(node);
+        let writes = [(); 30].map(|()| {
+            cluster.run_for(100);
+            cluster.submit(Site::B, BLOCK, 1)
+        });
+        cluster.resume(node);
+        cluster.run_for(4000);
+        let has_failed = writes.iter().any(|it| cluster.outcome(*it) == Some(false));
+        assert!(node == B || !has_failed, "a write has failed");
+    }
+}

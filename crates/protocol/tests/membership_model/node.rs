@@ -430,7 +430,7 @@ impl Node {
                 // As `Replica::follow_promise`.
                 self.run.confirmed &= self.run.trusted
                     || !self.has_standby
-                    || self.has(Flaw::Planted(Mutant::OmitUnheard));
+                    || twinsite_protocol::mutants::active(Mutant::KeepOldConfirmation);
                 if self.acceptor().promised.is_none_or(|last| last.witness != term.witness) {
                     self.run.witness_has_decided = false;
                     self.run.heard.clear();

@@ -42,6 +42,8 @@ pub(crate) struct Scenario {
     pub(crate) waiting: Option<Waiting>,
     pub(crate) restriction: Option<Restriction>,
     pub(crate) flaw: Option<Flaw>,
+    /// Turns off a rule that would hide the flaw, also in the run without that.
+    pub(crate) also_planted: Option<Mutant>,
 }
 
 /// Which histories to include when witnesses wait.
@@ -134,6 +136,7 @@ impl Scenario {
             waiting: None,
             restriction: None,
             flaw: None,
+            also_planted: None,
         }
     }
 
@@ -145,8 +148,12 @@ impl Scenario {
     pub(crate) fn run<T: Send>(&self, explore: impl FnOnce() -> T + Send) -> T {
         let run = || {
             #[cfg(debug_assertions)]
-            if let Some(Flaw::Planted(bug)) = self.flaw {
-                twinsite_protocol::mutants::plant(Some(bug));
+            {
+                let mut bugs = Vec::from_iter(self.also_planted);
+                if let Some(Flaw::Planted(bug)) = self.flaw {
+                    bugs.push(bug);
+                }
+                twinsite_protocol::mutants::plant_all(&bugs);
             }
             explore()
         };

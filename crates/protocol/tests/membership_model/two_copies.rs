@@ -432,9 +432,13 @@ mod counterexamples {
         });
     }
 
+    fn with_old_confirmations() -> Scenario {
+        Scenario { also_planted: Some(Mutant::KeepOldConfirmation), ..four(2, Serving, "") }
+    }
+
     #[test]
     fn a_replaced_witness_confirms_a_winners_old_disk() {
-        is_safe_but_for(Mutant::OmitUnheard, 2, |it| {
+        with_old_confirmations().is_safe_but_for(Mutant::OmitUnheard, |it| {
             it.allow_omission().back_up(0).talk(STANDBY, ALL).go_on_with(STANDBY, SITE_A).write();
             it.restart(&[0], NodeDisk::Old).talk(WITNESS, &[0]).meet(&[0, 2, 3]);
         });
@@ -443,7 +447,7 @@ mod counterexamples {
     /// Only the first witness knows that its proposal is active, and it may yet say so.
     #[test]
     fn a_replaced_witness_confirms_a_winner_that_has_forgotten() {
-        is_safe_but_for(Mutant::OmitUnheard, 2, |it| {
+        with_old_confirmations().is_safe_but_for(Mutant::OmitUnheard, |it| {
             it.allow_omission().back_up(0).talk(STANDBY, ALL);
             it.complain(STANDBY, SITE_A).accept(STANDBY, SITE_A).talk(STANDBY, &[1]);
             it.restart(&[0], NodeDisk::Old).talk(WITNESS, &[0]).meet(&[0, 2, 3]);

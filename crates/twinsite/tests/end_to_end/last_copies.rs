@@ -99,6 +99,30 @@ fn a_clone_that_is_made_in_a_cut_keeps_the_unwritten_sectors_of_a_rotten_block()
     expect_all_but_the_first_sector(&lab, &[("c", &block)]);
 }
 
+/// No host reads the clone before site b is lost, since a read would repair it.
+#[test]
+fn the_source_gets_back_the_sectors_that_it_has_sent_from_a_clones_snapshot() {
+    let (lab, block) = lab();
+    take(&lab, "s");
+    lab.split(&[("g", "a")]);
+    lab.admin("volume clone v@s c").succeeds();
+    write_a_sector_and_spoil_it(&lab, "c", &block, 1);
+    lab.control("heal").succeeds();
+    lab.wait_in_sync();
+    eventually("the source has been repaired", || {
+        let group = lab.group("g");
+        let mut copies = group["copies"].as_array().unwrap().iter();
+        copies.any(|it| it["site"] == "a" && it["repaired_bytes"].as_u64() >= Some(BLOCK - 512))
+    });
+    lab.admin("wait witness").succeeds();
+    lab.control("kill b-node-0").succeeds();
+    lab.wait_alone_at("g", "a");
+    let mut host = lab.await_connection("a", "c");
+    eventually("the source reads the sectors", || {
+        host.read(512, BLOCK - 512).inspect(|it| assert!(*it == block[512..])).is_ok()
+    });
+}
+
 #[test]
 fn a_rollback_in_a_cut_costs_no_image_the_unwritten_sectors_of_a_rotten_block() {
     let (lab, first) = lab();

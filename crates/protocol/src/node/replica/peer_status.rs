@@ -131,8 +131,7 @@ impl Replica {
             && self.trust != Fitness::Trusted
             && !self.proposer_client.has_witness()
             && cx.membership().is_some_and(|config| config.has(from))
-            // This rule would hide that planted bug, since either rule prevents its history.
-            && !mutants::active(Mutant::OmitUnheard)
+            && !mutants::active(Mutant::KeepConfirmationAfterOtherRun)
         {
             self.proposer_client.drop_confirmation();
         }

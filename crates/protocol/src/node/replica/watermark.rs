@@ -232,9 +232,7 @@ impl Replica {
         if cx.shared.witnesses.len() == 1 {
             return;
         }
-        // This rule would hide that planted bug, since either rule prevents its history.
-        let is_planted = [Mutant::OmitUnheard, Mutant::KeepOldConfirmation].map(mutants::active);
-        if self.trust != Fitness::Trusted && !is_planted.contains(&true) {
+        if self.trust != Fitness::Trusted && !mutants::active(Mutant::KeepOldConfirmation) {
             self.proposer_client.require_recent_confirmation();
         }
         let promised = cx.durable.acceptor.promised.map(|term| term.witness);
