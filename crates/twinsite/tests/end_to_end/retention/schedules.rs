@@ -59,9 +59,12 @@ fn check_revived_schedule(save: impl Fn(&Lab), go_back: impl Fn(&Lab)) {
     let kept = Vec::from_iter(ready(&lab).into_iter().filter(|it| saved.contains(it)));
     assert!(!kept.is_empty());
 
-    go_back(&lab);
-    await_turns(&lab, 6);
-    assert_eq!(ready(&lab)[..kept.len()], kept);
+    // The second time, the revived schedule has run.
+    for _ in 0..2 {
+        go_back(&lab);
+        await_turns(&lab, 6);
+        assert_eq!(ready(&lab)[..kept.len()], kept);
+    }
     lab.expect_status_says(&["comes from an old catalog"]);
     lab.admin(set).succeeds();
     eventually("it deletes them once it is confirmed", || !ready(&lab).contains(&kept[0]));
