@@ -13,3 +13,6 @@ of 0.25 to 0.3 s at most, 200 of them with bulk. With real processes, a disk who
 
 **Review.** An independent review found that the rule at first counted only records. A full window lets through fewer than 40 large writes a second, so a disk that could not carry them stayed for 16 s as well.
 It made bytes count too, and a burst count for the next sync. Nobody else has seen that change.
+
+**Still open.** Seed 7203001606 of `--upgrade --snapshots --restores` gives a needless split on `a3e5018a`. Under large writes one disk makes 22 syncs in 4.55 s, about 0.2 s each, and leaves.
+That is the documented rule since it became 4 s and 128 KiB a second, so that [a queue does not time out first](W2-queue-times-out-before-the-copy-leaves.md). The simulator still calls every disk benign whose syncs take up to 0.3 s. Neither has been changed.

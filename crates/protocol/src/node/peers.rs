@@ -355,17 +355,20 @@ impl PeerReplicas {
         down.map(|peer| peer.placement.node).collect()
     }
 
-    /// The absent copies that are connected, or are too new to be missed.
+    /// The absent copies that are connected, or are too new to be missed. Unless this copy `serves`,
+    /// every other that is connected too, since a promotion may depend on them.
     pub(super) fn within_reach(
         &self,
         now: Instant,
         shared: &Shared,
-        config: &Config,
+        membership: Option<&Config>,
+        serves: bool,
     ) -> Vec<NodeId> {
-        let absent = self.all.iter().filter(|peer| !config.has(peer.placement.node));
-        let reached = absent.filter(|peer| {
+        let reached = self.all.iter().filter(|peer| {
+            let is_absent = membership.is_some_and(|config| !config.has(peer.placement.node));
             let is_new = peer.met.is_none() && now < peer.known_since + FIRST_CONTACT;
-            shared.connections.is_up(peer.id()) || is_new
+            let is_up = || shared.connections.is_up(peer.id());
+            if is_absent { is_new || is_up() } else { !serves && is_up() }
         });
         reached.map(|peer| peer.placement.node).collect()
     }

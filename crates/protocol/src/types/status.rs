@@ -66,7 +66,8 @@ pub struct ReplicaStatus {
     pub scrub: Option<ScrubStatus>,
     /// What is too slow for the copy to stay a member, or to become one.
     pub slowness: Option<Slowness>,
-    /// The absent copies that this member is connected to, or has had too little time to reach.
+    /// The absent copies that this member is connected to, or has had too little time to reach. A copy
+    /// that does not serve also lists every other copy of its shard that it is connected to.
     pub within_reach: Vec<NodeId>,
     /// Whether the copy went on alone after a restart, with no watermark at the witness to check
     /// its disk against. If that disk was old, writes have been lost. It is also set when a gateway has

@@ -1,5 +1,6 @@
 //! What a copy reports can be taken at its word.
 
+use twinsite_protocol::types::ids::Peer;
 use twinsite_protocol::types::snapshot::SnapshotOrder;
 use twinsite_protocol::types::status::ReplicaState;
 
@@ -18,4 +19,20 @@ fn a_survivor_that_says_it_serves_lists_the_snapshot_that_it_has_inherited() {
         status.state == ReplicaState::Serving && !status.config.unwrap().has(B)
     });
     assert_eq!(cluster.status(A).unwrap().snapshots.len(), 1);
+}
+
+/// A promotion takes the other site's whole image only if it is within reach.
+#[test]
+fn a_survivor_on_a_disk_from_before_the_split_says_whether_it_reaches_the_other_site() {
+    let mut cluster = Cluster::in_sync();
+    let old = cluster.disk(Peer::Node(A));
+    cluster.cut_link();
+    cluster.await_members(&[A]);
+    cluster.restart_on(Peer::Node(A), old);
+    cluster.run_until("it is out", |it| it.status(A).unwrap().state == ReplicaState::Out);
+    assert_eq!(cluster.status(A).unwrap().within_reach, []);
+    cluster.heal_link();
+    cluster.run_until("it reaches site b", |it| it.status(A).unwrap().within_reach == [B]);
+    cluster.cut_link();
+    cluster.run_until("it misses site b", |it| it.status(A).unwrap().within_reach.is_empty());
 }

@@ -188,6 +188,8 @@ impl Replica {
         let sequencer =
             durable.acceptor.membership().and_then(|it| it.sequencer(durable.placement.shard));
         let scrub = (sequencer == Some(shared.id)).then(|| durable.log.scrub());
+        let state = self.state(now, durable, shared);
+        let serves = state == ReplicaState::Serving;
         ReplicaStatus {
             group: durable.layout.group,
             key: durable.layout.key,
@@ -199,7 +201,7 @@ impl Replica {
                 .active_config
                 .clone()
                 .filter(|_| is_synced || durable.layout.founded),
-            state: self.state(now, durable, shared),
+            state,
             volumes: durable.log.volumes().iter().map(|(volume, size)| (*volume, *size)).collect(),
             fences: durable
                 .log
@@ -218,8 +220,12 @@ impl Replica {
                 last_pass: scrub.last_pass,
             }),
             slowness: self.slowness(durable, shared),
-            within_reach: (durable.acceptor.membership())
-                .map_or(Vec::new(), |config| self.peers.within_reach(now, shared, config)),
+            within_reach: self.peers.within_reach(
+                now,
+                shared,
+                durable.acceptor.membership(),
+                serves,
+            ),
             unvouched: self.self_vouched || now < self.reports_loss_until,
             repaired_bytes: self.repaired_bytes,
             completeness: self.reported_completeness(durable, shared),
