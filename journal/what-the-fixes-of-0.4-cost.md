@@ -60,3 +60,13 @@ That adds the shared heap for a node's large buffers (F9), limits that are share
 
 The medians carried are 2% and 4% lower. The p99 is 3.1 to 3.5 times the floor's, against 1.9 in the release's one undisturbed run and 1.5 to 2.2 at `39972331`. So these fixes probably cost about 2 ms there.
 The shared heap is the likeliest cause, since nothing warms it. That has not been measured apart.
+
+## The shared heap by itself
+`a3e5018a` against itself without `begin_sharing`, at 200,000 writes a second. The seeds were 9241 to 9245, after one run of each to warm the machine, which took 5,369 and 4.44 ms.
+
+| p99, ms | Runs | Median |
+|---|---|---|
+| With the shared heap | 5.57, 5.21, 5.16, 5.16, 4.58 | 5.16 |
+| Without | 5.05, 4.10, 6.48, 5.02, 4.67 | 5.02 |
+
+Its cost is within the spread of the runs, so it stays.

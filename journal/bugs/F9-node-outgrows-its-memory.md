@@ -20,7 +20,7 @@ One run each, with 16 lanes and a journal of 64 MiB, on a busy machine:
 
 With the default journal and hosts at both sites it took 723 MiB after 60 s. Both still rose by about 20 MiB in the last 30 s.
 
-**Cost.** Each allocation compares its size, and large buffers take a lock and are not touched ahead of need. The speed was not measured.
+**Cost.** Each allocation compares its size, and large buffers take a lock and are not touched ahead of need. That [does not show](../what-the-fixes-of-0.4-cost.md#the-shared-heap-by-itself) in `peak`.
 
 **Test.** `node_outgrows_its_memory` in `checks/known-issues`, which must pass. It has a journal of 64 MiB, and lowers the allowance by what that saves, to 976 MiB.
 
