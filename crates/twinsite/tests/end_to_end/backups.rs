@@ -236,15 +236,14 @@ fn old_points_are_merged_away_and_a_prune_that_dies_loses_nothing() {
     expect_same(&lab, "5/v", "v@s4");
 }
 
-#[test]
-fn a_restore_that_is_cut_off_shows_no_half_volume_and_goes_on_where_it_was() {
-    let lab = Lab::with_volume("64MiB");
-    let data = lab.fill("a", "v", 0, 40 * MIB);
-    update(&lab);
-    // A relay to the gateway, which ends each connection after 20 MiB.
+fn restore_at(address: String) -> String {
+    format!("backup restore kept --group g --suffix 2 --gateway {address}")
+}
+
+/// Restores through a relay to the gateway, which ends each connection after 20 MiB.
+fn restore_in_part(lab: &Lab) {
     let (relay, gateway) = (TcpListener::bind("127.0.0.1:0").unwrap(), lab.gateway("a"));
-    let restore = |address| format!("backup restore kept --group g --suffix 2 --gateway {address}");
-    let cut_off = restore(relay.local_addr().unwrap().to_string());
+    let cut_off = restore_at(relay.local_addr().unwrap().to_string());
     std::thread::spawn(move || {
         for client in relay.incoming().flatten() {
             let server = TcpStream::connect(&gateway).unwrap();
@@ -256,8 +255,30 @@ fn a_restore_that_is_cut_off_shows_no_half_volume_and_goes_on_where_it_was() {
         }
     });
     lab.admin(&cut_off).fails_saying("run this again");
+}
+
+#[test]
+fn a_repeated_restore_does_not_take_a_point_that_was_added_meanwhile() {
+    let lab = Lab::with_volume("64MiB");
+    let data = lab.fill("a", "v", 0, 24 * MIB);
+    update(&lab);
+    restore_in_part(&lab);
+    lab.connect("a", "v").write(0, &[1; 512]).unwrap();
+    update(&lab);
+    let again = restore_at(lab.gateway("a"));
+    lab.admin(&again).fails_saying("--point 1 to go on");
+    assert_eq!(lab.report(&format!("{again} --point 1"))["point"], 1);
+    lab.expect_contents("b", "v2", &data);
+}
+
+#[test]
+fn a_restore_that_is_cut_off_shows_no_half_volume_and_goes_on_where_it_was() {
+    let lab = Lab::with_volume("64MiB");
+    let data = lab.fill("a", "v", 0, 40 * MIB);
+    update(&lab);
+    restore_in_part(&lab);
     lab.admin("volume show v2").fails_saying("no volume v2");
-    let written = lab.report(&restore(lab.gateway("a")))["written_bytes"].as_u64().unwrap();
+    let written = lab.report(&restore_at(lab.gateway("a")))["written_bytes"].as_u64().unwrap();
     assert!((20 * MIB..=24 * MIB).contains(&written), "{written}");
 
     let open = lab.connect("b", "v");

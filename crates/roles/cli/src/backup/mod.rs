@@ -121,9 +121,10 @@ pub(crate) fn run(target: &Target, Args { command, format }: Args) -> Result<()>
             let ((folder, _lock), client) = (locks::to_read(&folder)?, target.client()?);
             let restored = restore::run(&client, &route.gateway(), &folder, &choice, bar())?;
             let said = format!(
-                "Restored {} into group {}.",
+                "Restored {} into group {}. That was point {}.",
                 count(restored.restored.len() as u64, "volume"),
-                choice.group
+                choice.group,
+                restored.point
             );
             format.print(&restored, |_| said)
         }

@@ -3,6 +3,7 @@
 //! Each is filled under a name that only this restore uses, and renamed once all are whole. So no guest
 //! starts on half a disk, and a second run knows its own work.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::slice;
 
@@ -15,7 +16,7 @@ use twinsite_nbd_client::{Export, Gateway};
 use twinsite_protocol::types::fence::Access;
 use twox_hash::XxHash3_64;
 
-use super::folder::{self, Folder};
+use super::folder::{self, Folder, Point};
 use super::qcow2::Extent;
 use super::{REQUEST_BYTES, REQUESTS, chain};
 
@@ -37,8 +38,28 @@ pub(super) struct Choice {
     suffix: String,
 }
 
+impl Choice {
+    fn has(&self, volume: &Name) -> bool {
+        self.volumes.is_empty() || self.volumes.contains(volume)
+    }
+
+    /// What a volume of the point is to be called, and what it is called until then.
+    fn name_and_draft(&self, point: &Point, volume: &Name) -> Result<(Name, Name)> {
+        let name: Name = format!("{volume}{}", self.suffix).parse()?;
+        let task = format!("{} {volume} {} {name}", point.snapshot, self.group);
+        Ok((name, format!("restoring-{:016x}", XxHash3_64::oneshot(task.as_bytes())).parse()?))
+    }
+
+    fn has_begun(&self, point: &Point, existing: &BTreeSet<&Name>) -> bool {
+        let volumes = point.volumes.keys().filter(|volume| self.has(volume));
+        let mut names = volumes.flat_map(|volume| self.name_and_draft(point, volume));
+        names.any(|(_, draft)| existing.contains(&draft))
+    }
+}
+
 #[derive(Serialize)]
 pub(super) struct Restored {
+    pub point: usize,
     pub restored: Vec<Name>,
     written_bytes: u64,
 }
@@ -50,8 +71,8 @@ pub(super) fn run(
     choice: &Choice,
     bar: ProgressBar,
 ) -> Result<Restored> {
-    let Choice { group, point, volumes: chosen, suffix } = choice;
-    let number = point.unwrap_or(folder.newest_number().max(1));
+    let Choice { group, point: named, volumes: chosen, .. } = choice;
+    let number = named.unwrap_or(folder.newest_number().max(1));
     let point = folder.points.iter().find(|it| it.number == number);
     let point = point
         .with_context(|| format!("the backup has no point {number}; see `twinsite backup list`"))?;
@@ -60,19 +81,24 @@ pub(super) fn run(
     }
     client.group(group)?;
     let (existing, mut plan) = (client.volumes(None)?, Vec::new());
-    for (volume, image) in
-        point.volumes.iter().filter(|it| chosen.is_empty() || chosen.contains(it.0))
-    {
-        let name: Name = format!("{volume}{suffix}").parse()?;
-        let task = format!("{} {volume} {group} {name}", point.snapshot);
-        let draft: Name =
-            format!("restoring-{:016x}", XxHash3_64::oneshot(task.as_bytes())).parse()?;
+    for (volume, image) in point.volumes.iter().filter(|it| choice.has(it.0)) {
+        let (name, draft) = choice.name_and_draft(point, volume)?;
         plan.push((name, draft, image, folder.chain(number, volume)));
     }
     gateway.reach()?;
     let restored = Vec::from_iter(plan.iter().map(|(name, ..)| name.clone()));
     let find = |name: &Name| existing.iter().find(|it| it.name == *name);
     let was_interrupted = plan.iter().any(|(_, draft, ..)| find(draft).is_some());
+    if named.is_none() {
+        let names = BTreeSet::from_iter(existing.iter().map(|it| &it.name));
+        for other in folder.points.iter().rev().filter(|it| it.number != number) {
+            ensure!(
+                !choice.has_begun(other, &names),
+                "this restore was begun from point {0}, and {number} is now the newest; add --point {0} to go on, or --point {number}",
+                other.number
+            );
+        }
+    }
     for (name, draft, image, chain) in &plan {
         match find(name) {
             Some(found) => ensure!(
@@ -152,7 +178,7 @@ pub(super) fn run(
             })?;
         }
     }
-    Ok(Restored { restored, written_bytes })
+    Ok(Restored { point: number, restored, written_bytes })
 }
 
 /// Whether a volume holds just what the chain does.
