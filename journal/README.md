@@ -616,4 +616,14 @@ U comes from a review of the documents. The new ones were found while these were
 - [New](bugs/new-unread-replies-fail-a-check.md): A TCP host that left its replies unread got `EIO` for a write.
 - [New](bugs/new-update-is-stuck-on-a-lost-block.md): One lost block stopped a group's backups for good.
 - [New](bugs/new-wait-outlasts-a-silent-manager.md): A command went on waiting for a silent manager that another had replaced.
+- [New](bugs/new-abandoned-migration-fences-the-next.md): An abandoned migration fences the next.
+- [New](bugs/new-certificates-expire-unannounced.md): `status` does not warn before certificates expire.
+- [New](bugs/new-dead-guest-locks-its-base.md): A dead guest's lock blocks its successor's commit.
+- [New](bugs/new-guest-is-forgotten-after-an-hour.md): A guest with no volume is forgotten after an hour.
+- [New](bugs/new-guest-with-a-hwuuid-is-not-recognised.md): A guest with a `<hwuuid>` did not get its claims.
+- [New](bugs/new-read-only-disk-stops-a-migration.md): A read-only disk stops a migration.
+- [New](bugs/new-repeated-restore-takes-another-point.md): A repeated `backup restore` took another point.
+- [New](bugs/new-rollback-loses-its-turn-to-a-schedule.md): A rollback failed because a schedule took a snapshot just then.
+- [New](bugs/new-simulated-nodes-run-an-old-version.md): The simulator's nodes run at version 17.
+- [New](bugs/new-whole-image-passed-over.md): A promotion passed over a whole image that was within reach.
 - [New](bugs/new-wrong-mtu-found-path-by-path.md): The paths of a link with a wrong MTU were found one after another.

@@ -309,13 +309,16 @@ The promise check ran 294 of its 361 scenarios on `38bcd1ba` with seed 9601, and
 | `names_change_behind_a_gateway` | [A bug](bugs/new-stale-gateway-keeps-a-name-in-use.md), since fixed. |
 | `snapshots_among_faults_two_copies` | Two snapshots gave way while the scenario kept a disk nearly full, as D57 allows. The scenario does not expect that, and has not been changed. |
 
-The simulator ran 32,000 fresh seeds on `050e7a5e`, in 16 settings. Four failed, and none has been traced.
+The simulator ran 32,000 fresh seeds on `050e7a5e`, in 16 settings. Four failed, and three of those are [explained](bugs/new-simulated-nodes-run-an-old-version.md).
 
 | Flags | Seeds | The checker said |
 |---|---|---|
 | `--scenario restores --lanes 2` | 7202001358, 7202001989 | A resync replaced the last good copy |
 | The same | 7202000177 | Verify raised an alarm |
 | `--upgrade --snapshots --restores` | 7203001606 | A needless split |
+
+The 146 scripts for the bugs of 0.2 and 0.3 ran on `a3e5018a`, and 120 found nothing. As on 0.4.0, 21 cannot stage their fault, and one follows an outdated runbook. Four show known issues.
+An independent test of the core twice saw a volume that matched no state of its group after a cut, a paused survivor and a promotion. An anonymous writer's late write is the likely cause, but that was not confirmed.
 
 ## Findings
 

@@ -28,3 +28,5 @@ A schedule that stops with a warning is the lesser harm.
 The test is `a_restored_schedule_leaves_the_last_places_to_backups_and_rollbacks`.
 
 **Rejected.** Deleting spared snapshots in a full group brings E10 back, and deleting newer ones sooner breaks `--keep`. Trusting a backup whose revision is the nodes' would revive a schedule that was removed unheard, or under 0.4.0.
+
+**Review.** An independent review found that a schedule which just fits, such as `--keep 31` beside one other snapshot, still takes the last places.

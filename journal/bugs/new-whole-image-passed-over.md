@@ -9,3 +9,5 @@
 **Fix.** A copy that does not serve lists every peer that it is connected to. A serving copy's report is unchanged. A node of 0.4.0 still says nothing, so its site goes on from its own images.
 
 **Test.** `a_survivor_on_a_disk_from_before_the_split_says_whether_it_reaches_the_other_site`.
+
+**Review.** An independent review found two remainders, which are known issues. With one node of the other site cut off, the named site now cannot read that node's volumes. And once, with the link cut just before the command, it announced the whole image and took the others.
