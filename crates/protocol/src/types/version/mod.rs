@@ -58,7 +58,8 @@ impl Version {
     pub const FIRST: Version = Version(17);
     pub const SNAPSHOTS: Version = Version(18);
     pub const SAFEGUARDS: Version = Version(19);
-    pub const NEWEST: Version = Version(19);
+    pub const TAGGED: Version = Version(20);
+    pub const NEWEST: Version = Version(20);
 
     /// The version that a build must know in order to read `value`: the latest of the [`ADDITIONS`]
     /// and the versions that occur in it.
