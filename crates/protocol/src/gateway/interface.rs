@@ -11,7 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{Tag, VolumeAddress};
 use crate::types::extent::{Extent, Piece, SECTOR};
-use crate::types::fence::{Attachment, Grant, GrantId, ProcessRecord, Role, Source};
+use crate::types::fence::{
+    Attachment, ClaimTerms, Grant, GrantId, GuestId, ProcessRecord, Profile, Role,
+};
 use crate::types::ids::{VolumeId, newtype};
 use crate::types::outcome::{Failure, Outcome};
 use crate::types::snapshot::Bitmaps;
@@ -45,22 +47,20 @@ pub enum Identity {
     Anonymous,
     /// A process on the gateway's machine that has no grant yet. It `is_inherited` if it may have
     /// used the volume before there were grants.
-    NewProcess { seat: Option<String>, is_inherited: bool, role: Role },
+    NewProcess { seat: Option<String>, is_inherited: bool, role: Role, profile: Profile },
     /// Such a process with its recorded grant. Its open connections are one path.
     Process { seat: Option<String>, record: ProcessRecord },
     /// A host that shows its grant. The connection is a new path, whose first write ends the earlier ones.
     Token { seat: Option<String>, grant: Grant },
     /// Asks for a grant that another connection will show, and sends no request. A caller that `is_remote` may die
     /// unnoticed, so after a wait it is answered `Held`, and has to ask again.
-    Claim {
-        seat: Option<String>,
-        is_handover: bool,
-        locks: bool,
-        is_remote: bool,
-        source: Option<Source>,
-    },
-    /// Stands for a process that has ended, and only ends all the paths of its grant.
-    Ended { seat: Option<String>, grant: Grant },
+    Claim { seat: Option<String>, terms: ClaimTerms, is_remote: bool },
+    /// Stands for a process that has ended, and only ends all the paths of its grant. It `ends_handover`
+    /// if the process is known not to have migrated.
+    Ended { seat: Option<String>, grant: Grant, ends_handover: bool },
+    /// Stands for a living process that has not reconnected since the gateway started. It sends no request, and
+    /// lets the gateway say that the process is still there.
+    Idle { seat: Option<String>, grant: Grant, guest: Option<GuestId> },
 }
 
 impl Identity {
@@ -71,6 +71,7 @@ impl Identity {
             | Identity::Process { seat, .. }
             | Identity::Token { seat, .. }
             | Identity::Ended { seat, .. }
+            | Identity::Idle { seat, .. }
             | Identity::Claim { seat, .. } => seat.as_ref(),
         }
     }
@@ -161,6 +162,7 @@ pub enum HostEvent {
     /// Answers [`HostEffect::Check`]. `checks` is as above.
     Seen { check: CheckId, is_there: bool, checks: usize },
     /// Answers [`HostEffect::Record`] with the [updated](ProcessRecord::updated) record, unless it failed.
+    /// At a first use it may have a grant that has been claimed since, under which the connection then goes on.
     Recorded(Option<ProcessRecord>),
     /// Answers [`HostEffect::AskManager`] within seconds.
     Vouched(Option<Voucher>),

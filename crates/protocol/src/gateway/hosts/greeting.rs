@@ -9,12 +9,12 @@ use crate::gateway::Tag;
 use crate::gateway::interface::{Accepted, ConnectionId, Handshake, Identity, Voucher};
 use crate::gateway::router::Command;
 use crate::types::fence::{
-    Applicant, Authority, FenceChange, FencingToken, Grant, GrantId, NameHash, ProcessRecord,
+    Applicant, Authority, ClaimKind, FenceChange, FencingToken, Grant, GrantId, NameHash,
+    ProcessRecord, Source,
 };
 use crate::types::outcome::{Description, Failure, Outcome};
 use crate::types::position::Index;
 use crate::types::time::Instant;
-use crate::types::version::Version;
 
 /// How far the question to the shard has got.
 pub(super) enum Attempt {
@@ -63,7 +63,10 @@ impl Greeting {
     pub(super) fn new(began: Instant, id: ConnectionId, handshake: Handshake) -> Greeting {
         let Handshake { address, host, is_certified, attachment, identity } = handshake;
         let certified_host = host.as_deref().filter(|_| is_certified).map(NameHash::of);
-        let needs_log = matches!(identity, Identity::Claim { .. } | Identity::Ended { .. });
+        let needs_log = matches!(
+            identity,
+            Identity::Claim { .. } | Identity::Ended { .. } | Identity::Idle { .. }
+        );
         Greeting {
             link: Link { id, address, certified_host },
             began,
@@ -105,18 +108,24 @@ impl Greeting {
         self.attempt = Attempt::Asking;
         let applicant = self.applicant.clone();
         let command = match self.identity {
-            Identity::Anonymous | Identity::Ended { .. } => Command::Describe,
-            Identity::NewProcess { .. } => FenceChange::Issue { applicant, born: None }.into(),
-            Identity::Claim { is_handover, locks, .. } if shared.in_force < Version::SAFEGUARDS => {
-                FenceChange::Claim { applicant, is_handover, locks }.into()
+            Identity::Anonymous | Identity::Ended { .. } | Identity::Idle { .. } => {
+                Command::Describe
             }
-            Identity::Claim { is_handover, locks, source, .. } => match self.date.take() {
-                Some(since) => match source.filter(|_| is_handover) {
-                    Some(source) => {
-                        FenceChange::Migration { applicant, locks, since, source }.into()
+            Identity::NewProcess { .. } => FenceChange::Issue { applicant, born: None }.into(),
+            Identity::Claim { terms, .. } => match self.date.take() {
+                Some(_) if terms.is_trial => Command::Describe,
+                Some(since) => {
+                    let (is_handover, locks) = (terms.kind.is_handover(), terms.locks);
+                    let source = match terms.kind {
+                        ClaimKind::Handover { source: Some(grant) } => Some(Source::Named(grant)),
+                        _ => terms.guest.filter(|_| is_handover).map(|_| Source::Announced),
+                    };
+                    match source {
+                        Some(source) => FenceChange::Migration { applicant, locks, since, source },
+                        None => FenceChange::DatedClaim { applicant, is_handover, locks, since },
                     }
-                    None => FenceChange::DatedClaim { applicant, is_handover, locks, since }.into(),
-                },
+                    .into()
+                }
                 None => {
                     self.attempt = Attempt::Dating;
                     Command::Describe
@@ -199,8 +208,9 @@ impl Greeting {
             }
             let token = applicant.token(grant.id, joined.unwrap_or(now), stamp);
             let grantee = match identity {
-                Identity::NewProcess { is_inherited, role, .. } => {
-                    let record = ProcessRecord::new(grant, is_inherited, role);
+                Identity::NewProcess { is_inherited, role, profile, .. } => {
+                    let record =
+                        ProcessRecord { profile, ..ProcessRecord::new(grant, is_inherited, role) };
                     Grantee::issued(applicant, Some(record), accepted)
                 }
                 Identity::Process { record, .. } => {

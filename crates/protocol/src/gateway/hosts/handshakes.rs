@@ -200,8 +200,13 @@ impl Hosts {
             return self.shared.effects.push((id, HostEffect::Record(record)));
         }
         let greeting = self.remove_greeting(now, id);
-        if let Identity::Claim { .. } = greeting.identity {
-            let accepted = Accepted { size: description.size, grant: Some(grant) };
+        if let Identity::Idle { .. } = greeting.identity {
+            let accepted = Accepted { size: description.size, grant: None };
+            return self.shared.effects.push((id, HostEffect::Greet(Ok(accepted))));
+        }
+        if let Identity::Claim { terms, .. } = greeting.identity {
+            let accepted =
+                Accepted { size: description.size, grant: Some(grant).filter(|_| !terms.is_trial) };
             return self.shared.effects.push((id, HostEffect::Greet(Ok(accepted))));
         }
         if let Identity::Ended { grant, .. } = greeting.identity {
@@ -240,7 +245,7 @@ impl Hosts {
             }
             return;
         };
-        let Identity::NewProcess { is_inherited, role, .. } = greeting.identity else {
+        let Identity::NewProcess { is_inherited, role, profile, .. } = greeting.identity else {
             return self.use_voucher(id, voucher);
         };
         // Without a record it would pass for a new process when it reconnects.
@@ -248,8 +253,11 @@ impl Hosts {
         // The manager's entry may be a report old.
         let born = voucher.last_fence.or_later(greeting.last_heard.unwrap_or_default());
         let grant = Grant { volume: greeting.link.address.volume, id: born };
-        let record =
-            ProcessRecord { born: Some(grant.id), ..ProcessRecord::new(grant, is_inherited, role) };
+        let record = ProcessRecord {
+            born: Some(grant.id),
+            profile,
+            ..ProcessRecord::new(grant, is_inherited, role)
+        };
         self.shared.effects.push((id, HostEffect::Record(record)));
     }
 

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::NameHash;
+use super::{NameHash, Profile};
 use crate::types::ids::{VolumeId, newtype};
 use crate::types::position::{Era, Index};
 
@@ -88,6 +88,8 @@ pub struct ProcessRecord {
     pub born: Option<GrantId>,
     #[serde(default, skip_serializing_if = "Role::is_plain")]
     pub role: Role,
+    #[serde(default, skip_serializing_if = "Profile::is_default")]
+    pub profile: Profile,
 }
 
 /// How a process comes by a seat. It is plain until version 19 is in force.
@@ -111,7 +113,14 @@ impl Role {
 
 impl ProcessRecord {
     pub fn new(grant: Grant, is_inherited: bool, role: Role) -> ProcessRecord {
-        ProcessRecord { grant, first_use: None, is_inherited, born: None, role }
+        ProcessRecord {
+            grant,
+            first_use: None,
+            is_inherited,
+            born: None,
+            role,
+            profile: Profile::default(),
+        }
     }
 
     pub fn has_grant(&self) -> bool {

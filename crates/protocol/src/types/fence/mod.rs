@@ -1,12 +1,14 @@
 //! What is said about who may write. The rules are in [`crate::log::fence`].
 //!
 //! - `grant` names a writer, and `change` is what a gateway asks of the log on its behalf.
+//! - `owner` says whose a grant is, and what a claim asks for.
 //! - `policy` is the part that the manager also keeps: revoked attachments and the access mode.
 //! - `stamp` is the check on hosts that have gone without being fenced.
 //! - `status` is what a node tells the manager.
 
 mod change;
 mod grant;
+mod owner;
 mod policy;
 mod stamp;
 mod status;
@@ -18,6 +20,7 @@ pub(crate) use self::grant::KEPT_WRITES_MAX;
 pub use self::grant::{
     BadGrant, Grant, GrantId, ProcessRecord, Role, SEAT_NAME_MAX, SEATS_MAX, SeatId,
 };
+pub use self::owner::{ClaimKind, ClaimTerms, GuestId, Owner, Profile};
 pub use self::policy::{
     Access, AccessEpoch, AccessSetting, Attachment, AttachmentEpoch, BarsVersion, Detachment,
     FencePolicy, NameHash, Presence, Release, Revocations,
@@ -74,7 +77,7 @@ impl Default for Authority {
     }
 }
 
-/// Why the log refuses a host. The first two and the last apply to reads too.
+/// Why the log refuses a host. The first two and `Ended` apply to reads too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("{}", self.reason())]
 pub enum Fenced {
@@ -89,6 +92,8 @@ pub enum Fenced {
     NoSeats,
     Locked,
     Ended,
+    Stale,
+    CutOff,
 }
 
 impl Fenced {
@@ -125,10 +130,19 @@ impl Fenced {
             Fenced::Ended => {
                 "the volume has been rolled back, renamed or undeleted since the client began to use it; restart the client"
             }
+            Fenced::Stale => {
+                "the volume has changed since this guest's memory was saved, or that was on another machine; \
+                 discard the saved memory and boot the guest, or run `twinsite volume release` if you know \
+                 that nothing has written it since the save"
+            }
+            Fenced::CutOff => {
+                "this member's site lost a split, and another member has written the volume since; restart \
+                 it, or run `twinsite volume resume` if its cluster has not taken it for dead"
+            }
             Fenced::NoSeats => "only a shared volume has seats",
             Fenced::Locked => {
-                "a guest that is connected has locked the volume; stop it, or run `twinsite claim` and restart \
-                 this client"
+                "another writer holds the volume, and is still connected or has locked it; stop that one, or \
+                 if it is a frozen guest, kill it or run `twinsite claim` and restart this client"
             }
         }
     }

@@ -44,6 +44,8 @@ pub const ADDITIONS: &[Addition] = &[
     (Version::SAFEGUARDS, "ReplicaAddition", "Restores"),
     (Version::SAFEGUARDS, "StagingStep", "LastWrites"),
     (Version::SAFEGUARDS, "StagingStep", "SealWithLastWrites"),
+    (Version::TAGGED, "Fenced", "Stale"),
+    (Version::TAGGED, "Fenced", "CutOff"),
 ];
 
 pub type Addition = (Version, &'static str, &'static str);

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use twinsite_protocol::gateway::{ConnectionId, Identity, Tag, VolumeAddress};
 use twinsite_protocol::types::extent::{Extent, SECTOR};
 use twinsite_protocol::types::fence::{
-    Access, Attachment, AttachmentEpoch, FencePolicy, Revocations, Source,
+    Access, Attachment, AttachmentEpoch, ClaimKind, ClaimTerms, FencePolicy, GuestId, Revocations,
 };
 use twinsite_protocol::types::ids::{GatewayId, Peer};
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
@@ -242,17 +242,17 @@ fn new_process(evidence: &Evidence) -> Identity {
         seat: evidence.connections.seat.clone(),
         is_inherited: false,
         role: Default::default(),
+        profile: Default::default(),
     }
 }
 
 fn claim(world: &mut World, evidence: &Evidence, is_handover: bool) -> Identity {
     let locks = evidence.scenario.locks && world.rng.chance(0.7);
+    let kind = if is_handover { ClaimKind::Handover { source: None } } else { ClaimKind::Seize };
     Identity::Claim {
         seat: evidence.connections.seat.clone(),
-        is_handover,
-        locks,
+        terms: ClaimTerms { kind, guest: locks.then_some(GuestId(1)), locks, is_trial: false },
         is_remote: false,
-        source: locks.then_some(Source::Announced),
     }
 }
 
@@ -268,7 +268,7 @@ fn connect(world: &mut World, evidence: &mut Evidence, guest: usize) -> Option<C
             it.started == NEVER
         }
         Identity::Process { .. } | Identity::Token { .. } => true,
-        Identity::Ended { .. } => false,
+        Identity::Ended { .. } | Identity::Idle { .. } => false,
     };
     (may_connect && world.is_up(Peer::Gateway(it.gateway)))
         .then(|| sockets::connect(world, evidence, guest))

@@ -56,7 +56,12 @@ pub(super) fn connect_ordinary(
     // Only a host that comes by TCP can leave unnoticed.
     let identity = match evidence.scenario.failovers || world.rng.chance(0.5) {
         true => Identity::Anonymous,
-        false => Identity::NewProcess { seat: None, is_inherited: false, role: Default::default() },
+        false => Identity::NewProcess {
+            seat: None,
+            is_inherited: false,
+            role: Default::default(),
+            profile: Default::default(),
+        },
     };
     let guest = evidence.connections.add_guest(place, Default::default(), identity);
     connect(world, evidence, guest)

@@ -55,7 +55,9 @@ fn revoke_writes(evidence: &mut Evidence) {
 pub(crate) fn on_open(world: &mut World, evidence: &mut Evidence, id: ConnectionId) {
     let connections = &mut evidence.connections;
     let (guest, requested) = (connections.get(id).guest, connections.get(id).requested);
-    if let Identity::Claim { is_handover: false, .. } = connections.guests[guest].identity {
+    if let Identity::Claim { terms, .. } = connections.guests[guest].identity
+        && !terms.kind.is_handover()
+    {
         replace(world, evidence, guest, Cause::Claim, |other| other.accepted < requested);
     }
 }
@@ -328,7 +330,11 @@ pub(crate) fn on_refusal(evidence: &Evidence, request: &Request, fenced: Fenced)
         }
         Fenced::NeedsGrant => guest.is_anonymous() && connections.seat.is_none(),
         Fenced::Locked => !guest.has_claimed() && connections.guests.iter().any(|it| it.locks),
-        Fenced::Bound | Fenced::NeedsCertificate | Fenced::NoSeats => false,
+        Fenced::Bound
+        | Fenced::NeedsCertificate
+        | Fenced::NoSeats
+        | Fenced::Stale
+        | Fenced::CutOff => false,
     };
     require!(possible, "P10 a host was fenced for no reason", "{request}: {fenced:?}");
     Ok(())

@@ -109,7 +109,7 @@ impl Connections {
             gateway,
             volume,
             attachment,
-            locks: matches!(identity, Identity::Claim { locks: true, .. }),
+            locks: matches!(identity, Identity::Claim { terms, .. } if terms.locks),
             identity,
             started,
             accepted,

@@ -13,9 +13,7 @@ fn a_claim_that_was_held_up_replaces_a_later_writer_only_if_its_caller_still_wai
             fixture.is_served = false;
             let id = fixture.connect(Identity::Claim {
                 seat: None,
-                is_handover: false,
-                source: Default::default(),
-                locks: true,
+                terms: ClaimTerms::by_hand(false, true),
                 is_remote: false,
             });
             for _ in 0..answered {
@@ -48,9 +46,7 @@ fn a_claim_whose_caller_has_died_unnoticed_fences_no_later_guest() {
     fixture.is_served = false;
     let id = fixture.connect(Identity::Claim {
         seat: None,
-        is_handover: false,
-        source: Default::default(),
-        locks: true,
+        terms: ClaimTerms::by_hand(false, true),
         is_remote: true,
     });
     fixture.wait(Duration::from_secs(2));

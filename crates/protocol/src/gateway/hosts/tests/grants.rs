@@ -4,8 +4,12 @@ use super::*;
 use crate::types::fence::Role;
 use crate::types::fence::{Fenced, QUIET};
 
-pub(super) const NEW_PROCESS: Identity =
-    Identity::NewProcess { seat: None, is_inherited: false, role: Role::Plain };
+pub(super) const NEW_PROCESS: Identity = Identity::NewProcess {
+    seat: None,
+    is_inherited: false,
+    role: Role::Plain,
+    profile: Profile::PLAIN,
+};
 pub(super) const DONE: Option<Result<(), Failure>> = Some(Ok(()));
 
 pub(super) fn refused(fenced: Fenced) -> Option<Result<(), Failure>> {
@@ -31,10 +35,8 @@ impl Fixture {
     fn claim_with(&mut self, is_handover: bool, locks: bool) -> Identity {
         let id = self.connect(Identity::Claim {
             seat: None,
-            is_handover,
-            locks,
+            terms: ClaimTerms::by_hand(is_handover, locks),
             is_remote: false,
-            source: Default::default(),
         });
         self.tell(id, HostEvent::Gone { answered: true });
         let grant = self.socket(id).greeting.unwrap().unwrap().grant.unwrap();
@@ -330,14 +332,16 @@ fn a_tool_does_not_unlock_a_guest_that_has_yet_to_reconnect_to_its_restarted_gat
 #[test]
 fn a_guest_with_a_seat_keeps_its_lock_when_its_gateway_stops() {
     let (mut fixture, seat) = (Fixture::new(Access::Shared), Some("db".to_owned()));
-    let process =
-        Identity::NewProcess { seat: seat.clone(), is_inherited: false, role: Role::Plain };
+    let process = Identity::NewProcess {
+        seat: seat.clone(),
+        is_inherited: false,
+        role: Role::Plain,
+        profile: Profile::PLAIN,
+    };
     fixture.connect(Identity::Claim {
         seat,
-        is_handover: false,
-        locks: true,
+        terms: ClaimTerms::by_hand(false, true),
         is_remote: false,
-        source: Default::default(),
     });
     let guest = fixture.connect(process.clone());
     assert_eq!(fixture.write(guest), DONE);

@@ -15,7 +15,7 @@ use crate::gateway::interface::{Accepted, CheckId, Handshake, HostRequest, Ident
 use crate::gateway::router::Command;
 use crate::log::{Applied, Entry, FenceUpdate, Log, Write};
 use crate::types::extent::{Content, Extent, Piece, SECTOR};
-use crate::types::fence::{Access, FencePolicy, ProcessRecord};
+use crate::types::fence::{Access, ClaimTerms, FencePolicy, ProcessRecord, Profile};
 use crate::types::ids::{GroupId, ShardIndex, VolumeId};
 use crate::types::position::{Origin, RequestId};
 use crate::types::time::TICK;

@@ -88,9 +88,7 @@ fn a_claim_needs_the_shard() {
     fixture.begin_outage();
     let id = fixture.connect(Identity::Claim {
         seat: None,
-        is_handover: false,
-        source: Default::default(),
-        locks: false,
+        terms: ClaimTerms::by_hand(false, false),
         is_remote: false,
     });
     fixture.fail_questions();

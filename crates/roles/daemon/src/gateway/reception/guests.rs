@@ -10,7 +10,7 @@ use tokio::task::spawn_blocking;
 use twinsite_api::{Announced, Announcement, ExportName, GuestStep};
 use twinsite_nbd::{Caller, Origin, Process, Refusal};
 use twinsite_protocol::gateway::Identity;
-use twinsite_protocol::types::fence::{Fenced, Grant, Source};
+use twinsite_protocol::types::fence::{ClaimTerms, Fenced, Grant, GuestId};
 use twinsite_protocol::types::outcome::Failure;
 
 use super::Reception;
@@ -117,8 +117,9 @@ impl Reception {
         };
         let names = guest.disks.iter().filter(is_due).map(|(name, _)| name.clone()).collect();
         let wanted = self.resolve_all(names, caller).await?;
-        for (Wanted { names, .. }, grant) in
-            wanted.iter().zip(self.claim_all(&wanted, is_handover).await?)
+        for (Wanted { names, .. }, grant) in wanted
+            .iter()
+            .zip(self.claim_all(&wanted, Some(GuestId::of(&guest.name)), is_handover).await?)
         {
             let disk = grant.map_or(Disk::Unclaimed, Disk::Claimed);
             guest.disks.extend(names.iter().map(|name| (name.clone(), disk)));
@@ -147,18 +148,14 @@ impl Reception {
     async fn claim_all(
         &self,
         wanted: &[Wanted],
+        guest: Option<GuestId>,
         is_handover: bool,
     ) -> Result<Vec<Option<Grant>>, Refusal> {
         for round in 1..=ROUNDS_MAX {
             let (began, mut grants) = (Instant::now(), Vec::new());
             for Wanted { target, seat, names } in wanted {
-                let claim = Identity::Claim {
-                    seat: seat.clone(),
-                    is_handover,
-                    locks: true,
-                    is_remote: false,
-                    source: Some(Source::Announced),
-                };
+                let terms = ClaimTerms { guest, ..ClaimTerms::by_hand(is_handover, true) };
+                let claim = Identity::Claim { seat: seat.clone(), terms, is_remote: false };
                 grants.push(match self.connect(target, claim, None).await {
                     Ok((_, accepted)) => accepted.grant,
                     Err(Failure::Shared) => None,

@@ -5,7 +5,9 @@ use std::io;
 use twinsite_api::{BadExportName, ExportName, Name};
 use twinsite_nbd::{Caller, Export, Origin, Refusal, Terms};
 use twinsite_protocol::gateway::{Accepted, Identity};
-use twinsite_protocol::types::fence::{Fenced, ProcessRecord, Role, Source};
+use twinsite_protocol::types::fence::{
+    ClaimKind, ClaimTerms, Fenced, ProcessRecord, Profile, Role,
+};
 use twinsite_protocol::types::outcome::Failure;
 
 use super::Reception;
@@ -113,8 +115,10 @@ impl Reception {
         let seat = seat_of(&name);
         let is_remote = matches!(caller.origin, Origin::Tcp(_));
         let shown = name.grant.filter(|it| it.volume == target.address.volume);
-        let source = shown.map(|it| Source::Named(it.id));
-        let claim = Identity::Claim { seat, is_handover, locks, is_remote, source };
+        let source = shown.map(|it| it.id);
+        let kind = if is_handover { ClaimKind::Handover { source } } else { ClaimKind::Seize };
+        let terms = ClaimTerms { kind, locks, ..ClaimTerms::default() };
+        let claim = Identity::Claim { seat, terms, is_remote };
         let (_, Accepted { grant, .. }) = self.connect_as(&target, claim).await?;
         assert!(grant.is_some(), "a claim that is accepted has a grant");
         let granted = ExportName { grant, ..name };
@@ -168,7 +172,7 @@ impl Reception {
                     _ => {
                         let role =
                             role_if_recorded(if is_guest { Role::Guest } else { Role::Plain });
-                        Identity::NewProcess { seat, is_inherited, role }
+                        Identity::NewProcess { seat, is_inherited, role, profile: Profile::PLAIN }
                     }
                 }
             }

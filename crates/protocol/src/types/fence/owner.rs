@@ -1,0 +1,107 @@
+//! Whose a seat is, and on what terms it is claimed.
+
+use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
+
+use super::{GrantId, NameHash};
+
+/// A guest's identity, which outlives its processes, its migrations and its name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct GuestId(pub u64);
+
+impl GuestId {
+    /// Logs store the results, so this must not change.
+    pub fn of(uuid: &str) -> GuestId {
+        GuestId(XxHash3_64::oneshot(uuid.to_ascii_lowercase().as_bytes()))
+    }
+}
+
+impl std::fmt::Display for GuestId {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+/// Who has a place in a seat.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Owner {
+    /// A process, or whoever shows a claimed name. Its grant is all that is known of it.
+    #[default]
+    Process,
+    Guest(GuestId),
+    /// A registered host, whose grant is bound to no gateway.
+    Host(NameHash),
+}
+
+impl Owner {
+    pub fn of(guest: Option<GuestId>) -> Owner {
+        guest.map_or(Owner::Process, Owner::Guest)
+    }
+
+    pub fn guest(self) -> Option<GuestId> {
+        if let Owner::Guest(guest) = self { Some(guest) } else { None }
+    }
+}
+
+/// What a gateway knows of a local process, beside its grant.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Profile {
+    pub guest: Option<GuestId>,
+    /// Its guest was given the disk to read. It takes no lock, and other writers do not fail its flushes.
+    pub is_reader: bool,
+    /// It is a migration's destination that reads a header early, and again when its turn comes. So its
+    /// reads do not count as a use.
+    pub rereads: bool,
+}
+
+impl Profile {
+    pub const PLAIN: Profile = Profile { guest: None, is_reader: false, rereads: false };
+
+    pub(super) fn is_default(&self) -> bool {
+        *self == Profile::PLAIN
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClaimTerms {
+    pub kind: ClaimKind,
+    pub guest: Option<GuestId>,
+    /// Whether the grant keeps the seat while its gateway is away. A lock that nobody shows passes to the
+    /// next process that takes the seat.
+    pub locks: bool,
+    /// Asks only for the verdict.
+    pub is_trial: bool,
+}
+
+impl ClaimTerms {
+    /// Those of an operator who names no guest.
+    pub fn by_hand(is_handover: bool, locks: bool) -> ClaimTerms {
+        let kind =
+            if is_handover { ClaimKind::Handover { source: None } } else { ClaimKind::Seize };
+        ClaimTerms { kind, locks, ..ClaimTerms::default() }
+    }
+}
+
+/// Whom a claim may displace, and when.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ClaimKind {
+    /// Anybody, at once. It is the operator's word.
+    #[default]
+    Seize,
+    /// The same guest at once, and others once they have left.
+    Start,
+    /// Nobody, and nobody else may have written since the guest's memory was saved. Unless the grant of
+    /// the `saved` run is known, that run must have been at the same gateway.
+    Restore { saved: Option<GrantId> },
+    /// Its first write waits until the migration's source has ended. The operator may name that one's grant.
+    Handover { source: Option<GrantId> },
+    /// A handover whose first write displaces the source.
+    PostCopy,
+}
+
+impl ClaimKind {
+    pub fn is_handover(self) -> bool {
+        matches!(self, ClaimKind::Handover { .. } | ClaimKind::PostCopy)
+    }
+}
