@@ -36,7 +36,7 @@ fn read(channel: Channel, stream: &[u8], step: usize) -> (Vec<Vec<u8>>, Result<(
         let mut rest = &stream[taken..arrived];
         let mut deliver = |message: Message| {
             assert_eq!(message.channel(), channel);
-            delivered.push(postcard::to_stdvec(&message).unwrap());
+            delivered.push(twinsite_protocol::util::codec::to_vec(&message));
         };
         while inbox.deliver_frame(&mut rest, &mut deliver)?.is_some() {}
         taken = arrived - rest.len();

@@ -15,6 +15,7 @@ use twinsite_protocol::types::ids::{
 use twinsite_protocol::types::layout::{Layout, Placement, Resume, WhenStale};
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 use twinsite_protocol::types::time::{Instant, TICK};
+use twinsite_protocol::util::codec;
 use twinsite_protocol::wire::message::Channel;
 use twinsite_protocol::witness::{SaveId, Witness, WitnessInput, WitnessOutput};
 use twinsite_protocol::{Effect, Event, Machine};
@@ -123,7 +124,7 @@ impl Network {
                 Arrival::Message(from, bytes) => {
                     core.work.received += 1;
                     core.work.bytes += bytes.len();
-                    Event::Message(*from, postcard::from_bytes(bytes).expect("it was encoded here"))
+                    Event::Message(*from, codec::from_bytes(bytes).expect("it was encoded here"))
                 }
             };
             machine.handle(now, event);
@@ -134,8 +135,8 @@ impl Network {
         for effect in effects {
             match effect {
                 Effect::Send(to, message) => {
-                    let bytes = postcard::to_extend(&message, Vec::with_capacity(512));
-                    let bytes = bytes.expect("a message is plain data");
+                    let mut bytes = Vec::with_capacity(512);
+                    codec::append(&message, &mut bytes);
                     core.work.sent += 1;
                     core.work.bytes += bytes.len();
                     sent.push((to, message.channel(), Arrival::Message(me, bytes)));

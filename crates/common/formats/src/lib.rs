@@ -19,7 +19,7 @@ mod upgrade;
 
 pub use in_force::{InForce, MARK_PREFIX, Outdated};
 pub use pin::{pin_json, pin_message, pin_stored};
-pub use upgrade::{Conversion, Released, Upgrade, decode_exactly};
+pub use upgrade::{Conversion, Released, Upgrade};
 
 /// The schemas of 0.3 that an [`Upgrade`] starts from.
 pub mod v0_3 {

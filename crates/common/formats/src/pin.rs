@@ -29,7 +29,9 @@ impl Upgrade {
 
 fn pin_converted<T: DeserializeOwned>(name: &str, conversions: &[Conversion]) {
     let current = trace::<T>();
-    if let Some(Err(change)) = read(RELEASE, name).map(|old| reads(&old, &current, conversions)) {
+    if let Some(Err(change)) =
+        read(RELEASE, name).map(|old| reads(&old, &current.compact(), conversions))
+    {
         panic!(
             "what {RELEASE} stored as {name} would be misread: {change}.\nUndo the change, or list \
              a `Conversion` for it. See docs/formats.md."
@@ -51,13 +53,16 @@ pub fn pin_message<T: DeserializeOwned>(name: &str) {
 
 /// Pins a type that is encoded by postcard, and holds it to each version that has been released.
 fn pin_bytes(name: &str, current: &Schema) {
+    if let Some(option) = current.ambiguous_option() {
+        panic!("{name} has {option:?}, whose `Some` may be read as `None`. Use an enum.");
+    }
     for version in (Version::FIRST.0..=Version::NEWEST.0).map(Version) {
         if let Some(released) = read(&version.to_string(), name)
             && let Err(change) = runs_beside(&released, version, current, ADDITIONS)
         {
             panic!(
-                "{name} would not run beside version {version}: {change}.\nAdd a variant at the \
-                 end of an enum, and list it in `ADDITIONS` under a later version. See \
+                "{name} would not run beside version {version}: {change}.\nMark a new field \
+                 `since_20`, or list a new variant at the end of an enum in `ADDITIONS`. See \
                  docs/formats.md."
             );
         }
@@ -72,6 +77,7 @@ pub(crate) fn runs_beside(
     current: &Schema,
     additions: &[Addition],
 ) -> Result<(), String> {
+    let current = &if version < Version::TAGGED { current.compact() } else { current.clone() };
     let mut held_back = current.clone();
     for (name, shape) in &mut held_back.types {
         let later = additions.iter().filter(|it| it.0 > version && it.1 == name.trim_matches('\''));
@@ -126,11 +132,13 @@ struct Comparison<'a> {
 
 impl Comparison<'_> {
     fn shapes(&self, old: &Shape, new: &Shape) -> Result<(), String> {
-        use Shape::{Enum, List, Named, Option, Struct, Tuple};
+        use Shape::{Enum, List, Named, Option, Since20, Struct, Tuple};
         match (old, new) {
             (Named(name), _) => self.named(name, new).map_err(|it| format!("{name} > {it}")),
             (_, Named(name)) => self.shapes(old, &self.new.types[name]),
-            (Option(old), Option(new)) | (List(old), List(new)) => self.shapes(old, new),
+            (Option(old), Option(new)) | (List(old), List(new)) | (Since20(old), Since20(new)) => {
+                self.shapes(old, new)
+            }
             (Tuple(old), Tuple(new)) if old.len() == new.len() => {
                 old.iter().zip(new).try_for_each(|(old, new)| self.shapes(old, new))
             }

@@ -24,6 +24,8 @@ pub(crate) enum Shape {
     Option(Box<Shape>),
     /// A map is a list of pairs.
     List(Box<Shape>),
+    /// A field that the compact encoding lacks.
+    Since20(Box<Shape>),
     Struct(Members),
     Enum(Members),
     #[serde(untagged)]
@@ -45,6 +47,35 @@ impl Schema {
         serde_json::from_str(text).expect("a recorded schema is valid")
     }
 
+    /// What the compact encoding has of it.
+    pub(crate) fn compact(&self) -> Schema {
+        let types = self.types.iter().map(|(name, shape)| (name.clone(), shape.compact()));
+        Schema { root: self.root.compact(), types: types.collect() }
+    }
+
+    /// An option whose value may look like `None` in the tagged encoding, if there is any.
+    pub(crate) fn ambiguous_option(&self) -> Option<&Shape> {
+        let mut shapes = Vec::from_iter(self.types.values().chain([&self.root]));
+        while let Some(shape) = shapes.pop() {
+            match shape {
+                Shape::Option(some) if self.may_be_nil(some) => return Some(shape),
+                Shape::Option(it) | Shape::List(it) | Shape::Since20(it) => shapes.push(it),
+                Shape::Struct(all) | Shape::Enum(all) => shapes.extend(all.iter().map(|it| &it.1)),
+                Shape::Tuple(all) => shapes.extend(all),
+                _ => {}
+            }
+        }
+        None
+    }
+
+    fn may_be_nil(&self, shape: &Shape) -> bool {
+        match shape {
+            Shape::Named(name) => self.may_be_nil(&self.types[name]),
+            Shape::Tuple(items) => items.is_empty(),
+            other => matches!(other, Shape::Option(_)),
+        }
+    }
+
     /// JSON with one field or variant to a line, and a blank line after each type, so that changes
     /// to different ones merge.
     pub(crate) fn text(&self) -> String {
@@ -56,6 +87,27 @@ impl Schema {
 }
 
 impl Shape {
+    fn compact(&self) -> Shape {
+        let is_kept = |shape: &Shape| !matches!(shape, Shape::Since20(_));
+        let members = |all: &Members| {
+            let kept = all.iter().filter(|(_, shape)| is_kept(shape));
+            Members::from_iter(kept.map(|(name, shape)| (name.clone(), shape.compact())))
+        };
+        match self {
+            Shape::Option(inner) => Shape::Option(inner.compact().into()),
+            Shape::List(item) => Shape::List(item.compact().into()),
+            Shape::Struct(fields) if members(fields).is_empty() => Shape::Tuple(Vec::new()),
+            Shape::Struct(fields) => Shape::Struct(members(fields)),
+            Shape::Enum(variants) => Shape::Enum(members(variants)),
+            Shape::Tuple(items) => {
+                let mut kept =
+                    Vec::from_iter(items.iter().filter(|it| is_kept(it)).map(Shape::compact));
+                if kept.len() == 1 { kept.remove(0) } else { Shape::Tuple(kept) }
+            }
+            other => other.clone(),
+        }
+    }
+
     fn text(&self) -> String {
         let (kind, members) = match self {
             Shape::Struct(fields) => ("struct", fields),

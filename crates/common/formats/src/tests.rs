@@ -3,10 +3,11 @@ use std::collections::BTreeMap;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::version::{ADDITIONS, Version};
+use twinsite_protocol::util::codec;
 
 use crate::schema::{Schema, Shape};
 use crate::trace::trace;
-use crate::{Conversion, Released, Upgrade, decode_exactly, pin};
+use crate::{Conversion, Released, Upgrade, pin};
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 enum Outer<T> {
@@ -82,7 +83,7 @@ fn a_schema_comes_back_from_its_text() {
 fn a_type_is_converted_inside_containers_that_nobody_has_frozen() {
     let upgrade = upgrade::<Vec<Outer<Old>>>(CONVERSIONS);
     let old = postcard::to_stdvec(&values::<Old>()).unwrap();
-    assert_eq!(decode_exactly(&upgrade.rewrite(&old).unwrap()), Ok(values::<Longer>()));
+    assert_eq!(codec::from_bytes(&upgrade.rewrite(&old).unwrap()), Ok(values::<Longer>()));
     assert!((0..old.len()).all(|len| upgrade.rewrite(&old[..len]).is_err()));
     assert!(upgrade.rewrite(&[old, vec![0]].concat()).is_err());
 }
@@ -140,6 +141,31 @@ fn a_released_version_allows_only_variants_at_the_end_that_are_listed_as_later()
     assert!(!runs(schema!(New(u32), Old(u32)), 21));
     assert!(!runs(schema!(Old(u32, bool)), 21));
     assert!(!runs(schema!(Old(u64)), 21));
+}
+
+#[test]
+fn a_new_field_runs_beside_version_19_only_if_it_is_marked() {
+    use twinsite_protocol::util::since_20;
+    macro_rules! schema {
+        ($($variants:tt)*) => {{
+            #[derive(Deserialize)]
+            #[allow(dead_code)]
+            enum Toy { $($variants)* }
+            trace::<Toy>()
+        }};
+    }
+    let released = schema!(Seat { id: u32 }, Pair(u8), Bare);
+    let marked = schema!(
+        Seat { #[serde(with = "since_20")] owner: Option<u64>, id: u32 },
+        Pair(u8, #[serde(with = "since_20")] bool),
+        Bare { #[serde(with = "since_20")] why: String }
+    );
+    let unmarked = schema!(Seat { id: u32, owner: Option<u64> }, Pair(u8), Bare);
+    let runs =
+        |current, version| pin::runs_beside(&released, Version(version), current, &[]).is_ok();
+    assert_eq!([runs(&marked, 19), runs(&marked, 20), runs(&unmarked, 19)], [true, false, false]);
+    assert!(marked.ambiguous_option().is_none());
+    assert!(schema!(Seat(Vec<Option<Option<u8>>>)).ambiguous_option().is_some());
 }
 
 #[test]

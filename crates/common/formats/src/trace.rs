@@ -11,6 +11,7 @@ use serde::de::{
     DeserializeOwned, DeserializeSeed, Deserializer, EnumAccess, Error as _, MapAccess, SeqAccess,
     VariantAccess, Visitor,
 };
+use twinsite_protocol::util::since_20;
 
 use crate::schema::{Schema, Shape};
 
@@ -28,6 +29,7 @@ struct Node {
 enum Kind {
     Plain(Shape),
     Option,
+    Since20,
     List,
     Map,
     Tuple,
@@ -43,6 +45,10 @@ pub(crate) fn trace<T: DeserializeOwned>() -> Schema {
         }
     }
     Schema { root: root.shape(&mut types), types }
+}
+
+pub(crate) fn trace_compact<T: DeserializeOwned>() -> Schema {
+    trace::<T>().compact()
 }
 
 impl Node {
@@ -67,6 +73,7 @@ impl Node {
         let shape = match self.kind.expect("it has been explored") {
             Kind::Plain(shape) => shape,
             Kind::Option => Shape::Option(inner.remove(0).into()),
+            Kind::Since20 => Shape::Since20(inner.remove(0).into()),
             Kind::List => Shape::List(inner.remove(0).into()),
             Kind::Map => Shape::List(Shape::Tuple(inner).into()),
             Kind::Tuple if inner.len() == 1 => inner.remove(0),
@@ -151,6 +158,9 @@ impl<'de> Deserializer<'de> for &mut Node {
         name: &'static str,
         visitor: V,
     ) -> Result<V::Value, Error> {
+        if name == since_20::NAME {
+            return visitor.visit_some(self.only_child(Kind::Since20));
+        }
         self.name = Some(name);
         self.deserialize_unit(visitor)
     }

@@ -5,18 +5,10 @@ use std::sync::OnceLock;
 use postcard::Error::{DeserializeBadEncoding, DeserializeBadEnum};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use twinsite_protocol::util::codec;
 
 use crate::schema::{Schema, Shape};
-use crate::trace::trace;
-
-/// Unlike [`postcard::from_bytes`] it refuses bytes that are left over, as those of a later format
-/// with a further field would be.
-pub fn decode_exactly<T: DeserializeOwned>(bytes: &[u8]) -> postcard::Result<T> {
-    match postcard::take_from_bytes(bytes)? {
-        (value, []) => Ok(value),
-        _ => Err(DeserializeBadEncoding),
-    }
-}
+use crate::trace::trace_compact;
 
 /// One change to a type of a release, which applies wherever that type occurs. Each names the type
 /// as the release's schema does. `Outer > Type` names it only where it lies directly in `Outer`.
@@ -40,7 +32,7 @@ impl Conversion {
         T: Default + Serialize + DeserializeOwned,
     {
         let encode = || postcard::to_stdvec(&T::default());
-        Conversion { name, edit: Edit::NewField { encode, schema: trace::<T> } }
+        Conversion { name, edit: Edit::NewField { encode, schema: trace_compact::<T> } }
     }
 
     pub const fn dropped_field(name: &'static str, field: &'static str) -> Conversion {
@@ -55,8 +47,8 @@ impl Conversion {
         New: From<Old> + Serialize + DeserializeOwned,
     {
         let edit = Edit::Replaced {
-            rewrite: |old| postcard::to_stdvec(&New::from(decode_exactly::<Old>(old)?)),
-            schemas: || [trace::<Old>(), trace::<New>()],
+            rewrite: |old| postcard::to_stdvec(&New::from(codec::from_bytes::<Old>(old)?)),
+            schemas: || [trace_compact::<Old>(), trace_compact::<New>()],
         };
         Conversion { name, edit }
     }
@@ -137,6 +129,7 @@ impl Upgrade {
                     variants.get(bytes.copy::<usize>()?).ok_or(DeserializeBadEnum)?;
                 self.walk(outer, variant, bytes)
             }
+            Shape::Since20(_) => Ok(()),
             Shape::Named(name) => self.convert(outer, name, bytes),
         }
     }

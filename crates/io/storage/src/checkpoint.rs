@@ -13,10 +13,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use twinsite_formats::decode_exactly;
 use twinsite_protocol::mutants::{self, Mutant};
 use twinsite_protocol::types::ids::{GroupId, Lsn, NodeId};
 use twinsite_protocol::types::store::EncodedState;
+use twinsite_protocol::util::codec;
 
 use crate::chain::Chain;
 use crate::checksum;
@@ -163,7 +163,7 @@ impl Checkpoint {
 
 impl Saved {
     fn encode(&self) -> Vec<u8> {
-        let mut encoded = postcard::to_stdvec(self).expect("a checkpoint can be encoded");
+        let mut encoded = codec::to_vec(self);
         encoded.extend(checksum::of_bytes(self.format.0.into(), &encoded).to_le_bytes());
         encoded
     }
@@ -248,7 +248,7 @@ impl Saved {
     fn decode(encoded: &[u8]) -> Option<Saved> {
         let (format, body) = intact(encoded).filter(|(format, _)| format.is_known())?;
         let body = format.upgraded(body, &format_12::CHECKPOINT).ok()?;
-        let checkpoint: Saved = Saved { format, ..decode_exactly(&body).ok()? };
+        let checkpoint: Saved = Saved { format, ..codec::from_bytes(&body).ok()? };
         (checkpoint.point.is_valid() && checkpoint.root.clone().open().is_some())
             .then_some(checkpoint)
     }

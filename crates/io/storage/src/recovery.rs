@@ -34,6 +34,7 @@ use twinsite_protocol::types::extent::BLOCK;
 use twinsite_protocol::types::ids::{GroupId, Lsn, NodeId};
 use twinsite_protocol::types::store::{Change, EncodedState, Part};
 use twinsite_protocol::types::validate::Validity;
+use twinsite_protocol::util::codec;
 
 use crate::checkpoint::{Checkpoint, Saved};
 use crate::disk::{Disk, FileId};
@@ -76,7 +77,7 @@ pub trait Fold: Default + Serialize + DeserializeOwned {
 
     /// By default a state has no parts.
     fn encode(&self) -> EncodedState {
-        postcard::to_stdvec(self).expect("a durable state can be encoded").into()
+        codec::to_vec(self).into()
     }
 
     fn decode_part(_encoded: &[u8]) -> Option<Arc<dyn Part>> {
@@ -85,7 +86,7 @@ pub trait Fold: Default + Serialize + DeserializeOwned {
 
     /// Every part comes from [`decode_part`](Fold::decode_part).
     fn decode(encoded: EncodedState) -> postcard::Result<Self> {
-        postcard::from_bytes(&encoded.rest)
+        codec::from_bytes(&encoded.rest)
     }
 
     /// Whether the records that follow may hold writes that no other node has.
@@ -263,7 +264,7 @@ fn decode<L: Fold>(
     format: Format,
     durable_state: &L,
 ) -> Result<L::Record, Senseless> {
-    let record = postcard::from_bytes(&format.upgraded(encoded, &format_12::RECORD)?)?;
+    let record = codec::from_bytes(&format.upgraded(encoded, &format_12::RECORD)?)?;
     durable_state.check(&record)?;
     Ok(record)
 }

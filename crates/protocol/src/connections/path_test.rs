@@ -18,6 +18,7 @@ use super::{Connections, Outgoing};
 use crate::pace::PathPace;
 use crate::types::ids::{Incarnation, NodeId, Peer};
 use crate::types::time::Instant;
+use crate::util::codec;
 use crate::util::rng::Rng;
 use crate::window::cost;
 use crate::wire::heartbeat::PathVerdict;
@@ -126,7 +127,7 @@ pub(super) fn own_verdict(pace: &PathPace, now: Instant) -> PathVerdict {
 /// About how many bytes a path has carried for `message`. A resync's may be long with no data in it.
 pub(super) fn bytes_of(message: &GroupMessage) -> u64 {
     let len = match message {
-        GroupMessage::Resync(..) => postcard::experimental::serialized_size(message).unwrap_or(0),
+        GroupMessage::Resync(..) => codec::len(message),
         _ => 0,
     };
     cost(message.payload()).max(len as u64)

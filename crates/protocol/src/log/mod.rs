@@ -33,6 +33,7 @@ use crate::types::summed::Summed;
 use crate::types::time::WallTime;
 use crate::types::validate::{self, RECORD_LEN_MAX, VOLUMES_MAX, Validate, Validity, at_most};
 use crate::types::version::Version;
+use crate::util::codec;
 
 pub use self::version::LogVersion;
 
@@ -243,8 +244,7 @@ impl Tail {
 
     /// Whether it is longer than the members' windows let it become, so that it could not be sent.
     pub(crate) fn is_overlong(&self) -> bool {
-        postcard::experimental::serialized_size(self).is_ok_and(|len| len > RECORD_LEN_MAX)
-            || self.entries.len() > TAIL_ENTRIES_MAX
+        codec::len(self) > RECORD_LEN_MAX || self.entries.len() > TAIL_ENTRIES_MAX
     }
 
     /// Whether the log passes through `position`. Committed entries are the same everywhere.

@@ -36,6 +36,7 @@ use crate::types::snapshot::SnapshotOrder;
 use crate::types::status::Exposure;
 use crate::types::store::{Change, EncodedState, ImageId, Part, Unencoded};
 use crate::types::summed::Summed;
+use crate::util::codec;
 use crate::util::tables::{Map, SmallVec};
 use crate::wire::message::QuorumState;
 
@@ -283,11 +284,11 @@ impl DurableState {
         let additions = Vec::from_iter(
             restored.map(|(group, it)| (*group, ReplicaAddition::Restores(it.restores.clone()))),
         );
-        let encoded = match additions.is_empty() {
-            true => postcard::to_stdvec(&rest),
-            false => postcard::to_stdvec(&(&rest, additions)),
-        };
-        EncodedState { rest: encoded.expect("a durable state can be encoded").into(), parts }
+        let mut encoded = codec::to_vec(&rest);
+        if !additions.is_empty() {
+            codec::append(&additions, &mut encoded);
+        }
+        EncodedState { rest: encoded.into(), parts }
     }
 
     pub fn decode_part(encoded: &[u8]) -> Option<Arc<dyn Part>> {
@@ -297,9 +298,8 @@ impl DurableState {
     /// The reverse of [`encode`](DurableState::encode).
     pub fn decode(encoded: EncodedState) -> postcard::Result<DurableState> {
         const MISMATCH: postcard::Error = postcard::Error::DeserializeBadEncoding;
-        let (mut durable_state, more): (DurableState, _) =
-            postcard::take_from_bytes(&encoded.rest)?;
-        let additions = if more.is_empty() { Vec::new() } else { postcard::from_bytes(more)? };
+        let (mut durable_state, more): (DurableState, _) = codec::take(&encoded.rest)?;
+        let additions = if more.is_empty() { Vec::new() } else { codec::from_bytes(more)? };
         for (group, addition) in additions {
             let ReplicaAddition::Restores(restores) = addition;
             durable_state.replica_mut(group).ok_or(MISMATCH)?.restores = restores;
@@ -776,7 +776,7 @@ mod tests {
             durable.note_applied(Applied::Grown(clone, sector.into()), &mut Vec::new());
 
             let (encoded, is_new) = (state.encode(), version == Version::SAFEGUARDS);
-            let more = postcard::take_from_bytes::<DurableState>(&encoded.rest).unwrap().1;
+            let more = codec::take::<DurableState>(&encoded.rest).unwrap().1;
             assert_eq!(!more.is_empty(), is_new);
             let state = DurableState::decode(encoded).unwrap();
             let restores = &state.replica(GROUP).unwrap().restores;

@@ -17,7 +17,8 @@ use crate::types::position::{Index, Position, View};
 use crate::types::scrub::LostSectors;
 use crate::types::status::{Exposure, VerifyStatus};
 use crate::types::store::Digests;
-use crate::util::budget::{self, MESSAGE_MEMORY_MAX, UNMETERED_LEN_MAX};
+use crate::util::budget::{MESSAGE_MEMORY_MAX, UNMETERED_LEN_MAX};
+use crate::util::codec;
 use crate::util::tables::SmallVec;
 
 /// The most data that one request or one resync chunk carries.
@@ -101,11 +102,9 @@ pub fn volume_size(size: u64) -> Validity {
 
 /// Requires that a value fits in a message and in a journal record, and that a peer can decode it.
 pub(crate) fn encodable<T: Serialize + DeserializeOwned>(value: &T) -> Validity {
-    let len = postcard::experimental::serialized_size(value).unwrap_or(usize::MAX);
-    let is_decodable = || {
-        let bytes = postcard::to_stdvec(value).unwrap_or_default();
-        budget::take::<T>(&bytes, MESSAGE_MEMORY_MAX - (1 << 20)).is_ok()
-    };
+    let len = codec::len(value);
+    let is_decodable =
+        || codec::take_within::<T>(&codec::to_vec(value), MESSAGE_MEMORY_MAX - (1 << 20)).is_ok();
     require(
         len <= UNMETERED_LEN_MAX || len <= ENCODED_LEN_MAX && is_decodable(),
         "a log is too long",

@@ -1,7 +1,7 @@
 //! Decodes a value within a budget of memory.
 //!
 //! An item of a list can take a hundred times more memory than its encoding does, so the length of a
-//! message is no useful bound. This decoder passes everything on to postcard, and charges the size of
+//! message is no useful bound. This decoder passes everything on to another, and charges the size of
 //! each item of a list or a map before it decodes the next.
 
 use std::cell::Cell;
@@ -12,22 +12,27 @@ use serde::de::{
     VariantAccess, Visitor,
 };
 
+use super::codec::Codec;
+use super::since_20;
+
 /// The most bytes that the lists of one message may take in memory.
 pub const MESSAGE_MEMORY_MAX: usize = 64 << 20;
 
-/// An encoding of at most this many bytes cannot exceed that, so it need not be metered.
+/// A compact encoding of at most this many bytes cannot exceed that, so it need not be metered.
 pub const UNMETERED_LEN_MAX: usize = 512 << 10;
 
-/// Decodes the value at the start of `bytes`, and returns the bytes that follow it. It fails if the
-/// value's lists take more than `budget` bytes.
-pub fn take<T: DeserializeOwned>(bytes: &[u8], budget: usize) -> postcard::Result<(T, &[u8])> {
-    let mut decoder = postcard::Deserializer::from_bytes(bytes);
-    let meter = &Meter { left: budget.into(), largest: 0.into() };
-    let value = T::deserialize(Metered { inner: &mut decoder, meter, is_list: false })?;
-    Ok((value, decoder.finalize()?))
+/// Fails if the value's lists take more than `budget` bytes, or if it has an unknown field.
+pub(super) fn decode<'de, T: DeserializeOwned, D: Deserializer<'de>>(
+    inner: D,
+    budget: usize,
+    codec: Codec,
+) -> Result<T, D::Error> {
+    let meter = &Meter { codec, left: budget.into(), largest: 0.into() };
+    T::deserialize(Metered { inner, meter, is_list: false })
 }
 
 struct Meter {
+    codec: Codec,
     left: Cell<usize>,
     /// The size of the largest value since the last charge. An item may hold that behind a pointer.
     largest: Cell<usize>,
@@ -83,14 +88,30 @@ impl<'de, D: Deserializer<'de>> Deserializer<'de> for Metered<'_, D> {
         deserialize_i64 deserialize_i128 deserialize_u8 deserialize_u16 deserialize_u32
         deserialize_u64 deserialize_u128 deserialize_f32 deserialize_f64 deserialize_char
         deserialize_str deserialize_string deserialize_bytes deserialize_byte_buf deserialize_unit
-        deserialize_identifier deserialize_ignored_any
+        deserialize_identifier
+    }
+
+    /// A build that skipped a field would reach other verdicts than its peers. Since no type contains
+    /// itself, this also bounds the depth of a value.
+    fn deserialize_ignored_any<V: Visitor<'de>>(self, _: V) -> Result<V::Value, D::Error> {
+        Err(de::Error::custom("a field is unknown"))
+    }
+
+    fn deserialize_unit_struct<V: Visitor<'de>>(
+        self,
+        name: &'static str,
+        visitor: V,
+    ) -> Result<V::Value, D::Error> {
+        match self.meter.codec == Codec::Tagged && name == since_20::NAME {
+            true => self.deserialize_option(visitor),
+            false => self.inner.deserialize_unit_struct(name, visitor),
+        }
     }
 
     pass_on_containers! {
         deserialize_seq() true;
         deserialize_map() true;
         deserialize_option() false;
-        deserialize_unit_struct(name: &'static str) false;
         deserialize_newtype_struct(name: &'static str) false;
         deserialize_tuple(len: usize) false;
         deserialize_tuple_struct(name: &'static str, len: usize) false;
@@ -136,8 +157,10 @@ impl<'de, V: Visitor<'de>> Visitor<'de> for Metered<'_, V> {
     }
 
     fn visit_map<A: MapAccess<'de>>(self, items: A) -> Result<V::Value, A::Error> {
-        let items = self.wrap(items, self.is_list);
-        self.inner.visit_map(items)
+        let (items, largest) = (self.wrap(items, self.is_list), &self.meter.largest);
+        let value = self.inner.visit_map(items);
+        largest.update(|it| it.max(size_of::<V::Value>()));
+        value
     }
 
     fn visit_enum<A: EnumAccess<'de>>(self, from: A) -> Result<V::Value, A::Error> {
@@ -223,6 +246,7 @@ mod tests {
     use serde::{Deserialize, Serialize};
 
     use super::*;
+    use crate::util::codec::take_within;
 
     type Item = (String, Vec<u64>);
 
@@ -235,8 +259,10 @@ mod tests {
     fn the_items_of_nested_lists_are_charged_at_their_size_in_memory() {
         let map = [(1, Box::new(("name".to_owned(), vec![1; 100])))].into();
         let value = Nested::Inside { map: Some(map) };
-        let bytes = [postcard::to_stdvec(&value).unwrap(), vec![9]].concat();
-        assert_eq!(take(&bytes, 856), Ok((value, &[9][..])));
-        assert!(take::<Nested>(&bytes, 855).is_err());
+        for codec in [Codec::Compact, Codec::Tagged] {
+            let bytes = codec.encode(&value);
+            assert_eq!(take_within::<Nested>(&bytes, 856).unwrap().0, value);
+            assert!(take_within::<Nested>(&bytes, 855).is_err());
+        }
     }
 }

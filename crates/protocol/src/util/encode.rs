@@ -10,7 +10,7 @@ const SHORT: usize = 10;
 const GATHERED_MAX: usize = 192;
 
 /// Passes the encoding of `value` to `sink`, in few parts.
-pub fn encode(value: &impl Serialize, sink: impl FnMut(&[u8])) -> postcard::Result<()> {
+pub(super) fn encode(value: &impl Serialize, sink: impl FnMut(&[u8])) -> postcard::Result<()> {
     postcard::serialize_with_flavor(value, &mut Gatherer { bytes: [0; _], len: 0, sink })
 }
 

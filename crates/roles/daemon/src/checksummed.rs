@@ -1,4 +1,4 @@
-//! Stores a value as its postcard encoding, followed by a CRC-32C of that encoding and of its format.
+//! Stores a value as its encoding, followed by a CRC-32C of that encoding and of its format.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use twinsite_formats::{Upgrade, decode_exactly};
+use twinsite_formats::Upgrade;
+use twinsite_protocol::util::codec;
 use twinsite_storage::Format;
 
 /// A value passes its checksum, so it is no damage, but this version cannot read it. The process
@@ -32,7 +33,7 @@ pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
 }
 
 pub(crate) fn encode_as(format: Format, value: &impl Serialize) -> Vec<u8> {
-    let mut bytes = postcard::to_stdvec(value).expect("whatever is stored can be encoded");
+    let mut bytes = codec::to_vec(value);
     bytes.extend(checksum(format, &bytes));
     bytes
 }
@@ -60,7 +61,7 @@ pub(crate) fn decode<T: DeserializeOwned>(
     bytes: &[u8],
     from_0_3: &Upgrade,
 ) -> Result<Option<T>, Unknown> {
-    let decode = |(format, body): (Format, _)| decode_exactly(&format.upgraded(body, from_0_3)?);
+    let decode = |(format, body): (Format, _)| codec::from_bytes(&format.upgraded(body, from_0_3)?);
     intact(bytes)?.map(decode).transpose().map_err(Unknown::Encoding)
 }
 

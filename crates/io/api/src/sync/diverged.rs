@@ -7,6 +7,7 @@ use twinsite_protocol::types::config::{Term, Timeline};
 use twinsite_protocol::types::extent::Piece;
 use twinsite_protocol::types::ids::{GroupId, GroupKey, VolumeId};
 use twinsite_protocol::types::position::Index;
+use twinsite_protocol::util::codec;
 
 use super::discovery::LeaderDiscovery;
 use super::wire::EXPORT_CHUNK_PATH;
@@ -99,7 +100,9 @@ impl Uploader {
     pub fn deliver(&self, upload: &Upload) {
         self.discovery.refresh();
         let url = self.discovery.url(EXPORT_CHUNK_PATH);
-        if let Err(error) = exchange::post::<()>(&self.agent, &self.in_force, &url, upload) {
+        if let Err(error) =
+            exchange::post::<()>(&self.agent, &self.in_force, &url, codec::to_vec(upload))
+        {
             tracing::warn!(url, %error, "cannot deliver diverged extents");
         }
     }

@@ -8,6 +8,7 @@ use serde::de::DeserializeOwned;
 use twinsite_formats::InForce;
 use twinsite_identity::Credential;
 use twinsite_protocol::types::version::Version;
+use twinsite_protocol::util::codec::{self, Codec};
 use ureq::http::StatusCode;
 
 use super::discovery::LeaderDiscovery;
@@ -55,7 +56,7 @@ pub(super) enum CallError {
     #[error("it runs twinsite 0.3, which cannot work with a later release; upgrade the manager")]
     Of0_3,
     #[error("its reply makes no sense: {0}")]
-    InvalidResponse(#[from] postcard::Error),
+    InvalidResponse(#[from] codec::Error),
 }
 
 impl CallError {
@@ -153,11 +154,12 @@ impl<R: Role> Exchange<R> {
             certificate_expires: self.credential.expires(),
             removals: self.removals.durable().enforced.clone(),
         };
+        let mut body = codec::to_vec(&call);
+        if let Some(signed) = &self.removals.durable().signed {
+            codec::append(signed, &mut body);
+        }
         let (reply, from_read_only_leader): (Reply<R::Order>, _) =
-            match &self.removals.durable().signed {
-                Some(signed) => post(&self.agent, &self.in_force, url, &(call, signed))?,
-                None => post(&self.agent, &self.in_force, url, &call)?,
-            };
+            post(&self.agent, &self.in_force, url, body)?;
         if from_read_only_leader {
             self.discovery.refresh_in_background();
         }
@@ -186,7 +188,7 @@ pub(super) fn post<Answer: DeserializeOwned>(
     agent: &ureq::Agent,
     in_force: &InForce,
     url: &str,
-    body: &impl Serialize,
+    body: Vec<u8>,
 ) -> Result<(Answer, bool), CallError> {
     let mut response = agent
         .post(url)
@@ -196,7 +198,7 @@ pub(super) fn post<Answer: DeserializeOwned>(
         .timeout_recv_response(Some(ANSWER_TIMEOUT))
         .timeout_global(Some(CALL_TIMEOUT))
         .build()
-        .send(postcard::to_stdvec(body)?)?;
+        .send(body)?;
     // This comes before the orders, which may rely on it.
     let said = response.headers().get(IN_FORCE_HEADER);
     if let Some(version) = said.and_then(|it| it.to_str().ok()?.parse().ok()) {
@@ -211,8 +213,9 @@ pub(super) fn post<Answer: DeserializeOwned>(
             status => CallError::Refused(status, reason),
         });
     }
-    Ok((
-        postcard::from_bytes(&body)?,
-        response.headers().contains_key(LeaderState::READ_ONLY_HEADER),
-    ))
+    // A build that is held back refuses what an older build could not decode.
+    if Codec::of(&body) == Codec::Tagged && in_force.versions().newest < Version::TAGGED {
+        return Err(codec::Error::DeserializeBadEncoding.into());
+    }
+    Ok((codec::take(&body)?.0, response.headers().contains_key(LeaderState::READ_ONLY_HEADER)))
 }

@@ -2,6 +2,7 @@
 
 use twinsite_formats::InForce;
 use twinsite_protocol::gateway::{VolumeAddress, Voucher};
+use twinsite_protocol::util::codec;
 
 use super::discovery::LeaderDiscovery;
 use super::wire::VOUCHER_PATH;
@@ -27,8 +28,13 @@ impl Vouchers {
     pub fn ask(&self, volume: VolumeAddress) -> Option<Voucher> {
         self.discovery.refresh();
         let url = self.discovery.url(VOUCHER_PATH);
-        let (voucher, is_caretaker) =
-            exchange::post::<Option<Voucher>>(&self.agent, &self.in_force, &url, &volume).ok()?;
+        let (voucher, is_caretaker) = exchange::post::<Option<Voucher>>(
+            &self.agent,
+            &self.in_force,
+            &url,
+            codec::to_vec(&volume),
+        )
+        .ok()?;
         voucher.map(|it| Voucher { is_sure: it.is_sure && !is_caretaker, ..it })
     }
 }

@@ -25,7 +25,7 @@ use super::{
 };
 use crate::Name;
 
-// Bodies are postcard, so they change only as `docs/formats.md` says.
+// Bodies change only as `docs/formats.md` says.
 pub const NODE_PATH: &str = "/sync/node";
 pub const EXPORT_CHUNK_PATH: &str = "/sync/excerpt";
 pub const GATEWAY_PATH: &str = "/sync/gateway";

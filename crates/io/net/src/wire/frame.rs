@@ -1,15 +1,14 @@
 //! Frames, each of which carries one or more messages.
 //!
 //! A frame is three little-endian `u32`s (the body's length, that length's complement, and the
-//! body's checksum) and a body of postcard messages laid end to end. The complement exposes a
+//! body's checksum) and a body of encoded messages laid end to end. The complement exposes a
 //! damaged length at once; without it the reader would wait for a body that never comes.
 //! The length's top bit says that the body is compressed.
 
 use std::collections::VecDeque;
 
 use bytes::{Buf, BufMut, BytesMut};
-use twinsite_protocol::util::budget::{self, MESSAGE_MEMORY_MAX, UNMETERED_LEN_MAX};
-use twinsite_protocol::util::encode::encode;
+use twinsite_protocol::util::codec;
 use twinsite_protocol::wire::message::{Channel, Message};
 use twox_hash::XxHash3_64;
 
@@ -72,8 +71,7 @@ impl Outbox {
         if self.open == 0 {
             self.bytes.put_bytes(0, HEADER_LEN);
         }
-        encode(message, |part| self.bytes.extend_from_slice(part))
-            .expect("every message can be encoded");
+        codec::append(message, &mut self.bytes);
         self.open = self.bytes.len() - start;
         if self.open >= FRAME_FULL || message.is_timed() {
             self.close_frame();
@@ -159,10 +157,7 @@ impl Inbox {
                 return Err(FrameError::Overfull);
             }
             let message: P;
-            (message, plain) = match plain.len() {
-                ..=UNMETERED_LEN_MAX => postcard::take_from_bytes(plain)?,
-                _ => budget::take(plain, MESSAGE_MEMORY_MAX)?,
-            };
+            (message, plain) = codec::take_message(plain)?;
             if message.channel() != self.channel {
                 return Err(FrameError::WrongChannel);
             }

@@ -24,7 +24,7 @@ use serde::Serialize;
 use twinsite_protocol::node::Record;
 use twinsite_protocol::types::extent::Piece;
 use twinsite_protocol::types::ids::Lsn;
-use twinsite_protocol::util::encode::encode;
+use twinsite_protocol::util::codec;
 
 use self::end::End;
 pub(crate) use self::format::ReplayPoint;
@@ -333,11 +333,25 @@ impl Journal {
     }
 }
 
+impl codec::Buffer for OpenBatch {
+    fn end(&self) -> usize {
+        self.bytes.len()
+    }
+
+    fn add(&mut self, bytes: &[u8]) {
+        self.bytes.extend_from_slice(bytes);
+    }
+
+    fn cut(&mut self, end: usize) {
+        self.bytes.truncate(end);
+    }
+}
+
 impl OpenBatch {
     fn push(&mut self, lsn: Lsn, record: &impl Serialize) {
         let start = self.bytes.len();
         self.bytes.extend_from_slice(&[0; LENGTH_LEN]);
-        encode(record, |part| self.bytes.extend_from_slice(part)).expect("a record can be encoded");
+        codec::append(record, self);
         let len = u32::try_from(self.bytes.len() - start - LENGTH_LEN).expect("records are short");
         self.bytes[start..start + LENGTH_LEN].copy_from_slice(&len.to_le_bytes());
         self.last = lsn;

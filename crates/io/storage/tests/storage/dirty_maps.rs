@@ -44,7 +44,7 @@ fn open(disk: &mut SimDisk) -> Recovered {
 }
 
 fn whole(state: &DurableState) -> Vec<u8> {
-    postcard::to_stdvec(state).unwrap()
+    twinsite_protocol::util::codec::to_vec(state)
 }
 
 impl Survivor {

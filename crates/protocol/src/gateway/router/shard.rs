@@ -34,6 +34,7 @@ use crate::types::stages::NodeTimes;
 use crate::types::summed::{Summed, Sums};
 use crate::types::time::{Instant, LEASE, REQUEST_LIFE, with_drift};
 use crate::types::validate::PART_MAX;
+use crate::util::codec;
 use crate::util::series::Series;
 use crate::util::tables::{SmallMap, SmallVec};
 use crate::window::{Window, cost};
@@ -196,7 +197,7 @@ fn fingerprint(volume: VolumeId, command: &Command, sums: &Sums, clock: Instant)
 }
 
 fn hash_of(change: &FenceChange) -> u64 {
-    XxHash3_64::oneshot(&postcard::to_stdvec(change).expect("a change can be encoded"))
+    XxHash3_64::oneshot(&codec::to_vec(change))
 }
 
 fn is_slow_to_read(preference: Preference) -> bool {

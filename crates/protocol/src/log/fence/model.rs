@@ -144,7 +144,7 @@ impl Scenario {
     }
 
     fn visit(&self, world: &World, seen: &mut HashSet<u64>) -> Result<(), String> {
-        if !seen.insert(XxHash3_64::oneshot(&postcard::to_stdvec(world).unwrap())) {
+        if !seen.insert(XxHash3_64::oneshot(&crate::util::codec::to_vec(world))) {
             return Ok(());
         }
         for (at, (host, (_, ops))) in world.hosts.iter().zip(self.actors).enumerate() {

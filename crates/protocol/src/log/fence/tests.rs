@@ -233,7 +233,7 @@ fn a_write_is_applied_once_although_dead_runs_of_its_gateway_come_in_between() {
             assert!(matches!(shard.commit(write.clone()), Ok(Some(Applied::Repeat(..)))));
         }
     }
-    assert!(postcard::to_stdvec(&shard.log.request_histories).unwrap().len() < 100);
+    assert!(crate::util::codec::len(&shard.log.request_histories) < 100);
 }
 
 #[test]

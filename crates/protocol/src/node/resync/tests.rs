@@ -116,8 +116,7 @@ fn the_last_writes_of_many_shared_volumes_reach_the_joiner_whole_in_valid_messag
             });
         }
         cx.durable.admit_staged(&mut Vec::new());
-        let [ours, theirs] =
-            [&cx.durable.log, &source.log].map(|it| postcard::to_stdvec(it).unwrap());
+        let [ours, theirs] = [&cx.durable.log, &source.log].map(crate::util::codec::to_vec);
         assert!(ours == theirs, "the logs differ");
     });
 }

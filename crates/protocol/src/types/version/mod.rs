@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::types::validate::{Validate, Validity, require};
 
 /// Every variant that a version after the first has added, by the names that serde gives it and its
-/// enum. Formats change in no other way.
+/// enum. A new field is marked [`since_20`](crate::util::since_20) instead.
 pub const ADDITIONS: &[Addition] = &[
     (Version(18), "Entry", "Version"),
     (Version(18), "LogVersion", "Raised"),
@@ -63,8 +63,8 @@ impl Version {
     pub const TAGGED: Version = Version(20);
     pub const NEWEST: Version = Version(20);
 
-    /// The version that a build must know in order to read `value`: the latest of the [`ADDITIONS`]
-    /// and the versions that occur in it.
+    /// The version that a build must know in order to read `value`: the latest of the [`ADDITIONS`],
+    /// the new fields and the versions that occur in it.
     pub fn needed_by(value: &impl Serialize) -> Version {
         needs::of(value, ADDITIONS)
     }

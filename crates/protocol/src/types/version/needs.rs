@@ -5,6 +5,7 @@ use std::fmt::Error;
 use serde::{Serialize, Serializer, ser};
 
 use super::{Addition, Version};
+use crate::util::since_20;
 
 type Name = &'static str;
 type Done = Result<(), Error>;
@@ -78,6 +79,9 @@ impl Serializer for &mut Search {
 
     fn serialize_newtype_struct<T: Serialize + ?Sized>(self, name: Name, value: &T) -> Done {
         self.is_in_version = name == "Version";
+        if name == since_20::NAME {
+            self.found = self.found.max(Version::TAGGED);
+        }
         value.serialize(self)
     }
 
@@ -168,5 +172,13 @@ mod tests {
             names(22),
         ];
         assert_eq!(toys.map(needs), [17, 18, 19, 20, 21, 22]);
+    }
+
+    #[test]
+    fn a_new_field_counts_once_it_is_used() {
+        #[derive(Serialize)]
+        struct Seat(#[serde(with = "since_20")] Option<u16>);
+        let needs = |owner| of(&vec![Seat(None), Seat(owner)], &[]);
+        assert_eq!([None, Some(0)].map(needs), [Version::FIRST, Version::TAGGED]);
     }
 }

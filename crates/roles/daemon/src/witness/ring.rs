@@ -12,7 +12,7 @@ use std::path::Path;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use twinsite_formats::decode_exactly;
+use twinsite_protocol::util::codec;
 
 use crate::checksummed::{self, Unknown};
 
@@ -105,15 +105,15 @@ pub(super) fn replay<T: DeserializeOwned>(dir: &Path, folded: Mark) -> io::Resul
     let mut batches = BTreeMap::new();
     for bytes in (0..ring.len()).step_by(SECTOR).filter_map(|at| batch_at(&ring[at..], salt)) {
         if let Some((_, body)) = checksummed::intact(bytes).map_err(|it| it.at(&path))? {
-            let (number, items) = postcard::take_from_bytes::<u64>(body).map_err(unknown)?;
+            let (number, items) = codec::from_bytes::<(u64, Vec<T>)>(body).map_err(unknown)?;
             batches.insert(number, items);
         }
     }
-    let last = batches.keys().next_back().filter(|last| **last >= folded);
+    let last = batches.keys().next_back().copied().filter(|last| *last >= folded);
     let mut all = Vec::new();
-    for number in folded + 1..=*last.ok_or_else(|| damage("is not of the same age"))? {
-        let items = batches.get(&number).ok_or_else(|| damage("lacks a batch"))?;
-        all.extend(decode_exactly::<Vec<T>>(items).map_err(unknown)?);
+    for number in folded + 1..=last.ok_or_else(|| damage("is not of the same age"))? {
+        let items = batches.remove(&number).ok_or_else(|| damage("lacks a batch"))?;
+        all.extend(items);
     }
     Ok(all)
 }

@@ -10,6 +10,7 @@ use axum::middleware::{from_fn_with_state, map_request, map_request_with_state};
 use axum::{Json, Router};
 use twinsite_api::Name;
 use twinsite_api::admin::*;
+use twinsite_protocol::util::codec;
 
 use super::auth::Acting;
 use super::openapi::{described_routes, document};
@@ -416,7 +417,7 @@ async fn read_diverged(
     body: Body<ReadDiverged>,
 ) -> Result<Vec<u8>, Error> {
     let Json(chunk) = run_detached(diverged::read(manager, body?.0)).await?;
-    Ok(postcard::to_stdvec(&chunk).expect("replies are plain data"))
+    Ok(codec::to_vec(&chunk))
 }
 
 async fn give_up_unsaved(Acting(manager): Acting, name: NamePath) -> Answer<Diverged> {

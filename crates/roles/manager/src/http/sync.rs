@@ -16,7 +16,7 @@ use twinsite_api::sync::wire::{self, Call, Cursor, LONG_POLL_MAX, Reply, Stamp};
 use twinsite_api::sync::{DATE_HEADER, Removals, SignedRemovals, Upload};
 use twinsite_protocol::types::time::WallTime;
 use twinsite_protocol::types::validate::Validate;
-use twinsite_protocol::util::budget;
+use twinsite_protocol::util::codec;
 
 use super::{Caller, versions};
 use crate::error::Error;
@@ -60,7 +60,7 @@ async fn vouch(
     caller.must_be_a_gateway()?;
     let (address, _) = read(&manager, &caller, body).await?;
     let voucher = crate::rules::vouchers::vouch(&manager.state(), address);
-    Ok(postcard::to_stdvec(&voucher).expect("replies are plain data"))
+    Ok(codec::to_vec(&voucher))
 }
 
 async fn receive_upload(
@@ -88,8 +88,8 @@ async fn read<T: DeserializeOwned>(
     let _turn = caller.bodies.acquire().await;
     let body = timeout(BODY_TIMEOUT, to_bytes(body, BODY_LEN_MAX)).await;
     let body = body.map_err(nonsense)?.map_err(nonsense)?;
-    let (value, rest) = budget::take(&body, DECODED_BYTES_MAX).map_err(nonsense)?;
-    let signed = (!rest.is_empty()).then(|| budget::take(rest, SIGNED_BYTES_MAX));
+    let (value, rest) = codec::take_within(&body, DECODED_BYTES_MAX).map_err(nonsense)?;
+    let signed = (!rest.is_empty()).then(|| codec::take_within(rest, SIGNED_BYTES_MAX));
     Ok((value, signed.transpose().map_err(nonsense)?.map(|(signed, _)| signed)))
 }
 
@@ -144,7 +144,7 @@ async fn exchange<R: Role>(
         let mut reply = reply::<R>(&manager, id, applied, heard.wants_full);
         if is_greeting || reply.wants_full || !reply.orders.is_empty() || Instant::now() >= due {
             reply.removals = removals_for(&manager, &enforced, signed.as_ref(), proven);
-            return Ok(postcard::to_stdvec(&reply).expect("replies are plain data"));
+            return Ok(codec::to_vec(&reply));
         }
         // Both a timeout and a wake-up mean that the reply must be built again.
         let _ = timeout_at(due, fast_report_requests.changed()).await;

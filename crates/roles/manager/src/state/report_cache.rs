@@ -11,6 +11,7 @@ use serde::Serialize;
 use twinsite_api::sync::wire::{Changes, Report, RunId};
 use twinsite_protocol::types::ids::{GroupId, Lane};
 use twinsite_protocol::types::status::ReplicaStatus;
+use twinsite_protocol::util::codec;
 use twinsite_protocol::util::tables::Map;
 
 use super::empty_nodes::EmptyStart;
@@ -27,7 +28,7 @@ const WEIGHT_MAX: usize = 256 << 20;
 
 /// About how many bytes a status takes in memory, at most.
 pub(super) fn weight<Status: Serialize>(status: &Status) -> usize {
-    size_of::<Status>() + 8 * postcard::experimental::serialized_size(status).unwrap_or_default()
+    size_of::<Status>() + 8 * codec::len(status)
 }
 
 pub(super) fn too_much() -> Error {

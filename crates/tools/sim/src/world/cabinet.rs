@@ -94,6 +94,7 @@ impl World {
         trace!(self, "witness", "{} {output:?}", Name(peer));
         match output {
             WitnessOutput::Save(id, group, change) => {
+                self.check_readable(peer, &change);
                 if self.has_saved_all(witness) {
                     self.schedule_save(witness);
                 }

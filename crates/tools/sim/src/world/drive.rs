@@ -124,8 +124,10 @@ impl World {
     }
 
     pub(super) fn submit(&mut self, node: NodeId, output: NodeOutput) {
-        if let NodeOutput::Journal(_, record) = &output {
-            self.check_readable(Peer::Node(node), record);
+        match &output {
+            NodeOutput::Journal(_, record) => self.check_readable(Peer::Node(node), record),
+            NodeOutput::Store(StoreOp::Checkpoint { state, .. }) => self.check_state(node, state),
+            _ => {}
         }
         let Drive { engine: Some(engine), watch, .. } = &mut self.drives[node] else {
             return;

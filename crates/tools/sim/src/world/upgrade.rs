@@ -8,9 +8,11 @@ use std::collections::BTreeMap;
 use std::fmt::Debug;
 
 use serde::Serialize;
-use twinsite_protocol::node::NodeInput;
+use twinsite_protocol::node::{DurableState, NodeInput};
 use twinsite_protocol::types::ids::{NodeId, Peer, Site};
+use twinsite_protocol::types::store::Unencoded;
 use twinsite_protocol::types::version::Version;
+use twinsite_protocol::util::codec::Codec;
 
 use super::{Happening, Input, Notice, World};
 use crate::agenda::{Time, ms};
@@ -99,6 +101,19 @@ impl World {
             None => _ = self.coverage.count(Mark::new("upgrade", "Unheard")),
         }
         self.after(ms(50), Happening::Upgrade(UpgradeStep::Finalize));
+    }
+
+    pub(super) fn check_state(&self, node: NodeId, state: &Unencoded) {
+        if self.in_force() < NEW {
+            let encoded = state.encode();
+            assert_eq!(
+                Codec::of(&encoded.rest),
+                Codec::Compact,
+                "P12 a checkpoint is tagged too soon"
+            );
+            let state = DurableState::decode(encoded).expect("a checkpoint can be decoded");
+            self.check_readable(Peer::Node(node), &state);
+        }
     }
 
     /// Checks a message for `peer`, or a record that it stores. Until the upgrade has been finalised,

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use twinsite_protocol::util::codec;
 use twinsite_protocol::wire::message::{Channel, Message};
 
 use super::Route;
@@ -33,9 +34,9 @@ impl Wire {
         if matches!(self.medium, Medium::Values) {
             return (message, now);
         }
-        let bytes = postcard::to_stdvec(&message).expect("a message can be encoded");
+        let bytes = codec::to_vec(&message);
         assert!(bytes.len() <= Message::LEN_MAX, "a message is too long for a frame");
-        let decoded = postcard::from_bytes(&bytes).expect("a message can be decoded");
+        let (decoded, _) = codec::take_message(&bytes).expect("a message can be decoded");
         match (self.medium, message.channel(), site_of(route.from), site_of(route.to)) {
             (Medium::Narrow(rate), Channel::Data, Some(from), Some(to)) if from != to => {
                 let sending = Duration::from_nanos(bytes.len() as u64 * 1_000_000_000 / rate);

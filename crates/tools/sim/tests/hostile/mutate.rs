@@ -10,6 +10,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use twinsite_protocol::types::extent::{BLOCK, SECTOR, VOLUME_SIZE_MAX};
 use twinsite_protocol::types::validate::PART_MAX;
+use twinsite_protocol::util::codec;
 
 use crate::cluster::{OTHER, VOLUME_SIZE};
 
@@ -35,13 +36,13 @@ const LIMITS: [u64; 15] = [
 ];
 
 pub(crate) fn mutate<M: Clone + Serialize + DeserializeOwned>(message: &M, rng: &mut StdRng) -> M {
-    let genuine = postcard::to_stdvec(message).expect("a message can be encoded");
+    let genuine = codec::to_vec(message);
     for _ in 0..50 {
         let mut bytes = genuine.clone();
         for _ in 0..rng.random_range(1..=2) {
             edit(&mut bytes, rng);
         }
-        if let Ok(mutated) = postcard::from_bytes(&bytes) {
+        if let Ok((mutated, _)) = codec::take(&bytes) {
             return mutated;
         }
     }

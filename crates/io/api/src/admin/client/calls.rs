@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use twinsite_protocol::types::ids::Site;
+use twinsite_protocol::util::codec;
 use ureq::http::Method;
 
 use super::{CHANGE_TIMEOUT, READ_TIMEOUT};
@@ -264,7 +265,7 @@ impl Client {
     pub fn read_diverged(&self, request: ReadDiverged) -> Result<ExportChunk, Error> {
         let body = serde_json::to_vec(&request).expect("requests are plain data");
         let reply = self.exchange(Method::POST, "diverged/read", body, Some(CHANGE_TIMEOUT))?;
-        postcard::from_bytes(&reply).map_err(|reason| self.invalid_response(reason))
+        codec::from_bytes(&reply).map_err(|reason| self.invalid_response(reason))
     }
 
     /// Gives up the sectors that the group's nodes have yet to save, and returns what is listed then.

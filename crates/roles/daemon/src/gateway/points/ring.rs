@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use aligned_vec::{AVec, ConstAlign};
 use twinsite_protocol::gateway::PointChanges;
+use twinsite_protocol::util::codec;
 use twinsite_storage::Format;
 
 use crate::checksummed::{self, Unknown};
@@ -44,7 +45,7 @@ impl Cursor {
     pub(super) fn encode(&mut self, changes: &PointChanges, bytes: &mut Bytes) -> Option<u64> {
         let body = &mut self.body;
         body.clear();
-        postcard::to_io(&(self.turn, changes), &mut *body).expect("points can be encoded");
+        codec::append(&(self.turn, changes), body);
         body.extend(checksummed::checksum(Format::CURRENT, body));
         bytes.clear();
         bytes.extend_from_slice([MAGIC, (body.len() as u32).to_le_bytes()].as_flattened());
@@ -65,7 +66,7 @@ pub(super) fn replay(ring: &[u8]) -> Result<PointChanges, Unknown> {
     let mut records = Vec::<Record>::new();
     for bytes in (0..ring.len()).step_by(SECTOR_MIN).filter_map(|at| record(&ring[at..])) {
         if let Some((_, body)) = checksummed::intact(bytes)? {
-            records.push(postcard::from_bytes(body).map_err(Unknown::Encoding)?);
+            records.push(codec::from_bytes(body).map_err(Unknown::Encoding)?);
         }
     }
     records.sort_by_key(|(turn, _)| *turn);

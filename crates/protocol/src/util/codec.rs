@@ -1,0 +1,235 @@
+//! The two encodings of one set of types. See `docs/formats.md`.
+//!
+//! The **compact** one is postcard, which writes fields by position. It has no place for a field
+//! that is marked [`since_20`](super::since_20). The **tagged** one is MessagePack, which names every field and
+//! variant. It begins with a mark, so a reader need not be told which it has.
+
+use postcard::Error::{
+    DeserializeBadEncoding, DeserializeUnexpectedEnd, SerializeSeqLengthUnknown,
+};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::budget::{self, MESSAGE_MEMORY_MAX, UNMETERED_LEN_MAX};
+use super::encode::encode;
+
+pub type Error = postcard::Error;
+
+/// No compact value begins so, since no number of 64 bits is as long. The length of the rest follows.
+const MARK: [u8; 10] = [0xff; 10];
+
+const ENCODABLE: &str = "whatever is sent or stored can be encoded";
+
+/// How a value is to be written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Codec {
+    /// It is tagged all the same if it uses a field that the compact encoding lacks.
+    Compact,
+    Tagged,
+}
+
+impl Codec {
+    pub fn encode(self, value: &impl Serialize) -> Vec<u8> {
+        match self {
+            Codec::Compact => to_vec(value),
+            Codec::Tagged => tagged(value),
+        }
+    }
+
+    pub fn of(encoded: &[u8]) -> Codec {
+        if encoded.starts_with(&MARK) { Codec::Tagged } else { Codec::Compact }
+    }
+}
+
+/// A buffer that grows at its end.
+pub trait Buffer {
+    fn end(&self) -> usize;
+    fn add(&mut self, bytes: &[u8]);
+    fn cut(&mut self, end: usize);
+}
+
+macro_rules! buffers {
+    ($($type:ty),*) => {$(
+        impl Buffer for $type {
+            #[inline]
+            fn end(&self) -> usize {
+                self.len()
+            }
+
+            #[inline]
+            fn add(&mut self, bytes: &[u8]) {
+                self.extend_from_slice(bytes);
+            }
+
+            fn cut(&mut self, end: usize) {
+                self.truncate(end);
+            }
+        }
+    )*};
+}
+
+buffers!(Vec<u8>, bytes::BytesMut);
+
+/// Appends `value` as [`Codec::Compact`] encodes it.
+#[inline]
+pub fn append(value: &impl Serialize, to: &mut impl Buffer) {
+    let start = to.end();
+    if let Err(error) = encode(value, |part| to.add(part)) {
+        assert_eq!(error, SerializeSeqLengthUnknown, "{ENCODABLE}");
+        to.cut(start);
+        to.add(&tagged(value));
+    }
+}
+
+/// Encodes `value` as [`Codec::Compact`] does.
+pub fn to_vec(value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    append(value, &mut bytes);
+    bytes
+}
+
+/// The length of [`to_vec`].
+pub fn len(value: &impl Serialize) -> usize {
+    postcard::experimental::serialized_size(value).unwrap_or_else(|_| tagged(value).len())
+}
+
+#[inline(never)]
+fn tagged(value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = [&MARK[..], &[0; 4]].concat();
+    let start = bytes.len();
+    rmp_serde::encode::write_named(&mut bytes, value).expect(ENCODABLE);
+    let len = u32::try_from(bytes.len() - start).expect(ENCODABLE);
+    bytes[MARK.len()..start].copy_from_slice(&len.to_le_bytes());
+    bytes
+}
+
+/// Decodes the value at the start of `bytes`, and returns the bytes that follow it. It fails if the
+/// value has a field that this build does not know, or if its lists take more than `budget` bytes.
+#[inline(never)]
+pub fn take_within<T: DeserializeOwned>(bytes: &[u8], budget: usize) -> Result<(T, &[u8]), Error> {
+    if Codec::of(bytes) == Codec::Tagged {
+        return take_tagged(bytes, budget);
+    }
+    let mut decoder = postcard::Deserializer::from_bytes(bytes);
+    let value = budget::decode(&mut decoder, budget, Codec::Compact)?;
+    Ok((value, decoder.finalize()?))
+}
+
+/// The same within the budget of a message.
+#[inline]
+pub fn take_message<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), Error> {
+    match bytes.len() <= UNMETERED_LEN_MAX && Codec::of(bytes) == Codec::Compact {
+        true => postcard::take_from_bytes(bytes),
+        false => take_within(bytes, MESSAGE_MEMORY_MAX),
+    }
+}
+
+/// The same with no budget, for what this process has stored or its manager has said.
+pub fn take<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), Error> {
+    match Codec::of(bytes) {
+        Codec::Compact => postcard::take_from_bytes(bytes),
+        Codec::Tagged => take_tagged(bytes, usize::MAX),
+    }
+}
+
+/// Like [`take`], but it refuses bytes that are left over, as those of an unknown format may be.
+pub fn from_bytes<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
+    match take(bytes)? {
+        (value, []) => Ok(value),
+        _ => Err(DeserializeBadEncoding),
+    }
+}
+
+#[inline(never)]
+fn take_tagged<T: DeserializeOwned>(bytes: &[u8], budget: usize) -> Result<(T, &[u8]), Error> {
+    let (body, rest) = (bytes[MARK.len()..].split_first_chunk())
+        .and_then(|(len, rest)| rest.split_at_checked(u32::from_le_bytes(*len) as usize))
+        .ok_or(DeserializeUnexpectedEnd)?;
+    let mut decoder = rmp_serde::Deserializer::from_read_ref(body);
+    let value = budget::decode(&mut decoder, budget, Codec::Tagged);
+    Ok((value.map_err(|_| DeserializeBadEncoding)?, rest))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+    use std::fmt::Debug;
+
+    use serde::Deserialize;
+
+    use super::*;
+    use crate::util::since_20;
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    enum Old {
+        Seat { holder: u64, is_locked: bool },
+    }
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    enum New {
+        Seat {
+            holder: u64,
+            #[serde(default, with = "since_20")]
+            owners: Vec<Owner>,
+            is_locked: bool,
+        },
+    }
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Owner {
+        name: String,
+        #[serde(default, with = "since_20")]
+        path: Option<u8>,
+    }
+
+    fn seat(owners: usize) -> New {
+        let owner =
+            |path| Owner { name: "guest".into(), path: Some(path as u8).filter(|it| *it > 0) };
+        New::Seat { holder: 7, owners: (0..owners).map(owner).collect(), is_locked: true }
+    }
+
+    const OLD: Old = Old::Seat { holder: 7, is_locked: true };
+
+    fn round_trip<T: Debug + PartialEq + Serialize + DeserializeOwned>(codec: Codec, value: T) {
+        let bytes = [codec.encode(&value), vec![9]].concat();
+        for taken in [take::<T>(&bytes), take_message(&bytes), take_within(&bytes, 1 << 20)] {
+            let (decoded, rest) = taken.unwrap();
+            assert_eq!((&decoded, rest), (&value, &[9][..]));
+        }
+        assert!(from_bytes::<T>(&bytes).is_err());
+        assert!((0..bytes.len() - 1).all(|len| take::<T>(&bytes[..len]).is_err()));
+    }
+
+    #[test]
+    fn a_new_field_takes_no_bytes_until_it_is_used() {
+        assert_eq!(to_vec(&seat(0)), postcard::to_stdvec(&OLD).unwrap());
+        assert_eq!(Codec::of(&to_vec(&seat(1))), Codec::Tagged);
+        assert!(postcard::to_stdvec(&seat(1)).is_err());
+        for owners in 0..3 {
+            assert_eq!(len(&seat(owners)), to_vec(&seat(owners)).len());
+            for codec in [Codec::Compact, Codec::Tagged] {
+                round_trip(codec, (vec![5_u64; 300], BTreeMap::from([((1, 2), seat(owners))])));
+            }
+        }
+    }
+
+    #[test]
+    fn a_tagged_value_may_lack_a_new_field_but_may_not_have_an_unknown_one() {
+        assert_eq!(from_bytes(&tagged(&OLD)), Ok(seat(0)));
+        assert!(from_bytes::<Old>(&tagged(&seat(1))).is_err());
+    }
+
+    #[test]
+    fn the_lists_in_a_new_field_count_against_the_budget() {
+        let (bytes, budget) = (to_vec(&seat(100)), 100 * size_of::<Owner>());
+        assert!(take_within::<New>(&bytes, budget).is_ok());
+        assert!(take_within::<New>(&bytes, budget - 1).is_err());
+    }
+
+    #[test]
+    fn deep_nesting_is_refused_at_its_first_level() {
+        let body = [&b"\x81\xa4Seat\x81\xa1x"[..], &[0x91; 1 << 20]].concat();
+        let bytes = [&MARK[..], &(body.len() as u32).to_le_bytes(), &body].concat();
+        assert!(from_bytes::<New>(&bytes).is_err());
+    }
+}
