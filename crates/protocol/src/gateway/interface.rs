@@ -3,7 +3,8 @@
 //! A connection begins with [`HostEvent::Connected`] and ends with [`HostEvent::Gone`], even if it
 //! was refused. Once it has been accepted, its requests take three steps: each is announced, admitted
 //! and sent. The next is announced only after that, so a host that must wait is slowed down by its
-//! own socket. Nothing here depends on the protocol that the host speaks.
+//! own socket. A driver that asks its host for a payload says [`HostEvent::Fetching`] before it sends
+//! the request, and may announce others meanwhile. Nothing here depends on the protocol that the host speaks.
 
 use std::time::Duration;
 
@@ -156,6 +157,11 @@ pub enum HostEvent {
     Announced { demand: Demand, checks: usize },
     /// The announced request gives up its place or its admission. It may be announced again.
     Withdrawn,
+    /// The host is being asked for the admitted request's payload. The request keeps its room until it
+    /// is sent with this tag, and the next may be announced at once.
+    Fetching(Tag),
+    /// That payload will not come, so its request gives up its room. Nothing answers it.
+    Unfetched(Tag),
     /// The admitted request, and how long it has waited. One [`HostEffect::Done`] answers it within
     /// 10 seconds, including that wait, less any for an operator's limit. The tag is below 2^63.
     Sent(Tag, HostRequest, Duration),

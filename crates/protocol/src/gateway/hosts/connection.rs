@@ -65,6 +65,8 @@ pub(super) struct Connection {
     /// The writes that the log has refused for lack of a seat.
     unseated: Vec<Tag>,
     next: Option<Next>,
+    /// The admitted requests whose payloads the driver has asked for. Their permits bound their number.
+    fetching: Vec<(Tag, Next)>,
     /// When the request that was announced last had arrived, and when one was last admitted.
     last_arrived: Instant,
     last_admitted: Instant,
@@ -93,6 +95,7 @@ impl Connection {
             grantee: None,
             unseated: Vec::new(),
             next: None,
+            fetching: Vec::new(),
             last_arrived: Instant::default(),
             last_admitted: Instant::default(),
             last_landed: Instant::default(),
@@ -130,6 +133,9 @@ impl Connection {
     /// Returns its token, and whether the log may have made a note of its path.
     pub(super) fn close(mut self, now: Instant, shared: &mut Shared) -> (FencingToken, bool) {
         self.withdraw(now, shared);
+        while let Some(&(tag, _)) = self.fetching.first() {
+            self.drop_fetch(now, shared, tag);
+        }
         if let Some(path) = self.window {
             shared.windows.end(path, self.link.id, None);
         }
@@ -243,8 +249,29 @@ impl Connection {
     }
 
     pub(super) fn withdraw(&mut self, now: Instant, shared: &mut Shared) {
-        let Some(Next { demand, stage, .. }) = self.next.take() else { return };
+        let Some(next) = self.next.take() else { return };
         self.leave_window(shared, None);
+        self.give_up(now, shared, next);
+    }
+
+    pub(super) fn fetch(&mut self, shared: &mut Shared, tag: Tag) {
+        assert!(self.is_admitted(), "a payload is fetched without having been admitted");
+        self.leave_window(shared, Some(tag));
+        self.fetching.extend(self.next.take().map(|next| (tag, next)));
+    }
+
+    fn take_fetch(&mut self, tag: Tag) -> Option<Next> {
+        let place = self.fetching.iter().position(|it| it.0 == tag)?;
+        Some(self.fetching.swap_remove(place).1)
+    }
+
+    pub(super) fn drop_fetch(&mut self, now: Instant, shared: &mut Shared, tag: Tag) {
+        let next = self.take_fetch(tag).expect("its payload has been asked for");
+        self.end_in_window(shared, tag);
+        self.give_up(now, shared, next);
+    }
+
+    fn give_up(&self, now: Instant, shared: &mut Shared, Next { demand, stage, .. }: Next) {
         match stage {
             Stage::Preparing => return,
             Stage::Queued => shared.admission.leave(self.link.id, self.link.address, demand),
@@ -270,7 +297,10 @@ impl Connection {
         request: HostRequest,
         waited: Duration,
     ) {
-        let Some(Next { demand, stage: Stage::Admitted(permit), failure, .. }) = self.next.take()
+        let fetched = self.take_fetch(tag);
+        let was_fetched = fetched.is_some();
+        let Some(Next { demand, stage: Stage::Admitted(permit), failure, .. }) =
+            fetched.or_else(|| self.next.take())
         else {
             panic!("a request is sent without having been admitted");
         };
@@ -280,7 +310,11 @@ impl Connection {
             return;
         }
         let failure = self.barred.or(failure);
-        self.leave_window(shared, failure.is_none().then_some(tag));
+        if !was_fetched {
+            self.leave_window(shared, failure.is_none().then_some(tag));
+        } else if failure.is_some() {
+            self.end_in_window(shared, tag);
+        }
         if failure.is_some()
             || matches!(request, HostRequest::Flush) && shared.in_force < Version::SAFEGUARDS
         {
@@ -325,6 +359,12 @@ impl Connection {
         }
     }
 
+    fn end_in_window(&self, shared: &mut Shared, write: Tag) {
+        if let Some(path) = self.window {
+            shared.windows.end(path, self.link.id, Some(write));
+        }
+    }
+
     pub(super) fn note_landed(&mut self, now: Instant) {
         self.last_landed = now;
     }
@@ -334,9 +374,7 @@ impl Connection {
         self.requests -= 1;
         self.writes -= usize::from(writes);
         if writes {
-            if let Some(path) = self.window {
-                shared.windows.end(path, self.link.id, Some(tag));
-            }
+            self.end_in_window(shared, tag);
             self.unseated.retain(|it| *it != tag);
             self.stamps.note_done(shared, self.link, tag, self.writes == 0);
         }
@@ -408,7 +446,8 @@ impl Connection {
             && self.standing == Ok(true)
             && (self.grantee.is_some() || shared.admission.is_limited(self.link.address.volume));
         let next_since = self.next.as_ref().map(|it| it.demand.since);
-        let work = Work { next_since, is_held_back, is_running: self.requests > 0 };
+        let is_running = self.requests > 0 || !self.fetching.is_empty();
+        let work = Work { next_since, is_held_back, is_running };
         self.backlog.advance(now, shared, (self.link, self.stamps.token()), work);
     }
 

@@ -90,6 +90,10 @@ impl Hosts {
                 }
             }
             HostEvent::Withdrawn => self.update(now, id, |it, shared| it.withdraw(now, shared)),
+            HostEvent::Fetching(tag) => self.update(now, id, |it, shared| it.fetch(shared, tag)),
+            HostEvent::Unfetched(tag) => {
+                self.update(now, id, |it, shared| it.drop_fetch(now, shared, tag));
+            }
             HostEvent::Sent(tag, request, waited) => {
                 self.update(now, id, |it, shared| it.send(now, shared, tag, request, waited));
             }

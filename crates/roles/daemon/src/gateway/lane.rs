@@ -9,6 +9,7 @@ use std::rc::Rc;
 use tokio::sync::watch;
 use tokio::task::spawn_local;
 use tokio::time::timeout;
+use twinsite_nbd::Budgets;
 use twinsite_net::{Network, Port, clock, drive};
 use twinsite_protocol::gateway::{Commons, Gateway, Saved};
 use twinsite_protocol::types::ids::{Lane, Peer};
@@ -16,8 +17,9 @@ use twinsite_protocol::types::time::LEASE;
 use twinsite_protocol::{Event, Machine};
 use twinsite_settings::GatewaySettings;
 
-use super::backend::{NbdBackend, Orders, Services};
+use super::backend::{Backend, Orders, Services};
 use super::compression;
+use super::nbd::Nbd;
 use crate::monitor::Monitor;
 use crate::process;
 
@@ -36,6 +38,7 @@ pub(super) struct Setup {
     pub(super) settings_file: PathBuf,
     pub(super) commons: Commons,
     pub(super) services: Services,
+    pub(super) budgets: Budgets,
     pub(super) monitor: Monitor,
     pub(super) revoked: watch::Receiver<BTreeSet<Peer>>,
 }
@@ -49,7 +52,7 @@ pub(super) struct Own {
 }
 
 pub(super) async fn run(
-    Setup { settings, settings_file, commons, services, monitor, revoked }: Setup,
+    Setup { settings, settings_file, commons, services, budgets, monitor, revoked }: Setup,
     Own { lane, saved, port, mut orders }: Own,
 ) -> anyhow::Result<Infallible> {
     let network = Network::on(port)
@@ -66,7 +69,8 @@ pub(super) async fn run(
         }
     }
     let (monitor, busy_poll) = (monitor.for_lane(lane), process::busy_poll(settings.poll));
-    let backend = Rc::new(NbdBackend::new(lane, gateway, services, monitor, busy_poll));
+    let backend = Rc::new(Backend::new(lane, gateway, services, monitor, busy_poll));
+    backend.add_front_end(Nbd::new(budgets));
     backend.follow_groups_of(&points);
     spawn_local(backend.clone().follow_directory());
     spawn_local(backend.clone().follow_limits());

@@ -3,8 +3,8 @@
 //! The main thread's `reception` answers a host's handshake, and gives its connection to the `lane` that
 //! owns the volume's shard. A write then takes these steps, all on that lane's thread:
 //!
-//! 1. The NBD server (`twinsite_nbd`) reads the header, and the `backend` module announces the write
-//!    to the [`Gateway`] state machine.
+//! 1. The NBD server (`twinsite_nbd`) reads the header, and its front end, `nbd`, announces the write
+//!    through the `backend` to the [`Gateway`] state machine.
 //! 2. That admits it once its connection has a seat or a stamp, and there is room for it.
 //! 3. The NBD server reads the payload, and the backend passes it on.
 //! 4. [`drive`] runs the state machine, which sends the write to a node and waits for the result.
@@ -20,6 +20,7 @@ mod directory;
 mod lane;
 mod latencies;
 mod listen;
+mod nbd;
 mod points;
 mod reception;
 mod records;
@@ -120,7 +121,6 @@ async fn serve(
         volumes: volumes.clone(),
         acl: acl.clone(),
         in_force: manager.in_force.clone(),
-        budgets: Limits::default().into(),
         points: Appender::new(points_file.clone()),
         saves_in_background: settings.save_in_background == Some(true),
         cuts: watch::Sender::new(parts.iter().map(|it| it.cuts.clone()).collect()),
@@ -128,8 +128,8 @@ async fn serve(
     saved::keep(&settings.dir, services.cuts.subscribe());
     spawn_local(points_file.clone().absorb(old_rings));
     let is_in_memory = twinsite_settings::is_in_memory(&settings.dir);
-    let setup =
-        Setup { settings, settings_file, commons: Commons::default(), services, monitor, revoked };
+    let (commons, budgets) = (Commons::default(), Limits::default().into());
+    let setup = Setup { settings, settings_file, commons, services, budgets, monitor, revoked };
     let (mut lanes, mut failures) = (Vec::new(), JoinSet::new());
     for (saved, port) in parts.into_iter().zip(ports) {
         let (lane, (inbox, orders)) = (Lane(lanes.len() as u8), Inbox::new());

@@ -27,17 +27,6 @@ pub(super) fn bitmaps(client: &nbd::Client) -> Option<Box<Bitmaps>> {
     (!ids.is_empty()).then(|| Box::new(Bitmaps { since, has_all_holes }))
 }
 
-/// Returns whether the command writes, and how many data bytes it transfers. A flush counts as no work.
-pub(super) fn work(command: &nbd::Command) -> Option<(bool, u64)> {
-    Some(match command {
-        nbd::Command::Read { len, .. } => (false, *len),
-        nbd::Command::Write { data, .. } => (true, data.len() as u64),
-        nbd::Command::Zero { .. } => (true, 0),
-        nbd::Command::Map { .. } => (false, 0),
-        nbd::Command::Flush => return None,
-    })
-}
-
 pub(super) fn answer(result: Result<Outcome, Failure>) -> Result<nbd::Answer, nbd::Failure> {
     Ok(match result.map_err(failure)? {
         Outcome::Described(_) => unreachable!("no request of a host asks for that"),

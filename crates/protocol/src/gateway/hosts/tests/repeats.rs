@@ -111,3 +111,25 @@ fn an_orderly_stop_leaves_no_answered_write_in_doubt() {
         }
     }
 }
+
+#[test]
+fn a_write_whose_payload_is_being_fetched_has_a_place_in_its_paths_window_until_it_is_dropped() {
+    let (mut fixture, all) = process(1);
+    let (id, now, hosts) = (all[0], fixture.now, &mut fixture.hosts);
+    let mut fetched = Vec::new();
+    for tag in (1000..2000).map(Tag) {
+        hosts.handle(now, id, HostEvent::Announced { demand: write_at(0).demand(now), checks: 0 });
+        if !hosts.is_admitted(id) {
+            break;
+        }
+        hosts.handle(now, id, HostEvent::Fetching(tag));
+        fetched.push(tag);
+    }
+    assert_eq!(fetched.len(), crate::types::fence::KEPT_WRITES_MAX / 2);
+    hosts.handle(now, id, HostEvent::Sent(fetched[1], write_at(0), Duration::ZERO));
+    hosts.admit_waiting(now);
+    assert!(!hosts.is_admitted(id));
+    hosts.handle(now, id, HostEvent::Unfetched(fetched[0]));
+    hosts.admit_waiting(now);
+    assert!(hosts.is_admitted(id));
+}

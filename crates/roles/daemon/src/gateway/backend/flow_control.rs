@@ -5,11 +5,11 @@ use std::rc::Rc;
 use twinsite_api::sync::Listing;
 use twinsite_protocol::gateway::GatewayInput;
 
-use super::NbdBackend;
+use super::Backend;
 
-impl NbdBackend {
+impl Backend {
     /// Passes on the operator's limits, now and whenever they change.
-    pub(in crate::gateway) async fn follow_limits(self: Rc<NbdBackend>) {
+    pub(in crate::gateway) async fn follow_limits(self: Rc<Backend>) {
         let (mut volumes, mut told) = (self.volumes.clone(), Vec::new());
         loop {
             let limits =

@@ -1,13 +1,12 @@
-//! Each NBD connection's link to the state machine.
+//! Each connection's link to the state machine.
 
-use std::cell::{Cell, OnceCell, RefCell};
+use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::rc::Rc;
 
 use tokio::sync::oneshot;
 use tokio::task::spawn_local;
-use twinsite_nbd::Key;
 use twinsite_net::clock;
 use twinsite_protocol::gateway::{
     Accepted, ConnectionId, Handshake, HostEvent, Identity, VolumeAddress,
@@ -15,9 +14,9 @@ use twinsite_protocol::gateway::{
 use twinsite_protocol::types::fence::{Attachment, ProcessRecord};
 use twinsite_protocol::types::ids::{Lane, VolumeId};
 use twinsite_protocol::types::outcome::Failure;
-use twinsite_protocol::types::snapshot::{Bitmaps, SnapshotId};
+use twinsite_protocol::types::snapshot::SnapshotId;
 
-use super::NbdBackend;
+use super::Backend;
 use super::listings::listing_of;
 use super::machine::SharedMachine;
 use crate::gateway::directory::Volumes;
@@ -56,21 +55,17 @@ pub(super) struct Connection {
     machine: Rc<SharedMachine>,
     recorder: Option<Recorder>,
     greeting: Cell<Option<oneshot::Sender<Result<Accepted, Failure>>>>,
-    /// It is set when the handshake is complete.
-    pub(super) key: OnceCell<Key>,
     /// Whether its client has closed it after having had every reply.
-    pub(super) was_answered: Cell<bool>,
+    was_answered: Cell<bool>,
     has_been_fenced: Cell<bool>,
 }
 
-/// An NBD connection's handle on a volume. Dropping it tells the state machine that the host has gone.
-pub(in crate::gateway) struct ExportHandle {
+/// A host's handle on a volume. Dropping it tells the state machine that the host has gone.
+pub(in crate::gateway) struct Handle {
     /// These two are the connection's, which a request then need not touch.
-    pub(super) id: ConnectionId,
+    pub(in crate::gateway) id: ConnectionId,
     pub(super) image: VolumeId,
-    pub(super) connection: Rc<Connection>,
-    /// Set if the client has selected any.
-    pub(super) bitmaps: Option<Box<Bitmaps>>,
+    connection: Rc<Connection>,
     all: Connections,
     volumes: Volumes,
 }
@@ -81,28 +76,27 @@ fn name_of_address(address: IpAddr) -> Option<String> {
     (address != Ipv4Addr::LOCALHOST && address != Ipv6Addr::LOCALHOST).then(|| address.to_string())
 }
 
-impl NbdBackend {
+impl Backend {
     /// Makes a connection to the volume's shard. A process needs a `recorder`. The future is safe to cancel.
-    pub(super) async fn connect(
+    pub(in crate::gateway) async fn connect(
         &self,
         target: &Target,
         identity: Identity,
         recorder: Option<Recorder>,
-    ) -> Result<(ExportHandle, Accepted), Failure> {
+    ) -> Result<(Handle, Accepted), Failure> {
         assert_eq!(target.lane, self.lane, "two lanes would share a shard");
         // The directory may change while the caller waits, and while the shard is asked.
         let is_listed = || self.bar(target, &self.volumes.current()).map_or(Ok(()), Err);
         is_listed()?;
         self.placement(listing_of(target, &self.volumes.current()).ok_or(Failure::OutOfRange)?);
         let (id, (greeting, greeted)) = (ConnectionId(self.new_number()), oneshot::channel());
-        let (key, was_answered, has_been_fenced) = Default::default();
+        let (was_answered, has_been_fenced) = Default::default();
         let connection = Rc::new(Connection {
             id,
             target: target.clone(),
             machine: self.machine.clone(),
             recorder,
             greeting: Cell::new(Some(greeting)),
-            key,
             was_answered,
             has_been_fenced,
         });
@@ -114,11 +108,10 @@ impl NbdBackend {
         let handshake =
             Handshake { address, host, is_certified: target.host.is_some(), attachment, identity };
         connection.tell(HostEvent::Connected(Box::new(handshake)));
-        let handle = ExportHandle {
+        let handle = Handle {
             id,
             image: address.volume,
             connection,
-            bitmaps: None,
             all: self.connections.clone(),
             volumes: self.volumes.clone(),
         };
@@ -150,11 +143,6 @@ impl Connection {
         });
     }
 
-    /// See [`Recorder::note_closed`].
-    pub(super) fn note_closed(&self, is_farewell: bool) {
-        self.recorder.iter().for_each(|it| it.note_closed(is_farewell));
-    }
-
     pub(super) fn ask_manager(self: &Rc<Self>, volumes: &Volumes) {
         let (this, volumes) = (self.clone(), volumes.clone());
         spawn_local(async move {
@@ -179,7 +167,19 @@ impl Connection {
     }
 }
 
-impl Drop for ExportHandle {
+impl Handle {
+    /// Its host has had every reply, and has no write to send again.
+    pub(in crate::gateway) fn note_answered(&self) {
+        self.connection.was_answered.set(true);
+    }
+
+    /// Its host has closed it. See [`Recorder::note_closed`].
+    pub(in crate::gateway) fn note_closed(&self, is_farewell: bool) {
+        self.connection.recorder.iter().for_each(|it| it.note_closed(is_farewell));
+    }
+}
+
+impl Drop for Handle {
     fn drop(&mut self) {
         let connection = &self.connection;
         self.all.borrow_mut().remove(&connection.id);

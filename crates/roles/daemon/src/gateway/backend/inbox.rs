@@ -4,14 +4,13 @@ use std::rc::Rc;
 
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_local;
-use twinsite_nbd::Client;
 use twinsite_protocol::gateway::{Accepted, Identity};
 use twinsite_protocol::types::outcome::Failure;
 
-use super::{NbdBackend, Target};
+use super::{Backend, Client, Handle, Target};
 use crate::gateway::records::Recorder;
 
-/// The NBD server bounds the number of handshakes, and each has one order at a time.
+/// Each listener bounds the number of its handshakes, and each has one order at a time.
 #[derive(Clone)]
 pub(in crate::gateway) struct Inbox(mpsc::UnboundedSender<Order>);
 
@@ -28,14 +27,18 @@ impl Orders {
     }
 }
 
-type Order = Box<dyn FnOnce(Rc<NbdBackend>) + Send>;
+type Order = Box<dyn FnOnce(Rc<Backend>) + Send>;
 
 /// A lane's connection to a shard, which waits for its client. Dropping this ends it.
-pub(in crate::gateway) struct Berth(oneshot::Sender<Client>);
+pub(in crate::gateway) struct Berth(oneshot::Sender<Arrival>);
+
+type Arrival = Box<dyn FnOnce(&Backend, Handle) + Send>;
 
 impl Berth {
-    pub(in crate::gateway) fn take(self, client: Client) {
-        let _ = self.0.send(client);
+    pub(in crate::gateway) fn take(self, client: impl Client) {
+        let _ = self.0.send(Box::new(|backend, handle| {
+            backend.with_front_end(|front_end| client.join(front_end, handle));
+        }));
     }
 }
 
@@ -45,9 +48,11 @@ impl Inbox {
         (Inbox(sender), Orders { first: None, rest })
     }
 
-    fn spawn<F: Future<Output = ()> + 'static>(
+    /// Runs a task on the lane. A socket that carries several volumes of one shard moves there so, and
+    /// its front end then [connects](Backend::connect) to each.
+    pub(in crate::gateway) fn spawn<F: Future<Output = ()> + 'static>(
         &self,
-        task: impl FnOnce(Rc<NbdBackend>) -> F + Send + 'static,
+        task: impl FnOnce(Rc<Backend>) -> F + Send + 'static,
     ) {
         // A lane that has failed is about to end the process.
         let _ = self.0.send(Box::new(|backend| drop(spawn_local(task(backend)))));
@@ -60,7 +65,8 @@ impl Inbox {
         identity: Identity,
         recorder: Option<Recorder>,
     ) -> Result<(Berth, Accepted), Failure> {
-        let ((mut answer, answered), (berth, client)) = (oneshot::channel(), oneshot::channel());
+        let ((mut answer, answered), (berth, arrival)) =
+            (oneshot::channel(), oneshot::channel::<Arrival>());
         self.spawn(async move |backend| {
             let connected = tokio::select! {
                 biased;
@@ -68,8 +74,8 @@ impl Inbox {
                 connected = backend.connect(&target, identity, recorder) => connected,
             };
             let _ = answer.send(connected.as_ref().map(|it| it.1).map_err(|failure| *failure));
-            if let (Ok((handle, _)), Ok(client)) = (connected, client.await) {
-                backend.serve(handle, client);
+            if let (Ok((handle, _)), Ok(arrive)) = (connected, arrival.await) {
+                arrive(&backend, handle);
             }
         });
         Ok((Berth(berth), answered.await.unwrap_or(Err(Failure::Unavailable))?))
@@ -86,7 +92,7 @@ impl Inbox {
     }
 }
 
-impl NbdBackend {
+impl Backend {
     pub(in crate::gateway) async fn follow_orders(
         self: Rc<Self>,
         Orders { first, mut rest }: Orders,

@@ -11,7 +11,7 @@ use twinsite_protocol::types::ids::{GroupId, Peer, Site};
 use twinsite_protocol::types::layout::Placement;
 use twinsite_protocol::types::outcome::Failure;
 
-use super::NbdBackend;
+use super::Backend;
 use super::handle::Target;
 
 /// A group's placements, and the revision of the listing that they came from.
@@ -22,7 +22,7 @@ pub(super) fn listing_of<'a>(target: &Target, directory: &'a Directory) -> Optio
     directory.volumes.get(target.name.as_str()).filter(|it| it.address == target.address)
 }
 
-impl NbdBackend {
+impl Backend {
     /// Passes on the placements of the groups that an earlier run has written to, now or once
     /// they are listed.
     pub(in crate::gateway) fn follow_groups_of(&self, points: &Acknowledged) {
@@ -32,7 +32,7 @@ impl NbdBackend {
     }
 
     /// Applies each change of the directory to the connections.
-    pub(in crate::gateway) async fn follow_directory(self: Rc<NbdBackend>) {
+    pub(in crate::gateway) async fn follow_directory(self: Rc<Backend>) {
         let mut volumes = self.volumes.clone();
         while volumes.changed().await {
             let directory = volumes.current();
@@ -65,7 +65,7 @@ impl NbdBackend {
 
     /// The network closes the connections of the `revoked` peers before it next reads from any.
     pub(in crate::gateway) async fn follow_removals(
-        self: Rc<NbdBackend>,
+        self: Rc<Backend>,
         mut revoked: watch::Receiver<BTreeSet<Peer>>,
     ) {
         let node = |peer: &Peer| if let Peer::Node(node) = peer { Some(*node) } else { None };
@@ -80,7 +80,7 @@ impl NbdBackend {
     /// Stays connected to the nodes of `site` that have a volume which any client may use here. A
     /// site that only stands by would otherwise find a broken path when the other is lost. A host
     /// with a certificate may come to any gateway, so every attached volume counts.
-    pub(in crate::gateway) async fn keep_connected(self: Rc<NbdBackend>, site: Site) {
+    pub(in crate::gateway) async fn keep_connected(self: Rc<Backend>, site: Site) {
         let (mut volumes, mut kept) = (self.volumes.clone(), BTreeSet::new());
         loop {
             let nodes: BTreeSet<_> = {

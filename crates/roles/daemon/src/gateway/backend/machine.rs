@@ -1,4 +1,4 @@
-//! The gateway's state machine, which the NBD connections share with the event loop.
+//! The gateway's state machine, which the front ends share with the event loop.
 //!
 //! A connection gives it each event at once, and so learns without a turn of the loop that a request
 //! is admitted. Only the loop polls it. A save that ends at once releases its writes in the same poll.
@@ -53,6 +53,11 @@ impl SharedMachine {
 
     fn tell_at(&self, now: Instant, input: GatewayInput) {
         self.gateway.borrow_mut().handle(now, Event::Local(input));
+        self.stir();
+    }
+
+    /// Gives the event loop another turn.
+    pub(super) fn stir(&self) {
         self.is_stirred.set(true);
         if let Some(event_loop) = self.event_loop.take() {
             event_loop.wake();

@@ -1,9 +1,11 @@
 //! Connects one lane's hosts to its [`Gateway`] state machine, and decides nothing itself.
 //!
-//! [`NbdBackend`] is the state machine's [`Environment`]: it polls the connections and carries out each
-//! [`HostEffect`]. It runs on the lane's thread, so there are no locks.
+//! [`Backend`] is the state machine's [`Environment`]: it polls each [`FrontEnd`] and carries out each
+//! [`HostEffect`]. It knows none of the protocols that hosts speak. It runs on the lane's thread, so there
+//! are no locks.
 
 mod flow_control;
+mod front_end;
 mod handle;
 mod inbox;
 mod listings;
@@ -24,7 +26,6 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 use twinsite_busy_poll::{BusyPoll, Relayed};
 use twinsite_formats::InForce;
-use twinsite_nbd::Budgets;
 use twinsite_net::{Environment, Network, clock};
 use twinsite_protocol::gateway::{
     Cuts, Gateway, GatewayInput, GatewayOutput, HostEffect, HostEvent,
@@ -34,8 +35,9 @@ use twinsite_protocol::types::outcome::Failure;
 use twinsite_protocol::types::time::Instant;
 use twinsite_protocol::wire::message::Message;
 
+pub(super) use self::front_end::{Client, FrontEnd, Intake, Notice};
 use self::handle::{Connection, Connections};
-pub(super) use self::handle::{Purpose, Target};
+pub(super) use self::handle::{Handle, Purpose, Target};
 pub(super) use self::inbox::{Berth, Inbox, Orders};
 use self::listings::KnownPlacements;
 use self::machine::SharedMachine;
@@ -62,8 +64,8 @@ const STOP_CALLS_WAIT: Duration = Duration::from_secs(1);
 /// For so long after a save that was not waited for, the disk is reported as stalled.
 const DISK_SUSPECT_FOR: Duration = Duration::from_secs(60);
 
-/// The state that the NBD connections and the lane's event loop share.
-pub(super) struct NbdBackend {
+/// The state that the front ends and the lane's event loop share.
+pub(super) struct Backend {
     machine: Rc<SharedMachine>,
     volumes: Volumes,
     acl: ExportAcl,
@@ -92,23 +94,22 @@ pub(super) struct Services {
     pub(super) volumes: Volumes,
     pub(super) acl: ExportAcl,
     pub(super) in_force: InForce,
-    pub(super) budgets: Budgets,
     pub(super) points: Arc<Appender>,
     pub(super) saves_in_background: bool,
     /// Each lane's cuts.
     pub(super) cuts: watch::Sender<Vec<Cuts>>,
 }
 
-impl NbdBackend {
+impl Backend {
     pub(super) fn new(
         lane: Lane,
         gateway: Gateway,
-        Services { volumes, acl, in_force, budgets, points, saves_in_background, cuts }: Services,
+        Services { volumes, acl, in_force, points, saves_in_background, cuts }: Services,
         monitor: Monitor,
         busy_poll: BusyPoll,
-    ) -> NbdBackend {
+    ) -> Backend {
         let answers = volumes.latencies().add_lane();
-        NbdBackend {
+        Backend {
             machine: Rc::new(SharedMachine::new(gateway, Saves::new(points, saves_in_background))),
             answers,
             volumes,
@@ -117,7 +118,7 @@ impl NbdBackend {
             connections: Connections::default(),
             placements: RefCell::default(),
             inherited_groups: RefCell::default(),
-            hosts: Hosts::new(budgets).into(),
+            hosts: RefCell::default(),
             last_number: Cell::new(u64::from(lane.0) << 55),
             monitor: monitor.into(),
             busy_poll: busy_poll.into(),
@@ -163,8 +164,8 @@ impl NbdBackend {
             sleep(STOP_POLL_INTERVAL).await;
         }
         sleep(STOP_DELAY).await;
-        for (id, connection) in self.connections.borrow().iter() {
-            if self.has_read_all_replies(connection) {
+        for id in self.connections.borrow().keys() {
+            if self.has_read_all_replies(*id) {
                 self.machine.tell(GatewayInput::Host(*id, HostEvent::Settled));
             }
         }
@@ -178,7 +179,7 @@ impl NbdBackend {
     }
 }
 
-impl<'a> Environment<&'a SharedMachine> for &NbdBackend {
+impl<'a> Environment<&'a SharedMachine> for &Backend {
     type Error = Infallible;
 
     fn poll_inputs(
@@ -234,18 +235,18 @@ impl<'a> Environment<&'a SharedMachine> for &NbdBackend {
     }
 
     fn end_turn(&mut self) {
-        self.flush_hosts();
+        self.hosts.borrow_mut().flush();
     }
 
     fn should_busy_poll(&mut self) -> bool {
-        let Hosts { table, running, rounds } = &mut *self.hosts.borrow_mut();
-        if table.flush()
-            || running.len() < BUSY_POLL_DEPTH_MAX && self.busy_poll.borrow_mut().should_poll()
+        let hosts = &mut *self.hosts.borrow_mut();
+        if hosts.flush()
+            || hosts.running() < BUSY_POLL_DEPTH_MAX && self.busy_poll.borrow_mut().should_poll()
         {
             return true;
         }
         // The runtime has no timer this fine.
-        rounds.due().inspect(|due| std::thread::sleep(due.since(clock::now()))).is_some()
+        hosts.rounds.due().inspect(|due| std::thread::sleep(due.since(clock::now()))).is_some()
     }
 }
 

@@ -1,215 +1,195 @@
-//! Passes the hosts' requests from the NBD server's table to the state machine, and the answers back.
+//! Passes the hosts' requests from the front ends to the state machine, and the answers back.
 
-use std::rc::Rc;
+use std::any::Any;
 use std::task::Context;
 
-use tokio::time;
-use twinsite_nbd::{self as nbd, Budgets, Client, Key, RequestInfo, Table, Ticket};
 use twinsite_net::clock;
-use twinsite_protocol::gateway::{
-    CheckId, ConnectionId, Demand, HostEffect, HostEvent, Proof, Tag,
-};
+use twinsite_protocol::gateway::{ConnectionId, HostEffect, HostRequest, Tag};
 use twinsite_protocol::types::ids::VolumeId;
+use twinsite_protocol::types::outcome::{Failure, Outcome};
 use twinsite_protocol::types::time::Instant;
 use twinsite_protocol::util::series::Series;
 
-use super::NbdBackend;
-use super::handle::{Connection, ExportHandle};
 use super::rounds::Rounds;
-use crate::gateway::translate;
+use super::{Backend, FrontEnd, Intake, Notice};
 
 /// The connections whose handshakes are complete.
+#[derive(Default)]
 pub(super) struct Hosts {
-    pub(super) table: Table<ExportHandle>,
-    /// The state machine's admission bounds their number.
-    pub(super) running: Series<Tag, Running>,
+    front_ends: Vec<Box<dyn AnyFrontEnd>>,
     pub(super) rounds: Rounds,
 }
 
 /// A request that has been submitted to the state machine. Only the state machine knows when a
 /// write can no longer be applied, so the entry is removed only when it answers.
-pub(super) struct Running {
-    ticket: Ticket,
+pub(super) struct Running<T> {
+    ticket: T,
     image: VolumeId,
     arrived: Instant,
-    /// See [`translate::work`].
+    /// Whether it writes, and how many data bytes it transfers. A flush counts as no work.
     work: Option<(bool, u64)>,
 }
 
-impl Hosts {
-    pub(super) fn new(budgets: Budgets) -> Hosts {
-        Hosts { table: Table::new(budgets), running: Series::default(), rounds: Rounds::default() }
+impl<T> Running<T> {
+    pub(super) fn new(ticket: T, image: VolumeId, arrived: Instant, request: &HostRequest) -> Self {
+        let work = match request {
+            HostRequest::Read(extent) => Some((false, extent.len)),
+            HostRequest::Write(piece) => Some((true, piece.payload())),
+            HostRequest::Map(_) | HostRequest::MapWritten(..) => Some((false, 0)),
+            HostRequest::Flush => None,
+        };
+        Running { ticket, image, arrived, work }
     }
 }
 
-impl NbdBackend {
-    pub(super) fn serve(&self, mut handle: ExportHandle, client: Client) {
-        handle.bitmaps = translate::bitmaps(&client);
-        self.hosts.borrow_mut().table.insert(client, |key| {
-            handle.connection.key.get_or_init(|| key);
-            handle
-        });
+/// A front end and its running requests. Each has a table of its own, so that no ticket needs a box.
+struct Served<F: FrontEnd> {
+    front_end: F,
+    /// The state machine's admission bounds their number.
+    running: Series<Tag, Running<F::Ticket>>,
+}
+
+/// A [`Served`] of any type.
+trait AnyFrontEnd: Any {
+    fn poll(&mut self, cx: &mut Context<'_>, backend: &Backend, now: Instant);
+    fn running(&self) -> usize;
+    fn is_busy(&self) -> bool;
+    fn notice(&mut self, id: ConnectionId, notice: Notice);
+    fn flush(&mut self) -> bool;
+    fn has_read_all_replies(&mut self, id: ConnectionId) -> bool;
+    /// Takes the result, unless the request is another front end's.
+    fn answer(
+        &mut self,
+        backend: &Backend,
+        tag: Tag,
+        result: &mut Option<Result<Outcome, Failure>>,
+    );
+}
+
+impl<F: FrontEnd> AnyFrontEnd for Served<F> {
+    fn poll(&mut self, cx: &mut Context<'_>, backend: &Backend, now: Instant) {
+        self.front_end.poll(cx, &mut Intake { backend, running: &mut self.running, now });
+    }
+
+    fn running(&self) -> usize {
+        self.running.len()
+    }
+
+    fn is_busy(&self) -> bool {
+        self.front_end.is_busy()
+    }
+
+    fn notice(&mut self, id: ConnectionId, notice: Notice) {
+        self.front_end.notice(id, notice);
+    }
+
+    fn flush(&mut self) -> bool {
+        self.front_end.flush()
+    }
+
+    fn has_read_all_replies(&mut self, id: ConnectionId) -> bool {
+        self.front_end.has_read_all_replies(id)
+    }
+
+    fn answer(
+        &mut self,
+        backend: &Backend,
+        tag: Tag,
+        result: &mut Option<Result<Outcome, Failure>>,
+    ) {
+        let Some(Running { ticket, image, arrived, work }) = self.running.remove(&tag) else {
+            return;
+        };
+        let result = result.take().expect("no two requests have the same tag");
+        if let Some((writes, bytes)) = work {
+            let is_served = match &result {
+                Ok(Outcome::Read(pieces)) => !pieces.iter().any(|it| it.is_lost()),
+                other => other.is_ok(),
+            };
+            let took =
+                backend.monitor.borrow_mut().answered(writes, arrived, is_served.then_some(bytes));
+            if is_served {
+                backend.answers.add(image, writes, took);
+            }
+        }
+        self.front_end.reply(ticket, result);
+    }
+}
+
+impl Hosts {
+    pub(super) fn running(&self) -> usize {
+        self.front_ends.iter().map(|it| it.running()).sum()
+    }
+
+    /// Returns whether more replies are waiting.
+    pub(super) fn flush(&mut self) -> bool {
+        self.front_ends.iter_mut().fold(false, |has_more, it| it.flush() | has_more)
+    }
+}
+
+impl Backend {
+    pub(in crate::gateway) fn add_front_end(&self, front_end: impl FrontEnd) {
+        let served = Served { front_end, running: Series::default() };
+        self.hosts.borrow_mut().front_ends.push(Box::new(served));
+    }
+
+    /// Lets a task of the lane change the front end of that type, which is then polled.
+    pub(in crate::gateway) fn with_front_end<F: FrontEnd, T>(
+        &self,
+        change: impl FnOnce(&mut F) -> T,
+    ) -> T {
+        self.machine.stir();
+        let mut hosts = self.hosts.borrow_mut();
+        let mut all = hosts.front_ends.iter_mut().map(|it| &mut **it as &mut dyn Any);
+        let served = all.find_map(|it| it.downcast_mut::<Served<F>>());
+        change(&mut served.expect("every lane has every front end").front_end)
     }
 
     /// Gives the state machine a bounded batch of what the hosts have done.
     pub(super) fn poll_hosts(&self, cx: &mut Context<'_>) {
-        let Hosts { table, running, rounds } = &mut *self.hosts.borrow_mut();
-        let (now, before) = (clock::now(), running.len());
-        if !rounds.begin(now) {
+        let hosts = &mut *self.hosts.borrow_mut();
+        let (now, before) = (clock::now(), hosts.running());
+        if !hosts.rounds.begin(now) {
             return;
         }
         self.machine.set_version(self.in_force.get());
-        table.poll(cx, &mut Events { backend: self, running, began: (now, time::Instant::now()) });
-        if running.len() > before {
+        hosts.front_ends.iter_mut().for_each(|it| it.poll(cx, self, now));
+        let running = hosts.running();
+        if running > before {
             self.busy_poll.borrow_mut().worked();
-            if !table.is_busy() {
-                rounds.end(now, running.len());
+            if !hosts.front_ends.iter().any(|it| it.is_busy()) {
+                hosts.rounds.end(now, running);
             }
         }
     }
 
-    pub(super) fn flush_hosts(&self) {
-        self.hosts.borrow_mut().table.flush();
-    }
-
-    pub(super) fn has_read_all_replies(&self, connection: &Connection) -> bool {
-        let table = &mut self.hosts.borrow_mut().table;
-        connection.key.get().is_some_and(|key| table.has_read_all_replies(*key))
+    pub(super) fn has_read_all_replies(&self, id: ConnectionId) -> bool {
+        self.hosts.borrow_mut().front_ends.iter_mut().any(|it| it.has_read_all_replies(id))
     }
 
     /// Carries out an effect that concerns a request.
     pub(super) fn affect_request(&self, id: ConnectionId, effect: HostEffect) {
-        let Hosts { table, running, .. } = &mut *self.hosts.borrow_mut();
-        let open = || self.connections.borrow().get(&id).cloned().into_iter();
-        let key = |it: Rc<Connection>| -> Key { *it.key.get().expect("it has had a request") };
-        match effect {
-            HostEffect::Admitted => open().for_each(|it| table.wake(key(it))),
-            HostEffect::Check(CheckId(check), proof) => {
-                let proof = match proof {
-                    Proof::Fresh => nbd::Proof::Fresh,
-                    Proof::Immediate => nbd::Proof::Immediate,
-                    Proof::Recent => nbd::Proof::Recent,
-                };
-                open().for_each(|it| table.check(key(it), check, proof));
-            }
-            HostEffect::DropCheck(CheckId(check)) => {
-                open().for_each(|it| table.drop_check(key(it), check));
-            }
+        let front_ends = &mut self.hosts.borrow_mut().front_ends;
+        let notice = match effect {
+            HostEffect::Admitted => Notice::Admitted,
+            HostEffect::Check(check, proof) => Notice::Check(check, proof),
+            HostEffect::DropCheck(check) => Notice::DropCheck(check),
             HostEffect::Done { tag, result, is_unserved } => {
-                if let Err(failure) = result {
-                    open().for_each(|it| it.note_failure(failure));
+                if let Err(failure) = result
+                    && let Some(connection) = self.connections.borrow().get(&id)
+                {
+                    connection.note_failure(failure);
                 }
-                let running = running.remove(&tag).expect("a request is answered once");
-                let (answer, mut monitor) = (translate::answer(result), self.monitor.borrow_mut());
-                monitor.vitals.unserved += u64::from(is_unserved);
-                if let Some((writes, bytes)) = running.work {
-                    let took =
-                        monitor.answered(writes, running.arrived, answer.is_ok().then_some(bytes));
-                    if answer.is_ok() {
-                        self.answers.add(running.image, writes, took);
-                    }
-                }
-                table.reply(running.ticket, answer);
-                self.busy_poll.borrow_mut().worked();
+                self.monitor.borrow_mut().vitals.unserved += u64::from(is_unserved);
+                let mut result = Some(result);
+                front_ends.iter_mut().for_each(|it| it.answer(self, tag, &mut result));
+                assert!(result.is_none(), "a request is answered once");
+                return self.busy_poll.borrow_mut().worked();
             }
             HostEffect::Greet(_) | HostEffect::Record(_) | HostEffect::AskManager => {
                 unreachable!("they concern no request")
             }
-        }
-    }
-}
-
-/// Turns the table's calls into [`HostEvent`]s.
-struct Events<'a> {
-    backend: &'a NbdBackend,
-    running: &'a mut Series<Tag, Running>,
-    /// When the poll began, by the state machine's clock and then by the table's.
-    began: (Instant, time::Instant),
-}
-
-impl Events<'_> {
-    /// Converts a time of the table's without reading a clock. It errs towards the past.
-    fn time_of(&self, time: time::Instant) -> Instant {
-        let (ours, theirs) = self.began;
-        ours.before(theirs - time) + (time - theirs)
-    }
-
-    fn demand(&self, info: RequestInfo) -> Demand {
-        let RequestInfo { bytes, writes, is_glance, is_flush, is_unseen, since } = info;
-        Demand {
-            bytes,
-            writes,
-            is_glance,
-            is_exempt: is_flush,
-            is_unseen,
-            since: self.time_of(since),
-        }
-    }
-
-    fn tell(&self, now: Instant, handle: &ExportHandle, event: HostEvent) {
-        self.backend.machine.tell_of_host(now, handle.id, event);
-    }
-}
-
-impl nbd::Backend for Events<'_> {
-    type Volume = ExportHandle;
-
-    fn announce(&mut self, handle: &ExportHandle, info: RequestInfo, checks: usize) {
-        self.tell(clock::now(), handle, HostEvent::Announced { demand: self.demand(info), checks });
-    }
-
-    fn is_admitted(&self, handle: &ExportHandle) -> bool {
-        self.backend.machine.get().is_admitted(handle.id)
-    }
-
-    fn withdraw(&mut self, handle: &ExportHandle) {
-        self.tell(clock::now(), handle, HostEvent::Withdrawn);
-    }
-
-    fn is_overdue(&self, handle: &ExportHandle, info: RequestInfo) -> bool {
-        let now = clock::now();
-        self.backend.machine.get().is_overdue(now, handle.id, self.demand(info))
-    }
-
-    fn refused(&mut self, info: RequestInfo) {
-        let mut monitor = self.backend.monitor.borrow_mut();
-        monitor.answered(info.writes, self.time_of(info.since), None);
-        monitor.vitals.unserved += 1;
-    }
-
-    fn submit(&mut self, handle: &ExportHandle, command: nbd::Command, ticket: Ticket) {
-        let (tag, now) = (Tag(self.backend.new_number()), clock::now());
-        let arrived = self.time_of(ticket.waiting_since());
-        let work = translate::work(&command);
-        self.running.insert(tag, Running { ticket, image: handle.image, arrived, work });
-        self.tell(
-            now,
-            handle,
-            HostEvent::Sent(
-                tag,
-                translate::request(command, handle.bitmaps.as_deref()),
-                now.since(arrived),
-            ),
-        );
-    }
-
-    fn seen(&mut self, handle: &ExportHandle, check: u64, is_there: bool, checks: usize) {
-        self.tell(
-            clock::now(),
-            handle,
-            HostEvent::Seen { check: CheckId(check), is_there, checks },
-        );
-    }
-
-    fn gone(
-        &mut self,
-        handle: ExportHandle,
-        is_answered: bool,
-        ending: Result<(), nbd::ConnectionError>,
-    ) {
-        handle.connection.was_answered.set(is_answered);
-        if matches!(ending, Ok(()) | Err(nbd::ConnectionError::Gone)) {
-            handle.connection.note_closed(is_answered && ending.is_ok());
-        }
+        };
+        front_ends.iter_mut().for_each(|it| it.notice(id, notice));
     }
 }

@@ -1,5 +1,7 @@
 //! Tests the backend and its state machine between a scripted NBD client and a scripted node.
 
+mod second_front_end;
+
 use std::num::NonZeroU8;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -19,6 +21,7 @@ use twinsite_protocol::{Effect, Event, Machine};
 
 use super::*;
 use crate::gateway::directory::tests::directory_of;
+use crate::gateway::nbd::Nbd;
 use crate::gateway::points::{Appender, PointsFile};
 use crate::gateway::reception::Reception;
 
@@ -71,7 +74,7 @@ const NODE: Peer = Peer::Node(NodeId(0));
 
 struct Scene {
     reception: Rc<Reception>,
-    backend: Rc<NbdBackend>,
+    backend: Rc<Backend>,
     manager: watch::Sender<Directory>,
     requests: mpsc::UnboundedReceiver<(RequestId, Request)>,
 }
@@ -83,14 +86,14 @@ fn directory(volumes: &[(&str, u64)]) -> Directory {
     directory
 }
 
-fn say(backend: &NbdBackend, message: GroupMessage) {
+fn say(backend: &Backend, message: GroupMessage) {
     backend
         .machine()
         .handle(clock::now(), Event::Message(NODE, Message::Group(GroupId(1), message)));
 }
 
 /// The event loop. It has no ticks, so the node needs no heartbeats and nothing times out.
-async fn run(backend: Rc<NbdBackend>, requests: mpsc::UnboundedSender<(RequestId, Request)>) {
+async fn run(backend: Rc<Backend>, requests: mpsc::UnboundedSender<(RequestId, Request)>) {
     let (mut machine, mut effects) = (backend.machine(), Vec::new());
     machine.handle(clock::now(), Event::Connected(NODE));
     loop {
@@ -126,7 +129,6 @@ async fn with_scene(test: impl AsyncFnOnce(Scene)) {
             volumes: volumes.clone(),
             acl: acl.clone(),
             in_force: Default::default(),
-            budgets: Limits::default().into(),
             saves_in_background: false,
             points: Appender::new(PointsFile::open(dir.path(), None).unwrap().0),
             cuts: watch::Sender::new(vec![Cuts::new()]),
@@ -134,7 +136,8 @@ async fn with_scene(test: impl AsyncFnOnce(Scene)) {
         let (saved, commons, monitor) = Default::default();
         let gateway = Gateway::new(GatewayId(0), Site::A, 0, clock::now(), saved, commons);
         let backend =
-            Rc::new(NbdBackend::new(Lane(0), gateway, services, monitor, BusyPoll::new(false)));
+            Rc::new(Backend::new(Lane(0), gateway, services, monitor, BusyPoll::new(false)));
+        backend.add_front_end(Nbd::new(Limits::default().into()));
         let (owners, (inbox, orders)) = (Owners::new(Site::A, NonZeroU8::MIN).into(), Inbox::new());
         let reception = Rc::new(Reception {
             volumes,
@@ -289,8 +292,8 @@ async fn a_check_that_has_been_dropped_uses_no_byte_of_the_next_reply() {
             let (request, _) = scene.next_request().await;
             let connection = backend.connections.borrow().values().next().unwrap().clone();
             let ask = |effect| (&*backend).output(GatewayOutput::Host(connection.id, effect));
-            let key = *connection.key.get().unwrap();
-            let checks_since_reply = || backend.hosts.borrow_mut().table.checks_since_reply(key);
+            let checks_since_reply =
+                || backend.with_front_end(|it: &mut Nbd| it.checks_since_reply(connection.id));
             while checks_since_reply() < 7 {
                 ask(HostEffect::Check(CheckId(1), Proof::Fresh));
                 sleep(Duration::from_millis(10)).await;
@@ -303,7 +306,7 @@ async fn a_check_that_has_been_dropped_uses_no_byte_of_the_next_reply() {
             sleep(Duration::from_millis(100)).await;
             ask(HostEffect::DropCheck(CheckId(0)));
             scene.reply(request, Err(Failure::Unavailable));
-            while !backend.hosts.borrow().running.is_empty() {
+            while backend.hosts.borrow().running() > 0 {
                 sleep(Duration::from_millis(1)).await;
             }
             sleep(Duration::from_millis(100)).await;
