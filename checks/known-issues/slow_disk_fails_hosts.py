@@ -1,12 +1,14 @@
 #!/usr/bin/env python3
 """The syncs of one disk of four begin to take 0.3 s, at the site that is not preferred. No request may fail
-15 s later, even if that node's folder is in memory. CONTROL=1 puts it under /var/tmp, and slows it as much."""
+15 s later, even if that node's folder is in memory. The others are in memory too, since a slow copy rightly stays
+while the machine's own disk is as slow. CONTROL=1 puts the slow one under /var/tmp."""
 
 import json
 import shutil
 import tempfile
 from pathlib import Path
 
+import harness
 from disks import SLOW_SYNCS
 from harness import G, main
 from labs import SmallLab, names
@@ -30,7 +32,8 @@ def errors_beside_a_slow_disk(lab, folder):
 
 def stage():
     root = "/var/tmp" if CONTROL else "/dev/shm"
-    assert shutil.disk_usage(root).free > G, f"{root} has too little room"
+    harness.ROOT = "/dev/shm"
+    assert shutil.disk_usage(harness.ROOT).free > G, f"{harness.ROOT} has too little room"
     lab = SmallLab("--nodes-per-site", 2, lanes=4, journal="32MiB")
     with tempfile.TemporaryDirectory(dir=root) as folder:
         try:

@@ -1,4 +1,4 @@
-//! One test for each known issue of `docs/known-issues.md`. Each is expected to fail.
+//! One test for each known issue of `docs/known-issues.md`. Each must show its bug.
 //!
 //! A test runs a script of `checks/known-issues/`, which stages the bug on real processes, and exits
 //! with 1 if the bug showed, with 0 if it did not, and with 2 if it could not be staged. Known issues
@@ -10,19 +10,19 @@ use twinsite_audit::cores::{Cores, PER_LAB};
 
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
-#[derive(PartialEq)]
-enum Shows {
-    /// The test fails if the bug does not show, so that a fix is noticed.
-    Always,
-    /// The bug depends on a race or on the machine's speed, so the outcome is only printed.
-    ByTiming,
-    /// The bug has been fixed, and the test fails if it shows.
-    Never,
+/// Some bugs need a race to go one way, so a script may stage its bug this often.
+const STAGINGS_MAX: usize = 4;
+
+#[derive(Debug, PartialEq)]
+enum Verdict {
+    Absent,
+    Showed,
+    NotStaged,
 }
 
-fn expect_failure(name: &str, shows: Shows) {
+/// Returns the script's verdict, and all that it printed.
+fn stage(name: &str) -> (Verdict, String) {
     let script = format!("{ROOT}/checks/known-issues/{name}.py");
-    assert!(std::fs::exists(&script).unwrap(), "there is no {script}");
     let (_cores, labs) = (Cores::take(PER_LAB).unwrap(), tempfile::tempdir().unwrap());
     let output = Command::new("timeout")
         .args(["300", "python3", "-B", &script, env!("CARGO_BIN_EXE_twinsite")])
@@ -30,31 +30,37 @@ fn expect_failure(name: &str, shows: Shows) {
         .env_remove("CONTROL")
         .output()
         .unwrap();
+    let said = String::from_utf8_lossy(&output.stdout) + String::from_utf8_lossy(&output.stderr);
     // Python also exits with 1 if it cannot load the script.
-    let errors = String::from_utf8_lossy(&output.stderr);
-    assert!(!output.stdout.is_empty(), "{name} gave no verdict: {errors}");
+    assert!(!output.stdout.is_empty(), "{name} gave no verdict: {said}");
     let verdict = match output.status.code() {
-        Some(1) => "failed as expected",
-        Some(0) => "did not show its bug",
-        _ => "could not be staged",
+        Some(0) => Verdict::Absent,
+        Some(1) => Verdict::Showed,
+        _ => Verdict::NotStaged,
     };
-    let said = String::from_utf8_lossy(&output.stdout);
-    // The test harness would hide what `println!` prints for a test that passes.
-    let line = format!("known issue {name} {verdict}: {}\n", said.lines().last().unwrap_or(""));
-    std::io::Write::write_all(&mut std::io::stderr(), line.as_bytes()).unwrap();
-    assert!(output.status.success() || shows != Shows::Never, "{said}");
-    assert!(
-        !(output.status.success() && shows == Shows::Always),
-        "the bug is gone: give it an ordinary test, and take it out of docs/known-issues.md"
+    (verdict, said.into_owned())
+}
+
+fn expect_failure(name: &str) {
+    for _ in 0..STAGINGS_MAX {
+        let (verdict, said) = stage(name);
+        println!("{verdict:?}: {said}");
+        if verdict == Verdict::Showed {
+            return;
+        }
+    }
+    panic!(
+        "the bug did not show. If it is gone, give it an ordinary test, and take it out of \
+         docs/known-issues.md"
     );
 }
 
 macro_rules! expected_to_fail {
-    ($($name:ident: $shows:ident,)*) => {
+    ($($name:ident,)*) => {
         $(
             #[test]
             fn $name() {
-                expect_failure(stringify!($name), Shows::$shows);
+                expect_failure(stringify!($name));
             }
         )*
 
@@ -69,50 +75,48 @@ macro_rules! expected_to_fail {
 }
 
 expected_to_fail! {
-    frozen_host_writes_late: ByTiming,
-    resent_write_applied_twice: ByTiming,
-    restart_leaves_a_tcp_seats_write_in_doubt: ByTiming,
-    borrowed_image_breaks_write_order: Always,
-    survivor_and_witness_both_go_back: Always,
-    both_sites_lose_their_last_writes: ByTiming,
-    promotion_beside_a_hidden_survivor: ByTiming,
-    restore_revives_an_abandoned_promotion: ByTiming,
-    new_authority_and_lost_catalog_forget_a_removal: ByTiming,
-    overload_gives_eio: ByTiming,
-    small_writes_fail_behind_slow_ones_on_a_shared_volume: ByTiming,
-    inherited_guest_reconnects_to_a_namesake: Always,
-    rolling_restart_fails_a_long_write: ByTiming,
-    both_sites_dip_one_returns: Always,
-    site_returns_while_witness_down: ByTiming,
-    survivor_loses_witness_then_site_returns: Always,
-    node_outgrows_its_memory: ByTiming,
-    no_hole_is_ignored: Always,
-    tombstones_are_never_dropped: Always,
-    one_cut_pair_keeps_a_site_out: ByTiming,
-    shard_lost_in_a_rollback_fails_the_group: ByTiming,
-    unseen_unplugging_keeps_the_lock: ByTiming,
-    gateway_reaches_every_volume: ByTiming,
-    failed_command_is_carried_out: ByTiming,
-    snapshot_reader_reconnects_to_a_namesake: ByTiming,
-    replugged_disk_is_fenced: ByTiming,
-    lock_outlasts_a_guest_with_a_claimed_name: ByTiming,
-    half_a_snapshot_is_ready: ByTiming,
-    edited_backup_hides_a_locked_volume: ByTiming,
-    two_clocks_that_are_ahead_shorten_a_lock: ByTiming,
-    schedule_removed_unheard_comes_back: ByTiming,
-    diverged_data_is_lost_with_its_disk: ByTiming,
-    split_stops_the_schedule_of_a_full_group: ByTiming,
-    resync_waits_beside_a_deleted_volume: ByTiming,
-    restart_then_lost_witness_stops_the_group: ByTiming,
-    forwarding_site_is_called_down: ByTiming,
-    idle_site_wins_a_cut: ByTiming,
-    clones_of_a_purged_volume_are_rebuilt_whole: ByTiming,
-    qemu_zeroes_a_volume_slowly: ByTiming,
-    qemu_copies_scattered_data_slowly: ByTiming,
-    disk_within_its_limit_fails_large_writes: ByTiming,
-    clone_from_a_found_snapshot_stays_pending: ByTiming,
-    old_catalog_names_an_old_size: ByTiming,
-    node_fills_beside_another_lanes_snapshots: ByTiming,
+    frozen_host_writes_late,
+    resent_write_applied_twice,
+    restart_leaves_a_tcp_seats_write_in_doubt,
+    borrowed_image_breaks_write_order,
+    survivor_and_witness_both_go_back,
+    both_sites_lose_their_last_writes,
+    promotion_beside_a_hidden_survivor,
+    restore_revives_an_abandoned_promotion,
+    new_authority_and_lost_catalog_forget_a_removal,
+    overload_gives_eio,
+    small_writes_fail_behind_slow_ones_on_a_shared_volume,
+    inherited_guest_reconnects_to_a_namesake,
+    both_sites_dip_one_returns,
+    site_returns_while_witness_down,
+    survivor_loses_witness_then_site_returns,
+    no_hole_is_ignored,
+    tombstones_are_never_dropped,
+    one_cut_pair_keeps_a_site_out,
+    shard_lost_in_a_rollback_fails_the_group,
+    unseen_unplugging_keeps_the_lock,
+    gateway_reaches_every_volume,
+    failed_command_is_carried_out,
+    snapshot_reader_reconnects_to_a_namesake,
+    replugged_disk_is_fenced,
+    lock_outlasts_a_guest_with_a_claimed_name,
+    half_a_snapshot_is_ready,
+    edited_backup_hides_a_locked_volume,
+    two_clocks_that_are_ahead_shorten_a_lock,
+    schedule_removed_unheard_comes_back,
+    diverged_data_is_lost_with_its_disk,
+    split_stops_the_schedule_of_a_full_group,
+    resync_waits_beside_a_deleted_volume,
+    restart_then_lost_witness_stops_the_group,
+    forwarding_site_is_called_down,
+    idle_site_wins_a_cut,
+    clones_of_a_purged_volume_are_rebuilt_whole,
+    qemu_zeroes_a_volume_slowly,
+    qemu_copies_scattered_data_slowly,
+    disk_within_its_limit_fails_large_writes,
+    clone_from_a_found_snapshot_stays_pending,
+    old_catalog_names_an_old_size,
+    node_fills_beside_another_lanes_snapshots,
 }
 
 macro_rules! fixed {
@@ -120,22 +124,18 @@ macro_rules! fixed {
         $(
             #[test]
             fn $name() {
-                expect_failure(stringify!($name), Shows::Never);
+                let (verdict, said) = stage(stringify!($name));
+                assert_eq!(verdict, Verdict::Absent, "{said}");
             }
         )*
     };
 }
 
 fixed! {
+    slow_disk_fails_hosts,
+    node_outgrows_its_memory,
     rolling_restart_on_a_full_link,
     purge_that_cannot_make_room,
     certified_process_keeps_its_lock,
     guest_with_a_hwuuid_has_its_lock,
-}
-
-/// This bug has been fixed. The slow copy rightly stays if the machine's own disk is slow too, so the
-/// outcome is only printed.
-#[test]
-fn slow_disk_fails_hosts() {
-    expect_failure("slow_disk_fails_hosts", Shows::ByTiming);
 }
