@@ -132,6 +132,11 @@ pub struct GatewaySettings {
     /// only in a lab. See `journal/bugs/L9-detached-host-writes-on.md`.
     #[serde(default)]
     pub serve_unattached: bool,
+    /// Lets a client write over TCP by a volume's plain name, with no `twinsite claim`. It is off because
+    /// nothing tells such a client from one that it has replaced, whose late writes can then land. Turn it on
+    /// for hosts that cannot claim. If it is not given, it is on in a lab, and until an upgrade from 0.4 has
+    /// been finalised. See `journal/no-write-without-a-grant.md`.
+    pub anonymous_writes: Option<bool>,
     /// The manager's `HOST:PORT`, or several with commas between them.
     pub manager: String,
     /// Off unless it is given, as [for a node](NodeSettings::metrics).
@@ -194,6 +199,12 @@ impl GatewaySettings {
         let default = self.nbd.is_none().then_some(DEFAULT_SOCKET.as_ref());
         let socket = self.nbd_socket.as_deref().or(default).map(NbdAddress::Unix);
         socket.into_iter().chain(self.nbd.as_deref().map(NbdAddress::from)).collect()
+    }
+
+    /// The choice of `anonymous_writes`, if there is one. A lab's files leave the key out, since older
+    /// releases would refuse it.
+    pub fn allows_anonymous_writes(&self) -> Option<bool> {
+        self.anonymous_writes.or(self.cuts_file.is_some().then_some(true))
     }
 
     /// The Unix socket beside which the grants of local processes are recorded.

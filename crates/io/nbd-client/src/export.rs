@@ -7,10 +7,11 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::{Buf, BufMut};
 use twinsite_nbd::PAYLOAD_MAX;
 use twinsite_nbd::wire::{
-    RequestHeader, allocation, chunk, command, dirty_bitmap, info, magic, option, option_reply,
+    RequestHeader, allocation, chunk, command, dirty_bitmap, export_flag, info, magic, option,
+    option_reply,
 };
 
-use crate::{Connection, Gateway, NEEDS_TLS};
+use crate::{Claimed, Connection, Gateway, NEEDS_TLS};
 
 const MALFORMED: &str = "the gateway's reply is malformed";
 
@@ -23,6 +24,7 @@ const READ_MAX: usize = 256 << 10;
 pub struct Export {
     connection: Connection,
     pub size: u64,
+    is_read_only: bool,
     /// The flag that [`Export::map`] looks for.
     flag: u32,
 }
@@ -31,6 +33,18 @@ impl Gateway<'_> {
     /// Its map marks what reads as zeros.
     pub fn open(&self, export: &str) -> Result<Export> {
         self.open_with(export, allocation::NAME, allocation::ZERO)
+    }
+
+    /// Opens a shared volume for writing. It claims the `seat` only if the gateway wants a grant for that.
+    pub fn open_shared(&self, volume: &str, seat: &str) -> Result<Export> {
+        let export = self.open(volume)?;
+        if !export.is_read_only {
+            return Ok(export);
+        }
+        match self.claim(&format!("{volume}/{seat}").parse()?, Default::default())? {
+            Claimed::Granted(name) => self.open(&name.to_string()),
+            Claimed::Shared(reason) => bail!("cannot claim {volume}: {reason}"),
+        }
     }
 
     /// Its map marks what has been written since the snapshot `older`.
@@ -50,7 +64,9 @@ impl Gateway<'_> {
                 connection.negotiate(option::GO, &[counted(export), vec![0; 2]].concat())?;
             let size = facts.iter().find_map(|it| it.strip_prefix(&info::EXPORT.to_be_bytes()));
             let connection = self.make_patient(connection);
-            Ok(Export { size: size.context(MALFORMED)?.try_get_u64()?, connection, flag })
+            let mut facts = size.context(MALFORMED)?;
+            let (size, flags) = (facts.try_get_u64()?, facts.try_get_u16()?);
+            Ok(Export { size, is_read_only: flags & export_flag::READ_ONLY != 0, connection, flag })
         };
         open().with_context(|| format!("cannot open {export} at {}", self.address))
     }

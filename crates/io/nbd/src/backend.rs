@@ -198,7 +198,7 @@ pub struct Bitmap {
 }
 
 /// What a claim asks for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Terms {
     pub is_handover: bool,
     pub locks: bool,

@@ -167,12 +167,12 @@ fn in_one_group(
     format: Format,
 ) -> anyhow::Result<()> {
     match act {
-        SnapshotAct::Create(request) => format.print(
-            &client.create_snapshot(group, &request)?,
-            |SnapshotView { name, .. }| {
-                format!("Took snapshot {name} of group {group}. Hosts read it as VOLUME@{name}.")
-            },
-        ),
+        SnapshotAct::Create(request) => {
+            format.print(&client.create_snapshot(group, &request)?, |view| {
+                let (name, lasting) = (&view.name, view.name_with_id());
+                format!("Took snapshot {name} of group {group}. Hosts read it as VOLUME@{lasting}.")
+            })
+        }
         SnapshotAct::Lock { name, until } => {
             let said =
                 format!("Snapshot {name} of group {group} is locked until {}.", date(&until));

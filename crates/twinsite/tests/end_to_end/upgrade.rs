@@ -6,8 +6,8 @@ use std::os::unix::net::UnixStream;
 use serde_json::{Value, json};
 use socket2::Socket;
 
-use crate::harness::nbd::{Connection, EIO, Failure};
-use crate::harness::{Expect, Lab, MIB, SITES, eventually};
+use crate::harness::nbd::Connection;
+use crate::harness::{Expect, Host, Lab, MIB, SITES, Way, eventually};
 
 /// The lab is in `lab/`, and what 0.3 had acknowledged in `expected/`.
 pub(crate) fn unpacked(fixture: &str) -> Lab {
@@ -135,8 +135,7 @@ fn a_backup_replaces_the_catalog() {
 /// This process is older than the gateways, so it stands for the guests that ran through the upgrade:
 /// at site a for the one that had been fenced, and at site b for its successor.
 #[test]
-fn a_client_that_0_3_had_fenced_stays_fenced_and_its_successor_goes_on() {
-    const REFUSED: Result<(), Failure> = Err(Failure::Refused(EIO));
+fn a_client_that_0_3_had_fenced_stays_fenced_and_a_restarted_one_goes_on() {
     let lab = unpacked("power-loss");
     resume(&lab);
     lab.wait_in_sync();
@@ -144,18 +143,17 @@ fn a_client_that_0_3_had_fenced_stays_fenced_and_its_successor_goes_on() {
     for volume in ["fenced-early", "fenced-late", "fenced-last"] {
         let mut image = expected_image(&lab, volume);
         lab.expect_mirrored("main", volume, &image);
-        let write_by_socket = |site, offset| {
-            let socket = Socket::from(UnixStream::connect(lab.socket(site)).unwrap());
-            Connection::negotiate(socket, volume).ok().unwrap().write(offset, &[1; 4096])
-        };
         for access in ["exclusive", "auto"] {
             lab.admin(&format!("volume set {volume} --access {access}")).succeeds();
-            assert_eq!(write_by_socket("a", 0), REFUSED, "{volume}, {access}");
+            // This process is older than the gateway's records.
+            let socket = Socket::from(UnixStream::connect(lab.socket("a")).unwrap());
+            let refusal = Connection::negotiate(socket, volume).err().unwrap().1;
+            assert!(refusal.contains("restart or migrate it"), "{volume}, {access}: {refusal}");
             if let Ok(mut anonymous) = Connection::open(&lab.gateway("a"), volume) {
                 assert!(anonymous.write(0, &[1; 4096]).is_err(), "{volume}, {access}");
             }
         }
-        write_by_socket("b", 4096).unwrap();
+        Host::start(&lab, Way::Process, "b", volume).connect().write(4096, &[1; 4096]).unwrap();
         image[4096..8192].fill(1);
         lab.expect_mirrored("main", volume, &image);
     }

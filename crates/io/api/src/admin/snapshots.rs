@@ -40,6 +40,9 @@ pub enum SnapshotAct {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct SnapshotView {
     pub name: Name,
+    /// The export `VOLUME@NAME~ID` is this snapshot, and never a later one of its name. Null until it is ready.
+    #[serde(default)]
+    pub id: Option<String>,
     pub group: Name,
     /// It has every write that was acknowledged before this time. Null if the catalog had lost it.
     pub created: Option<String>,
@@ -56,6 +59,13 @@ pub struct SnapshotView {
     /// The volumes that depend on it, so that it cannot be deleted.
     #[serde(default)]
     pub clones: Vec<Name>,
+}
+
+impl SnapshotView {
+    /// What follows the `@` in the name of an export that is this snapshot and no other.
+    pub fn name_with_id(&self) -> String {
+        self.id.as_ref().map_or(self.name.to_string(), |id| format!("{}~{id}", self.name))
+    }
 }
 
 /// Whether a snapshot can be read.

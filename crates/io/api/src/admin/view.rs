@@ -41,6 +41,9 @@ pub struct Status {
     /// The other volumes whose guest no gateway of some site would serve as its present one does.
     #[serde(default)]
     pub served_at_one_site: Vec<Name>,
+    /// The gateways whose settings let a client write over TCP without a grant.
+    #[serde(default)]
+    pub anonymous_writes_at: Vec<String>,
     #[serde(flatten)]
     pub roles: Roles,
 }

@@ -101,7 +101,7 @@ impl Uploader {
         self.discovery.refresh();
         let url = self.discovery.url(EXPORT_CHUNK_PATH);
         if let Err(error) =
-            exchange::post::<()>(&self.agent, &self.in_force, &url, codec::to_vec(upload))
+            exchange::post::<()>(&self.agent, &self.in_force, None, &url, codec::to_vec(upload))
         {
             tracing::warn!(url, %error, "cannot deliver diverged extents");
         }

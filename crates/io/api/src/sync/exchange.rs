@@ -12,6 +12,7 @@ use twinsite_protocol::util::codec::{self, Codec};
 use ureq::http::StatusCode;
 
 use super::discovery::LeaderDiscovery;
+use super::introduction::{INTRODUCTION_HEADER, Introducer, RETURNING_HEADER};
 use super::wire::{Call, Cursor, LONG_POLL_MAX, Reply, Report, RunId, Stamp};
 use super::{
     BUILD_HEADER, Build, Contact, DATE_HEADER, IN_FORCE_HEADER, KnownRemovals, MetricsCell,
@@ -38,6 +39,9 @@ pub(super) trait Role: Send + 'static {
     /// again.
     fn confirm(&mut self);
     fn apply_orders(&mut self, orders: Vec<Self::Order>);
+    fn introducer(&self) -> Option<&Introducer> {
+        None
+    }
 }
 
 /// Keeps the sync thread running. After it is dropped, the thread starts no new call.
@@ -158,8 +162,13 @@ impl<R: Role> Exchange<R> {
         if let Some(signed) = &self.removals.durable().signed {
             codec::append(signed, &mut body);
         }
-        let (reply, from_read_only_leader): (Reply<R::Order>, _) =
-            post(&self.agent, &self.in_force, url, body)?;
+        let (reply, from_read_only_leader): (Reply<R::Order>, _) = post(
+            &self.agent,
+            &self.in_force,
+            self.role.introducer().map(|it| (it, self.run)),
+            url,
+            body,
+        )?;
         if from_read_only_leader {
             self.discovery.refresh_in_background();
         }
@@ -187,11 +196,15 @@ impl<R: Role> Exchange<R> {
 pub(super) fn post<Answer: DeserializeOwned>(
     agent: &ureq::Agent,
     in_force: &InForce,
+    introducer: Option<(&Introducer, RunId)>,
     url: &str,
     body: Vec<u8>,
 ) -> Result<(Answer, bool), CallError> {
-    let mut response = agent
-        .post(url)
+    let mut request = agent.post(url);
+    if let Some((introducer, run)) = introducer {
+        request = request.header(INTRODUCTION_HEADER, introducer.header(run));
+    }
+    let mut response = request
         .header(BUILD_HEADER, Build::own(in_force).encode())
         .header(DATE_HEADER, UNIX_EPOCH.elapsed().unwrap_or_default().as_millis().to_string())
         .config()
@@ -212,6 +225,9 @@ pub(super) fn post<Answer: DeserializeOwned>(
             StatusCode::NOT_FOUND if body.is_empty() => CallError::Of0_3,
             status => CallError::Refused(status, reason),
         });
+    }
+    if let Some((introducer, _)) = introducer {
+        introducer.is_returning.get_or_init(|| response.headers().contains_key(RETURNING_HEADER));
     }
     // A build that is held back refuses what an older build could not decode.
     if Codec::of(&body) == Codec::Tagged && in_force.versions().newest < Version::TAGGED {

@@ -11,6 +11,7 @@ mod discovery;
 mod diverged;
 mod exchange;
 mod figures;
+mod introduction;
 mod metrics;
 mod removals;
 mod roles;
@@ -35,6 +36,9 @@ pub use diverged::{
 };
 pub use exchange::SyncThread;
 pub use figures::Figure;
+pub use introduction::{
+    AnonymousWrites, INTRODUCTION_HEADER, Introducer, Introduction, RETURNING_HEADER,
+};
 pub use metrics::{Connectivity, MetricsCell, ProcessMetrics, Requests};
 pub use removals::{KnownRemovals, Removal, Removals, SavedRemovals, SignedRemovals};
 pub use roles::{LaneStatus, NodeStatus, WitnessSync, gateway, node, witness};

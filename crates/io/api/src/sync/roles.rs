@@ -10,6 +10,7 @@ use twinsite_protocol::witness::PromotionRefused;
 
 use super::Contact;
 use super::exchange::{self, Role, SyncThread};
+use super::introduction::Introducer;
 use super::tracker::{Tracker, Update};
 use super::wire::{
     self, GatewayOrder, GatewayReport, GatewayStatus, LaneReport, NodeOrder, NodeReport, Notice,
@@ -64,11 +65,12 @@ pub fn gateway(
     manager: &Contact,
     id: GatewayId,
     directory: Directory,
+    introducer: Introducer,
     publish: impl FnMut(&Directory, Changed) + Send + 'static,
     status: impl FnMut() -> Option<GatewayStatus> + Send + 'static,
 ) -> SyncThread {
     let (publish, status) = (Box::new(publish), Box::new(status));
-    exchange::spawn(manager, id, Gateway { directory, publish, status })
+    exchange::spawn(manager, id, Gateway { directory, introducer, publish, status })
 }
 
 /// Starts a witness's sync thread. The callbacks are as for a [`node`].
@@ -189,6 +191,7 @@ type Publish = Box<dyn FnMut(&Directory, Changed) + Send>;
 
 struct Gateway {
     directory: Directory,
+    introducer: Introducer,
     publish: Publish,
     status: CollectStatus<GatewayStatus>,
 }
@@ -206,6 +209,10 @@ impl Role for Gateway {
     }
 
     fn confirm(&mut self) {}
+
+    fn introducer(&self) -> Option<&Introducer> {
+        Some(&self.introducer)
+    }
 
     fn apply_orders(&mut self, orders: Vec<GatewayOrder>) {
         if orders.is_empty() {

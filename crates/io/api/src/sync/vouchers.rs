@@ -31,6 +31,7 @@ impl Vouchers {
         let (voucher, is_caretaker) = exchange::post::<Option<Voucher>>(
             &self.agent,
             &self.in_force,
+            None,
             &url,
             codec::to_vec(&volume),
         )

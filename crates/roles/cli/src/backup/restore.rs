@@ -140,7 +140,7 @@ pub(super) fn run(
                 })?,
             };
             let mut target = Target {
-                export: gateway.open(draft.as_str())?,
+                export: gateway.open_shared(draft.as_str(), "restore")?,
                 is_resumed,
                 queue: Vec::new(),
                 written_bytes: 0,

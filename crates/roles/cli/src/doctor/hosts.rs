@@ -83,3 +83,14 @@ pub(super) fn shared_volumes(volumes: &[VolumeView]) -> Finding {
         )),
     }
 }
+
+/// Somebody has chosen that, so it is no warning.
+pub(super) fn anonymous_writes(status: &Status) -> Finding {
+    match some_of(status.anonymous_writes_at.iter().map(String::as_str)) {
+        names if names.is_empty() => Ok.because("No gateway has `anonymous_writes` on."),
+        names => Ok.because(format!(
+            "`anonymous_writes` is on at {names}, so a plain name writes there over TCP, and nothing \
+             fences a client that has been replaced."
+        )),
+    }
+}

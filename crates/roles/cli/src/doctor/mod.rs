@@ -86,6 +86,7 @@ fn run_checks(client: &Client) -> anyhow::Result<Vec<Check>> {
         ("attachments", hosts::attachments(&status, &volumes)),
         ("guests", hosts::guests(&status)),
         ("shared-volumes", hosts::shared_volumes(&volumes)),
+        ("anonymous", hosts::anonymous_writes(&status)),
         ("link", network::link(&samples)),
         ("witness-path", network::witness_path(&samples)),
         ("sync-latency", resources::sync_latency(latest)),

@@ -48,6 +48,10 @@ impl Cache {
     }
 }
 
+pub(super) fn exists(dir: &Path) -> bool {
+    dir.join(FILE).exists()
+}
+
 /// A file that is missing or damaged counts as empty. The manager fills it again.
 fn load(dir: &Path) -> io::Result<Directory> {
     let load = |file| checksummed::load::<Directory>(&dir.join(file), &format_12::DIRECTORY);

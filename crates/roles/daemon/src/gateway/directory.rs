@@ -9,7 +9,7 @@ use tokio::sync::{Semaphore, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout, timeout_at};
 use twinsite_api::sync::{
-    self, Changed, Contact, Directory, GatewayStatus, Listing, SyncThread, Vouchers,
+    self, Changed, Contact, Directory, GatewayStatus, Introducer, Listing, SyncThread, Vouchers,
 };
 use twinsite_protocol::gateway::{ConnectionId, VolumeAddress, Voucher};
 use twinsite_protocol::types::ids::VolumeId;
@@ -52,6 +52,7 @@ impl Volumes {
     pub(super) fn follow(
         settings: &GatewaySettings,
         manager: &Contact,
+        introducer: Introducer,
     ) -> io::Result<(Volumes, SyncThread)> {
         let (cache, cached) = Cache::open(&settings.dir)?;
         let (publisher, directory) = watch::channel(cached.clone());
@@ -79,7 +80,7 @@ impl Volumes {
             let latencies = reported.latencies().collect(std::time::Instant::now());
             Some(GatewayStatus { open, latencies, has_socket, serves_unattached })
         };
-        Ok((volumes, sync::gateway(manager, settings.id, cached, publish, status)))
+        Ok((volumes, sync::gateway(manager, settings.id, cached, introducer, publish, status)))
     }
 
     pub(super) fn new(directory: watch::Receiver<Directory>, vouch: Vouch) -> Volumes {
@@ -139,9 +140,16 @@ impl Volumes {
         }
     }
 
-    pub(super) async fn find_snapshot(&self, of: VolumeAddress, name: &str) -> Option<SnapshotId> {
+    /// With an `id`, it finds no other snapshot of that name.
+    pub(super) async fn find_snapshot(
+        &self,
+        of: VolumeAddress,
+        name: &str,
+        id: Option<SnapshotId>,
+    ) -> Option<SnapshotId> {
         let find = |directory: &Directory| {
-            Some(directory.snapshots_of(of.group).iter().find(|it| it.0.as_str() == name)?.1)
+            let found = directory.snapshots_of(of.group).iter().find(|it| it.0.as_str() == name)?.1;
+            id.is_none_or(|id| id == found).then_some(found)
         };
         let mut reports = self.reports.subscribe();
         drop(timeout(LOOKUP_TIMEOUT, reports.wait_for(|_| find(&self.current()).is_some())).await);

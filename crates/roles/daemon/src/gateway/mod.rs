@@ -14,6 +14,7 @@
 //! The `directory` says which nodes hold each volume, `listen` which hosts may use it, and `records`
 //! which grant each local process has.
 
+mod anonymous;
 mod backend;
 mod cache;
 mod directory;
@@ -33,10 +34,11 @@ use std::collections::HashMap;
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use tokio::sync::watch;
 use tokio::task::{JoinSet, spawn_local};
-use twinsite_api::sync::{Contact, Directory};
+use twinsite_api::sync::{Contact, Directory, Introducer};
 use twinsite_formats::InForce;
 use twinsite_identity::{Credential, Role};
 use twinsite_nbd::Limits;
@@ -46,13 +48,14 @@ use twinsite_protocol::types::ids::Lane;
 use twinsite_settings::GatewaySettings;
 use twinsite_storage::{Folder, OwnFolder, Owner};
 
+use self::anonymous::AnonymousRule;
 use self::backend::{Inbox, Services};
 use self::directory::Volumes;
 use self::lane::{Own, Setup};
 use self::listen::ExportAcl;
 use self::points::{Appender, PointsFile};
 use self::reception::Reception;
-use self::records::Records;
+use self::records::{FolderPast, Records};
 use self::saver::Saver;
 use crate::monitor::Monitor;
 use crate::{Args, checksummed, format_12, process, removals};
@@ -78,7 +81,7 @@ async fn serve(
 ) -> anyhow::Result<Infallible> {
     let role = Role::Gateway(settings.site, settings.id);
     let credential = Credential::load_as(&settings.credential, role)?;
-    let has_run_before = settings.dir.read_dir().is_ok_and(|mut files| files.next().is_some());
+    let folder_past = FolderPast::of(&settings.dir, &in_force);
     let own_folder = OwnFolder::check(&settings.dir, &credential.deployment())?;
     let _folder = Folder::claim(&settings.dir, Owner::Gateway(settings.id))?;
     own_folder.mark();
@@ -96,11 +99,14 @@ async fn serve(
     if let Some(file) = &settings.peers_file {
         crate::joined::keep_current(&manager, &settings.credential, Some(file), None)?;
     }
-    let (volumes, _manager) = Volumes::follow(&settings, &manager)?;
+    let anonymous = Arc::new(AnonymousRule::new(&settings, manager.in_force.clone()));
+    let (rule, is_returning) = (anonymous.clone(), Arc::default());
+    let introducer = Introducer { anonymous_writes: Arc::new(move || rule.report()), is_returning };
+    let (volumes, _manager) = Volumes::follow(&settings, &manager, introducer.clone())?;
     let listener = listen::listen(&settings).await?;
     let records = settings
         .socket()
-        .map(|socket| Records::open(socket, &settings.dir, has_run_before))
+        .map(|socket| Records::open(socket, &settings.dir, folder_past, introducer.is_returning))
         .transpose()?;
     let (revoked, count) = (revocations.subscribe(), lane::count(&settings));
     let options = Options {
@@ -143,7 +149,8 @@ async fn serve(
 
     let records = records.map(Rc::new).inspect(|it| drop(spawn_local(it.clone().keep_swept())));
     let (owners, in_force) = (owners.into(), manager.in_force.clone());
-    let reception = Rc::new(Reception { volumes, acl, records, owners, lanes, in_force });
+    let reception =
+        Rc::new(Reception { volumes, acl, anonymous, records, owners, lanes, in_force });
     spawn_local(reception.clone().report_departures());
     started.get_or_init(|| reception.clone());
     spawn_local(twinsite_nbd::accept(listener, Some(tls), reception, Limits::default()));

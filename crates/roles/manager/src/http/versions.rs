@@ -6,8 +6,11 @@ use axum::http::StatusCode;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use tokio::time::timeout;
-use twinsite_api::sync::wire::LONG_POLL_MAX;
-use twinsite_api::sync::{BUILD_HEADER, Build, IN_FORCE_HEADER};
+use twinsite_api::sync::wire::{GATEWAY_PATH, LONG_POLL_MAX};
+use twinsite_api::sync::{
+    BUILD_HEADER, Build, IN_FORCE_HEADER, INTRODUCTION_HEADER, RETURNING_HEADER,
+};
+use twinsite_protocol::types::ids::Peer;
 
 use super::Caller;
 use crate::error::Error;
@@ -27,6 +30,7 @@ pub(super) async fn agree(
     next: Next,
 ) -> Response {
     let build = request.headers().get(BUILD_HEADER).map(|it| Build::decode(it.as_bytes()));
+    let is_returning = hear_introduction(&manager, &caller, &request);
     let mut response = match build.map(|build| build.map(|it| hear(&manager, &caller, it))) {
         Some(None) => Error::Malformed(format!("{BUILD_HEADER} makes no sense")).into_response(),
         Some(Some(Err(why))) => refuse(request, why).await,
@@ -35,6 +39,9 @@ pub(super) async fn agree(
     };
     if let Some(version) = manager.state().versions.in_force.known() {
         response.headers_mut().insert(IN_FORCE_HEADER, version.0.into());
+    }
+    if is_returning {
+        response.headers_mut().insert(RETURNING_HEADER, 1.into());
     }
     response.headers_mut().insert(twinsite_api::TIME_HEADER, crate::clock::wall_time().0.into());
     response
@@ -62,6 +69,18 @@ fn hear(manager: &Manager, caller: &Caller, build: Build) -> Result<(), String> 
     let call = VersionCall { at: state.now, name: name.to_owned(), build };
     state.versions.calls.insert(peer, call);
     agreed
+}
+
+/// Says whether the caller is a gateway of which an earlier run has been heard.
+fn hear_introduction(manager: &Manager, caller: &Caller, request: &Request) -> bool {
+    let (Some(Peer::Gateway(id)), GATEWAY_PATH) =
+        (caller.identity.role().peer(), request.uri().path())
+    else {
+        return false;
+    };
+    let header = request.headers().get(INTRODUCTION_HEADER);
+    let introduction = header.and_then(|it| serde_json::from_slice(it.as_bytes()).ok());
+    manager.state().hear_introduction((id, caller.identity.name()), introduction)
 }
 
 async fn refuse(request: Request, why: String) -> Response {

@@ -72,6 +72,7 @@ pub(crate) fn status(state: &State) -> Status {
         awaited_node: names::may_hide_a_group(state).map(|node| state.fleet.name(node)),
         attached_at_one_site,
         served_at_one_site,
+        anonymous_writes_at: state.gateways_with(twinsite_api::sync::AnonymousWrites::Allowed),
         roles: roles(state),
     }
 }

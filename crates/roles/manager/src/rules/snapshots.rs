@@ -287,6 +287,7 @@ pub(super) fn is_given_up(state: &State, group: &Group, snapshot: &Snapshot) -> 
 pub(crate) fn views(state: &State, group: &Group) -> Vec<SnapshotView> {
     let view = |snapshot: &Snapshot| SnapshotView {
         name: snapshot.name.clone(),
+        id: snapshot.mark().map(|it| format!("{:016x}", it.id.0)),
         group: group.name.clone(),
         before_rollback_to: snapshot.before_rollback_to.clone(),
         clones: group.clones_of(snapshot.order).map(|it| it.name.clone()).collect(),

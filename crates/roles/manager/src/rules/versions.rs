@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use twinsite_api::admin::{ProcessBuild, UpgradeStatus};
-use twinsite_api::sync::Build;
+use twinsite_api::sync::{AnonymousWrites, Build};
 use twinsite_api::words::some_of;
 use twinsite_protocol::types::ids::{Peer, Site};
 use twinsite_protocol::types::version::Version;
@@ -25,7 +25,8 @@ pub(crate) fn status(state: &State, since: Moment) -> UpgradeStatus {
         let mut copies = state.reports.serving_copies(group.id);
         copies.any(|it| it.version < in_force && state.reports.hears(it.placement.node, state.now))
     });
-    let obstacle = obstacle(&processes, newest).filter(|_| newest > in_force);
+    let obstacle = obstacle(&processes, newest).or_else(|| writers_at_stake(state, &processes));
+    let obstacle = obstacle.filter(|_| newest > in_force);
     UpgradeStatus { in_force, newest, obstacle, processes, groups_behind: behind.count() }
 }
 
@@ -107,6 +108,20 @@ fn obstacle(processes: &[ProcessBuild], version: Version) -> Option<String> {
     [older, unheard].into_iter().flatten().reduce(|one, other| format!("{one}, and {other}"))
 }
 
+/// Names those of `processes` that serve a writer only because the upgrade has not been finalised.
+fn writers_at_stake(state: &State, processes: &[ProcessBuild]) -> Option<String> {
+    let mut names = state.gateways_with(AnonymousWrites::AtStake);
+    names.retain(|name| processes.iter().any(|it| it.name == *name));
+    (!names.is_empty()).then(|| {
+        format!(
+            "a client of {} is connected over TCP by a plain name, and could no longer write; give it a \
+             name from `twinsite claim`, or restart that gateway with `anonymous_writes = true` in its \
+             settings, or with `anonymous_writes = false` if such clients only read",
+            some_of(names.iter().map(String::as_str))
+        )
+    })
+}
+
 /// Plans to put the newest version in force, and returns that unless it is already.
 pub(crate) fn finalize(
     state: &State,
@@ -130,6 +145,9 @@ pub(crate) fn finalize(
             false => "start each on the new build, or name one that stays down with --without",
         };
         return Err(refusal(format!("{why}; {advice}")));
+    }
+    if let Some(why) = writers_at_stake(state, &processes) {
+        return Err(refusal(why));
     }
     let mut roster = roster(state);
     roster.witnesses.retain(|_, name| !without.contains(name));

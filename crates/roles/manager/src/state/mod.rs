@@ -11,6 +11,7 @@ mod feed;
 mod findings;
 mod fleet;
 mod history;
+mod introductions;
 mod meter;
 mod metrics;
 mod orders;
@@ -45,7 +46,7 @@ use twinsite_api::admin::{
 };
 use twinsite_api::sync::Removals;
 use twinsite_api::sync::wire::RunId;
-use twinsite_protocol::types::ids::{GroupId, NodeId, Peer, Site};
+use twinsite_protocol::types::ids::{GatewayId, GroupId, NodeId, Peer, Site};
 use twinsite_protocol::types::status::{Exposure, ReplicaState};
 use twinsite_protocol::types::time::WallTime;
 use twinsite_protocol::util::tables::Map;
@@ -82,6 +83,7 @@ pub(crate) struct State {
     pub disregarded: BTreeMap<GroupId, Disregard>,
     /// The gateways in the catalog's [`Record::Gateways`].
     pub saved_gateways: BTreeMap<Name, Site>,
+    introductions: BTreeMap<GatewayId, introductions::Introduced>,
     pub host_sets: BTreeMap<Name, HostSet>,
     pub maintenance: Maintenance,
     pub reports: Reports,
@@ -127,6 +129,7 @@ impl State {
             wanted: Default::default(),
             disregarded: BTreeMap::new(),
             saved_gateways: BTreeMap::new(),
+            introductions: BTreeMap::new(),
             host_sets: BTreeMap::new(),
             maintenance: Maintenance::default(),
             reports: Default::default(),
@@ -255,6 +258,7 @@ impl State {
             let (peer, name) = (Peer::Gateway(id), self.name_of(Peer::Gateway(id)));
             if self.saved_gateways.contains_key(&*name) && !gateways.contains_key(&*name) {
                 self.reports.gateways.remove(&id);
+                self.introductions.remove(&id);
                 self.reports.certificates.remove(&peer);
                 self.metrics.forget(peer);
             }

@@ -40,6 +40,7 @@ fn nobody_reports_or_takes_orders_as_another() {
             &lab.contact(role),
             id,
             Directory::default(),
+            Default::default(),
             move |_, _| {
                 let _ = publish.send(role);
             },

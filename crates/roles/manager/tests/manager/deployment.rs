@@ -170,6 +170,7 @@ impl Deployment {
             &self.contact(Role::Gateway(site, id)),
             id,
             cached,
+            Default::default(),
             move |it, _| world.lock().unwrap().directory = it.clone(),
             move || Some(reported.lock().unwrap().gateways[site.index()].clone()),
         )

@@ -80,6 +80,7 @@ impl Configs<'_> {
             nbd_beyond_loopback: false,
             nbd_tls: NbdTls::default(),
             serve_unattached: true,
+            anonymous_writes: None,
             lanes: None,
             metrics: member.metrics(),
             manager: self.managers(member),

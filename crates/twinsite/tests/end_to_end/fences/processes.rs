@@ -96,14 +96,13 @@ fn a_gateway_that_has_lost_its_records_refuses_the_processes_that_are_older() {
     lab.control("kill a-gateway-0").succeeds();
     fs::remove_dir_all(lab.path("lab/run/a-gateway-0")).unwrap();
     lab.control("start a-gateway-0").succeeds();
-    assert!(replaced.try_connect().unwrap_err().contains("restart the program"));
+    assert!(replaced.try_connect().unwrap_err().contains("restart or migrate it"));
     writer(&lab, Way::Process, "a", 2);
 }
 
-/// The gateway takes itself for newly installed.
+/// Only the manager can tell it from a gateway that is newly installed.
 #[test]
-#[should_panic(expected = "it has taken the volume back")]
-fn known_issue_a_gateway_that_loses_its_records_and_its_disk_revives_a_fenced_process() {
+fn a_gateway_that_loses_its_records_and_its_disk_revives_no_fenced_process() {
     let lab = Lab::with_volume("8MiB");
     let (replaced, _connection) = writer(&lab, Way::Process, "a", 0);
     let _holder = writer(&lab, Way::Process, "b", 1);

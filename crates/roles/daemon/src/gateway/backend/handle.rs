@@ -39,6 +39,8 @@ pub(in crate::gateway) struct Target {
     pub client_address: Option<IpAddr>,
     pub attachment: Attachment,
     pub purpose: Purpose,
+    /// Set if the client may write without a grant.
+    pub _permit: Option<crate::gateway::anonymous::Permit>,
 }
 
 #[derive(Clone, Copy, PartialEq)]

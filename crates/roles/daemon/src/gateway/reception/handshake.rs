@@ -17,8 +17,8 @@ use crate::gateway::translate;
 
 const HIDDEN: &str = "the gateway cannot see the calling process in /proc; run the gateway in the \
     machine's own PID namespace and without hidepid, or use the name that `twinsite claim` prints";
-const FORGOTTEN: &str = "the gateway has lost its records of grants since this program started; \
-    restart the program, or use the name that `twinsite claim` prints";
+const FORGOTTEN: &str = "this program is older than the gateway's records of grants, so it may have been \
+    replaced; restart or migrate it, or use the name that `twinsite claim` prints";
 const NAME_REUSED: &str = "the volume that this program knew by that name has been deleted; to use \
     the new one, restart the program, or use the name that `twinsite claim` prints";
 
@@ -72,6 +72,9 @@ impl Reception {
         caller: Caller<'_>,
     ) -> Result<Export<Berth>, Refusal> {
         let (name, target) = self.resolve(name, caller).await?;
+        if name.grant.is_none() && !matches!(caller.origin, Origin::Unix(_)) {
+            return self.open_anonymously(&name, target).await;
+        }
         Ok(export(&name, self.connect_as(&target, Identity::Anonymous).await?))
     }
 
@@ -98,10 +101,31 @@ impl Reception {
                 "over TCP a seat needs a grant; use the name that `twinsite claim {name}` prints"
             ))),
             (None, Origin::Tcp(_) | Origin::Stream) => {
-                self.connect_as(&target, Identity::Anonymous).await
+                return self.open_anonymously(&name, target).await;
             }
         };
         Ok(export(&name, connected?))
+    }
+
+    async fn open_anonymously(
+        &self,
+        name: &ExportName,
+        target: Target,
+    ) -> Result<Export<Berth>, Refusal> {
+        let permit = self.anonymous.permit();
+        let is_read_only = permit.is_none();
+        if is_read_only {
+            tracing::info!(
+                host = target.host,
+                "{name} is read-only over TCP; a writer needs the name that `twinsite claim {name}` \
+                 prints, or `anonymous_writes = true` in this gateway's settings"
+            );
+        }
+        let target = Target { _permit: permit, ..target };
+        Ok(Export {
+            is_read_only,
+            ..export(name, self.connect_as(&target, Identity::Anonymous).await?)
+        })
     }
 
     /// A grant in the name is replaced by the new one.
@@ -151,7 +175,7 @@ impl Reception {
                 return Err(Refusal::Other(NAME_REUSED.into()));
             }
             Standing::Recorded(record) => Identity::Process { seat, record },
-            Standing::New { is_inherited } => {
+            Standing::New => {
                 self.recognise(key.0, caller).await?;
                 let is_guest = records.guests().of(key.0).next().is_some();
                 let kept = records.change_guests(|it| it.take(&key)).await.map_err(unrecorded)?;
@@ -172,7 +196,12 @@ impl Reception {
                     _ => {
                         let role =
                             role_if_recorded(if is_guest { Role::Guest } else { Role::Plain });
-                        Identity::NewProcess { seat, is_inherited, role, profile: Profile::PLAIN }
+                        Identity::NewProcess {
+                            seat,
+                            is_inherited: false,
+                            role,
+                            profile: Profile::PLAIN,
+                        }
                     }
                 }
             }

@@ -7,6 +7,7 @@ mod snapshots;
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use twinsite_formats::InForce;
 use twinsite_nbd::{Bitmap, Caller, Client, Export, Exports, Refusal, Terms};
@@ -15,6 +16,7 @@ use twinsite_protocol::types::outcome::Failure;
 use twinsite_protocol::types::version::Version;
 
 use self::snapshots::{NO_CLAIM, SnapshotExport};
+use super::anonymous::AnonymousRule;
 use super::backend::{Berth, Inbox, Purpose, Target};
 use super::directory::Volumes;
 use super::listen::ExportAcl;
@@ -23,6 +25,7 @@ use super::records::{Recorder, Records};
 pub(super) struct Reception {
     pub(super) volumes: Volumes,
     pub(super) acl: ExportAcl,
+    pub(super) anonymous: Arc<AnonymousRule>,
     /// A gateway has them if it listens on a Unix socket.
     pub(super) records: Option<Rc<Records>>,
     pub(super) owners: RefCell<Owners>,
@@ -59,6 +62,7 @@ impl Reception {
             client_address: origin.address(),
             attachment: self.acl.attachment(&listing, host),
             purpose,
+            _permit: None,
         })
     }
 

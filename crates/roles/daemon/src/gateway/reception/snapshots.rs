@@ -1,10 +1,14 @@
-//! Opens the read-only export `VOLUME@SNAPSHOT`, for whoever may use the volume.
+//! Opens the read-only export `VOLUME@SNAPSHOT[~ID]`, for whoever may use the volume.
+//!
+//! A client that reconnects must not get a later snapshot of the same name. The id sees to that, and on the
+//! Unix socket so does the record of the process.
 
 use twinsite_api::words::NOT_IN_SNAPSHOT;
 use twinsite_nbd::{Bitmap, Caller, Export, Origin, Refusal};
 use twinsite_protocol::gateway::Identity;
 use twinsite_protocol::types::fence::{Grant, GrantId, ProcessRecord, Role};
 use twinsite_protocol::types::outcome::Failure;
+use twinsite_protocol::types::snapshot::SnapshotId;
 
 use super::Reception;
 use super::handshake::{refusal, unrecorded};
@@ -15,12 +19,13 @@ const NO_SUCH_SNAPSHOT: &str =
     "the volume's group has no such snapshot; `twinsite snapshot list` shows those that it has";
 const NAME_REUSED: &str = "the snapshot that this program was reading by that name has been deleted; \
     to read the new one, restart the program";
-const FORGOTTEN: &str =
-    "the gateway has lost its records since this program started; restart the program";
+const FORGOTTEN: &str = "this program is older than the gateway's records; restart it, or use a name with the snapshot's id";
+const BAD_ID: &str =
+    "what follows the ~ is not a snapshot's id; `twinsite snapshot list --json` shows those";
 const GIVEN_UP: &str = "a promotion has given that snapshot up";
 pub(super) const NO_CLAIM: &str = "a snapshot is read-only, so it needs no grant";
 
-/// The names of a volume and of a snapshot.
+/// The names of a volume and of a snapshot, which may have its id.
 #[derive(Clone, Copy)]
 pub(super) struct SnapshotExport<'a>(&'a str, &'a str);
 
@@ -30,6 +35,10 @@ impl SnapshotExport<'_> {
     }
 }
 
+fn parse_id(text: &str) -> Option<SnapshotId> {
+    u64::from_str_radix(text, 16).ok().filter(|id| format!("{id:016x}") == text).map(SnapshotId)
+}
+
 impl Reception {
     async fn resolve_snapshot(
         &self,
@@ -37,7 +46,11 @@ impl Reception {
         caller: Caller<'_>,
     ) -> Result<Target, Refusal> {
         let target = self.look_up(volume, caller, Purpose::Use).await.ok_or(Refusal::Unknown)?;
-        let snapshot = self.volumes.find_snapshot(target.address, snapshot).await;
+        let (name, id) = match snapshot.split_once('~') {
+            None => (snapshot, None),
+            Some((name, id)) => (name, Some(parse_id(id).ok_or(Refusal::Other(BAD_ID.into()))?)),
+        };
+        let snapshot = self.volumes.find_snapshot(target.address, name, id).await;
         snapshot.ok_or_else(|| Refusal::Other(NO_SUCH_SNAPSHOT.into()))?;
         Ok(Target { snapshot, ..target })
     }
@@ -73,7 +86,7 @@ impl Reception {
         caller: Caller<'_>,
     ) -> Result<Export<Berth>, Refusal> {
         let target = self.resolve_snapshot(name, caller).await?;
-        let Origin::Unix(Some(process)) = caller.origin else {
+        let (Origin::Unix(Some(process)), false) = (caller.origin, name.1.contains('~')) else {
             return self.connect_to_snapshot(&target, None).await;
         };
         let key = (process, format!("{}@{}", name.0, name.1));
@@ -83,7 +96,7 @@ impl Reception {
                 return Err(Refusal::Other(NAME_REUSED.into()));
             }
             Standing::Forgotten => return Err(Refusal::Other(FORGOTTEN.into())),
-            Standing::Recorded(_) | Standing::New { .. } => {}
+            Standing::Recorded(_) | Standing::New => {}
         }
         let (recorder, _) = self.records().recorder(key);
         let export = self.connect_to_snapshot(&target, Some(recorder.clone())).await?;

@@ -22,6 +22,9 @@ pub(super) struct Header {
     /// When the records began, by [`Process::clock`].
     pub(super) since: u64,
     pub(super) past: Past,
+    /// Whether the gateway's own folder was empty too, and the manager has yet to say if it has run before.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(super) awaits_manager: bool,
     /// A release that does not know them drops them, and its guests go on with their records.
     #[serde(default, skip_serializing_if = "Guests::is_empty")]
     pub(super) guests: Guests,
@@ -32,9 +35,8 @@ pub(super) struct Header {
 #[serde(rename_all = "kebab-case")]
 pub(super) enum Past {
     Nothing,
-    /// It may have run as release 0.3.
-    WithoutGrants,
-    /// It had kept other records.
+    /// It had kept other records, or may have run as release 0.3, which kept none.
+    #[serde(alias = "without-grants")]
     Lost,
 }
 
@@ -47,12 +49,13 @@ pub(super) struct Line {
 }
 
 impl Header {
-    pub(super) fn new(boot: &str, past: Past) -> Header {
+    pub(super) fn new(boot: &str, past: Past, awaits_manager: bool) -> Header {
         Header {
             format: FORMAT,
             boot: boot.into(),
             since: Process::clock(),
             past,
+            awaits_manager,
             guests: Guests::default(),
         }
     }

@@ -14,12 +14,13 @@ use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use anyhow::Context;
 use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::task::{spawn_blocking, spawn_local};
+use twinsite_formats::InForce;
 use twinsite_nbd::Process;
 use twinsite_protocol::types::fence::ProcessRecord;
 
@@ -40,6 +41,8 @@ const LAST_BOOT: &str = "last-boot";
 pub(super) struct Records {
     path: PathBuf,
     header: RefCell<Header>,
+    /// Whether the manager has heard an earlier run of this gateway, once it has answered.
+    is_returning: Arc<OnceLock<bool>>,
     /// It has only what has been saved.
     table: RefCell<Table>,
     /// Held while the file is written. It says whether a line can be added to it.
@@ -58,12 +61,31 @@ pub(super) type Key = (Process, String);
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum Standing {
     Recorded(ProcessRecord),
-    /// It has had no grant. One that `is_inherited` may have used a gateway that gave none.
-    New {
-        is_inherited: bool,
-    },
-    /// It may have had a record, which has been lost.
+    /// It has had no grant.
+    New,
+    /// It is older than the records, and may have used the gateway before them.
     Forgotten,
+}
+
+/// What had used the gateway's own folder before this run.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum FolderPast {
+    /// Nothing has that knew a volume. The gateway is new, or has lost its disk.
+    Nothing,
+    Release0_3,
+    LaterRelease,
+}
+
+impl FolderPast {
+    pub(super) fn of(dir: &Path, in_force: &InForce) -> FolderPast {
+        if in_force.marked().is_some() {
+            FolderPast::LaterRelease
+        } else if super::cache::exists(dir) {
+            FolderPast::Release0_3
+        } else {
+            FolderPast::Nothing
+        }
+    }
 }
 
 #[derive(Default)]
@@ -105,20 +127,25 @@ impl Table {
 }
 
 impl Records {
-    /// Loads the records that lie beside `socket`, or begins them. `dir` is the gateway's own folder,
-    /// and `has_run_before` says whether a gateway had used that.
-    pub(super) fn open(socket: &Path, dir: &Path, has_run_before: bool) -> anyhow::Result<Records> {
+    /// Loads the records that lie beside `socket`, or begins them. `dir` is the gateway's own folder.
+    pub(super) fn open(
+        socket: &Path,
+        dir: &Path,
+        folder: FolderPast,
+        is_returning: Arc<OnceLock<bool>>,
+    ) -> anyhow::Result<Records> {
         let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id")
             .context("cannot read the boot's id in /proc")?;
         let path = socket.with_added_extension("grants");
-        Records::open_in_boot(&path, &dir.join(LAST_BOOT), has_run_before, boot.trim())
+        Records::open_in_boot(&path, &dir.join(LAST_BOOT), folder, boot.trim())
+            .map(|records| Records { is_returning, ..records })
             .with_context(|| format!("cannot keep the records of grants in {}", path.display()))
     }
 
     fn open_in_boot(
         path: &Path,
         last_boot: &Path,
-        has_run_before: bool,
+        folder: FolderPast,
         boot: &str,
     ) -> io::Result<Records> {
         let noted = fs::read(last_boot);
@@ -127,7 +154,7 @@ impl Records {
             Ok(_) if is_noted => Past::Lost,
             Ok(_) => Past::Nothing,
             Err(error) if error.kind() != ErrorKind::NotFound => Past::Lost,
-            Err(_) if has_run_before => Past::WithoutGrants,
+            Err(_) if folder == FolderPast::Release0_3 => Past::Lost,
             Err(_) => Past::Nothing,
         };
         let (header, lines) = match file::read(path)? {
@@ -135,12 +162,12 @@ impl Records {
             _ => {
                 if past == Past::Lost {
                     tracing::warn!(
-                        "{} is missing or damaged, so programs that are running now must be \
+                        "{} has no records of the programs that are running now, so those must be \
                          restarted before they can use the socket",
                         path.display()
                     );
                 }
-                (Header::new(boot, past), Vec::new())
+                (Header::new(boot, past, folder == FolderPast::Nothing), Vec::new())
             }
         };
         let mut table = Table::default();
@@ -153,6 +180,7 @@ impl Records {
         Ok(Records {
             path: path.into(),
             header: header.into(),
+            is_returning: Arc::default(),
             watched: RefCell::new(table.processes.keys().copied().collect()),
             table: table.into(),
             is_file_whole: true.into(),
@@ -161,13 +189,37 @@ impl Records {
         })
     }
 
+    /// Takes the manager's word on a gateway that has found neither records nor a disk. No volume is known
+    /// before that word has come.
+    fn settle_past(&self) {
+        let mut header = self.header.borrow_mut();
+        if let Some(&is_returning) = self.is_returning.get().filter(|_| header.awaits_manager) {
+            header.awaits_manager = false;
+            header.past = if is_returning { Past::Lost } else { header.past };
+        }
+    }
+
+    /// Saves that word soon, since the manager takes every later run for one that returns.
+    async fn save_past(&self) -> io::Result<()> {
+        if !self.header.borrow().awaits_manager {
+            return Ok(());
+        }
+        while self.is_returning.get().is_none() {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        self.settle_past();
+        let _writing = self.is_file_whole.lock().await;
+        self.rewrite(None).await
+    }
+
     pub(super) fn standing(&self, key: &Key) -> Standing {
+        self.settle_past();
         let header = self.header.borrow();
         let past = if key.0.started < header.since { header.past } else { Past::Nothing };
         match (self.table.borrow().get(key), past) {
             (Some(record), _) => Standing::Recorded(record),
             (None, Past::Lost) => Standing::Forgotten,
-            (None, past) => Standing::New { is_inherited: past == Past::WithoutGrants },
+            (None, Past::Nothing) => Standing::New,
         }
     }
 
@@ -266,10 +318,10 @@ impl Records {
     }
 
     pub(super) async fn keep_swept(self: Rc<Self>) {
+        let warn = |error| tracing::warn!(%error, "cannot rewrite {}", self.path.display());
+        self.save_past().await.unwrap_or_else(warn);
         loop {
-            if let Err(error) = self.sweep().await {
-                tracing::warn!(%error, "cannot rewrite {}", self.path.display());
-            }
+            self.sweep().await.unwrap_or_else(warn);
             tokio::time::sleep(SWEEP_INTERVAL).await;
         }
     }

@@ -5,7 +5,7 @@ use twinsite_protocol::types::position::Index;
 
 use super::*;
 
-const NEW: Standing = Standing::New { is_inherited: false };
+const NEW: Standing = Standing::New;
 
 struct Machine(TempDir);
 
@@ -18,17 +18,17 @@ impl Machine {
         self.0.path().join("nbd.grants")
     }
 
-    fn open(&self, has_run_before: bool, boot: &str) -> io::Result<Rc<Records>> {
+    fn open(&self, folder: FolderPast, boot: &str) -> io::Result<Rc<Records>> {
         let last_boot = self.0.path().join(LAST_BOOT);
-        Records::open_in_boot(&self.file(), &last_boot, has_run_before, boot).map(Rc::new)
+        Records::open_in_boot(&self.file(), &last_boot, folder, boot).map(Rc::new)
     }
 
     fn install(&self) -> Rc<Records> {
-        self.open(false, "first").unwrap()
+        self.open(FolderPast::Nothing, "first").unwrap()
     }
 
     fn restart_gateway(&self) -> Rc<Records> {
-        self.open(true, "first").unwrap()
+        self.open(FolderPast::LaterRelease, "first").unwrap()
     }
 
     fn append(&self, text: &str) {
@@ -68,7 +68,7 @@ async fn a_process_keeps_its_grant_and_its_first_use_until_the_machine_restarts(
     assert_eq!(records.standing(&old("v")), Standing::Recorded(record(3, Some(4))));
     assert_eq!(records.standing(&old("w")), Standing::Recorded(record(5, None)));
     assert_eq!(records.standing(&old("v/seat")), NEW);
-    assert_eq!(machine.open(true, "second").unwrap().standing(&old("v")), NEW);
+    assert_eq!(machine.open(FolderPast::LaterRelease, "second").unwrap().standing(&old("v")), NEW);
 }
 
 #[test]
@@ -81,10 +81,14 @@ fn the_format_is_pinned_and_an_unknown_one_is_left_alone() {
     let standing =
         machine.restart_gateway().standing(&(Process { pid: 2, started: 3 }, "v".into()));
     assert_eq!(standing, Standing::Recorded(record(3, Some(4))));
-    assert_eq!(fs::read_to_string(machine.file()).unwrap(), text);
+    assert_eq!(fs::read_to_string(machine.file()).unwrap(), text.replace("without-grants", "lost"));
 
     fs::write(machine.file(), "{\"format\":2}\n").unwrap();
-    assert!(machine.open(true, "first").is_err_and(|it| it.to_string().contains("format 2")));
+    assert!(
+        machine
+            .open(FolderPast::LaterRelease, "first")
+            .is_err_and(|it| it.to_string().contains("format 2"))
+    );
     assert_eq!(fs::read_to_string(machine.file()).unwrap(), "{\"format\":2}\n");
 }
 
@@ -127,13 +131,25 @@ async fn so_does_one_whose_clients_neither_come_nor_go() {
     assert_eq!(machine.restart_gateway().standing(&living), Standing::Recorded(record(3, None)));
 }
 
-#[test]
-fn only_processes_from_before_an_upgrade_are_inherited() {
-    assert_eq!(Machine::new().install().standing(&old("v")), NEW);
-    let upgraded = Machine::new();
-    for records in [upgraded.restart_gateway(), upgraded.restart_gateway()] {
-        assert_eq!(records.standing(&old("v")), Standing::New { is_inherited: true });
-        assert_eq!(records.standing(&young("v")), NEW);
+#[tokio::test]
+async fn older_processes_are_refused_only_if_they_may_have_used_the_gateway() {
+    for (folder, is_returning, expected) in [
+        (FolderPast::Nothing, false, NEW),
+        (FolderPast::Nothing, true, Standing::Forgotten),
+        (FolderPast::Release0_3, true, Standing::Forgotten),
+        // It has only listened on TCP so far.
+        (FolderPast::LaterRelease, true, NEW),
+    ] {
+        let machine = Machine::new();
+        let first = machine.open(folder, "first").unwrap();
+        first.is_returning.set(is_returning).unwrap();
+        first.save_past().await.unwrap();
+        let second = machine.restart_gateway();
+        second.is_returning.set(true).unwrap();
+        for records in [first, second] {
+            assert_eq!(records.standing(&old("v")), expected);
+            assert_eq!(records.standing(&young("v")), NEW);
+        }
     }
 }
 

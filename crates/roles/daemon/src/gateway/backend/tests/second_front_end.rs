@@ -118,6 +118,7 @@ impl Scene {
         for name in names {
             let address = self.backend.volumes.current().volumes[*name].address;
             let target = Target {
+                _permit: None,
                 name: name.to_string(),
                 address,
                 snapshot: None,
