@@ -135,6 +135,8 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [compressing-the-link](compressing-the-link.md): LZ4, only while it pays.
 
 ## The manager, and operators
+- [late-commands](late-commands.md): tickets, settling, and a rollback that is dated by its logs.
+- [roles-and-audit](roles-and-audit.md): one layer around all routes, and a limit that lies in the certificate.
 - [manager-exchange](manager-exchange.md): one call carries a role's reports and its orders.
 - [nodes-outrank-the-catalog](nodes-outrank-the-catalog.md): why an old or edited catalog can undo nothing.
 - [cancelling-moves](cancelling-moves.md): when a node that is being replaced gets its seat back.

@@ -312,3 +312,16 @@ tests:
       - { eval_time: 58m, alertname: TwinsiteResyncNotGaining }
       - { eval_time: 61m, alertname: TwinsiteResyncNotGaining }
       - { eval_time: 62m, alertname: TwinsiteResyncNotGaining }
+  - interval: 1m
+    input_series:
+      - series: twinsite_expiring_certificates
+        values: 0x10 2x20
+    alert_rule_test:
+      - { eval_time: 10m, alertname: TwinsiteCertificateExpiring }
+      - eval_time: 20m
+        alertname: TwinsiteCertificateExpiring
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "2 certificate(s) end within 60 days"
+              description: "`twinsite status` names their holders, who can make no new connection afterwards."

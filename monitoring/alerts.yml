@@ -123,6 +123,13 @@ groups:
         annotations:
           summary: "{{ $labels.name }} has under 15% of its disk free"
           description: "A full node drops out, and a resync needs room. Add a node, and rebalance."
+      - alert: TwinsiteCertificateExpiring
+        expr: twinsite_expiring_certificates > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} certificate(s) end within 60 days"
+          description: "`twinsite status` names their holders, who can make no new connection afterwards."
       - alert: TwinsiteSlowWrites
         expr: histogram_quantile(0.99, sum by (site, le) (rate(twinsite_request_seconds_bucket{op="write"}[5m]))) > 0.05
         for: 10m

@@ -11,7 +11,7 @@ a list of fewer than three members, and a leader that is not the preferred one a
 
 The other suspicions of the same reports were tried as [S9](S9-catalog-cannot-be-written.md), [L15](L15-promotion-said-to-lose-nothing.md) and [L17](L17-only-current-copy-removed.md).
 
-**Test.** `an_expired_certificate_is_a_fault`, `status_is_not_ok_once_the_managers_own_certificate_has_expired` and `doctor_sees_that_etcd_or_the_manager_could_not_outlive_a_site`.
+**Test.** `a_certificate_is_named_before_it_ends_and_is_a_fault_afterwards`, `status_is_not_ok_once_the_managers_own_certificate_has_expired` and `doctor_sees_that_etcd_or_the_manager_could_not_outlive_a_site`.
 
 **Cost.** Each manager makes a TLS handshake with each member of etcd every 2 s.
 

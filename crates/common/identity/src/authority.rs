@@ -154,7 +154,7 @@ impl Authority {
             params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
         }
         params.extended_key_usages.push(ExtendedKeyUsagePurpose::ClientAuth);
-        params.subject_alt_names.push(SanType::URI(identity.role().uri().try_into()?));
+        params.subject_alt_names.push(SanType::URI(identity.uri().try_into()?));
         params.distinguished_name = subject(identity.name());
         params.is_ca = IsCa::ExplicitNoCa;
         params.use_authority_key_identifier_extension = true;

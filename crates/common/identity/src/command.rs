@@ -33,14 +33,15 @@ pub struct Args {
     /// Take one of the three steps that replace the authority. Each issues every credential anew.
     #[arg(long, value_name = "STEP", conflicts_with_all = ["holders", "renew", "addresses", "valid_for"])]
     pub rotate: Option<Step>,
-    /// A role is node/SITE/ID, gateway/SITE/ID, witness/ID, manager, catalog, admin, viewer or host.
+    /// A role is node/SITE/ID, gateway/SITE/ID, witness/ID, manager, catalog, admin, operator, viewer or host.
+    /// operator/PATTERN and viewer/PATTERN are limited to the groups that match.
     #[arg(required_unless_present = "rotate", value_name = "NAME=ROLE", value_parser = parse_holder)]
     pub holders: Vec<Identity>,
 }
 
 fn parse_holder(text: &str) -> anyhow::Result<Identity> {
     let (name, role) = text.split_once('=').context("write NAME=ROLE, as in a-node-1=node/a/1")?;
-    Ok(Identity::new(name, role.parse()?)?)
+    Ok(Identity::with_rights(name, role)?)
 }
 
 /// Writes nothing unless the whole request is sound.
@@ -109,7 +110,7 @@ fn issue(
         path.add_extension("pem");
         authority.issue_to(&path, holder, terms)?;
     }
-    println!("{}: {}", path.display(), holder.role());
+    println!("{}: {}", path.display(), holder.rights());
     Ok(())
 }
 

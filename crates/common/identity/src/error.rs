@@ -33,9 +33,15 @@ pub enum Error {
     BadName(String),
     #[error(
         "{0:?} is not a role: use node/SITE/ID, gateway/SITE/ID, witness/ID, manager, catalog, \
-         admin, viewer or host, where SITE is a or b"
+         admin, operator, viewer, operator/GROUPS, viewer/GROUPS or host, where SITE is a or b"
     )]
     BadRole(String),
+    #[error(
+        "{0:?} is not a list of patterns for groups: use up to 1024 letters, digits and _ - . : with * ? and [...], and commas between patterns"
+    )]
+    BadPatterns(String),
+    #[error("only an operator or a viewer can be limited to some groups")]
+    CannotBeLimited,
     #[error("that is not a whole token; `twinsite token` prints one on the manager's machine")]
     BadToken,
     #[error("the token has expired; `twinsite token` prints another on the manager's machine")]

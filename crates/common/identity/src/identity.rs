@@ -1,7 +1,8 @@
 //! What a certificate says of its holder.
 //!
 //! The name is the subject's common name. The role is an alternative name, a URI such as
-//! `twinsite:node/a/3`.
+//! `twinsite:node/a/3`. A limit to some groups is part of that URI, as in `twinsite:operator/db-*`, so a
+//! release that does not know the limit knows no role either, and refuses the certificate.
 
 use std::fmt;
 use std::str::FromStr;
@@ -9,7 +10,7 @@ use std::str::FromStr;
 use twinsite_protocol::types::ids::{GatewayId, NodeId, Peer, Site, WitnessId};
 use x509_parser::prelude::{GeneralName, X509Certificate, parse_x509_certificate};
 
-use crate::Error;
+use crate::{Error, GroupPatterns};
 
 const SCHEME: &str = "twinsite:";
 
@@ -21,6 +22,8 @@ const NAME_LEN_MAX: usize = 64;
 pub struct Identity {
     name: String,
     role: Role,
+    /// Boxed, since identities travel in errors.
+    groups: Option<Box<GroupPatterns>>,
 }
 
 /// The kind of process or client that holds a certificate.
@@ -32,9 +35,11 @@ pub enum Role {
     Manager,
     /// A member of etcd.
     Catalog,
-    /// An operator.
+    /// A person or a tool that may do anything.
     Admin,
-    /// An operator or a tool that may look, but neither change anything nor read a volume's data.
+    /// One that may manage groups, but not purge, promote, export or issue credentials.
+    Operator,
+    /// A person or a tool that may look, but neither change anything nor read a volume's data.
     Viewer,
     /// An NBD client.
     Host,
@@ -48,7 +53,39 @@ impl Identity {
         let valid = name.len() <= NAME_LEN_MAX
             && name.starts_with(|c: char| c.is_ascii_alphanumeric())
             && name.chars().all(|c| c.is_ascii_alphanumeric() || "_-.".contains(c));
-        valid.then(|| Identity { name: name.into(), role }).ok_or(Error::BadName(name.into()))
+        let identity = valid.then(|| Identity { name: name.into(), role, groups: None });
+        identity.ok_or(Error::BadName(name.into()))
+    }
+
+    /// The reverse of [`Identity::rights`].
+    pub fn with_rights(name: &str, rights: &str) -> Result<Identity, Error> {
+        match rights.split_once('/') {
+            Some((role @ ("admin" | "operator" | "viewer"), groups)) => {
+                Identity::new(name, role.parse()?)?.limited_to(groups.parse()?)
+            }
+            _ => Identity::new(name, rights.parse()?),
+        }
+    }
+
+    pub fn limited_to(self, groups: GroupPatterns) -> Result<Identity, Error> {
+        match self.role {
+            Role::Operator | Role::Viewer => Ok(Identity { groups: Some(groups.into()), ..self }),
+            _ => Err(Error::CannotBeLimited),
+        }
+    }
+
+    /// The groups to which it is limited, if it is.
+    pub fn groups(&self) -> Option<&GroupPatterns> {
+        self.groups.as_deref()
+    }
+
+    /// Its role and its limit, as its certificate states them.
+    pub fn rights(&self) -> String {
+        self.groups().map_or(self.role.to_string(), |groups| format!("{}/{groups}", self.role))
+    }
+
+    pub(crate) fn uri(&self) -> String {
+        format!("{SCHEME}{}", self.rights())
     }
 
     pub fn name(&self) -> &str {
@@ -73,7 +110,7 @@ impl Identity {
             uri.strip_prefix(SCHEME)
         });
         let (name, role) = name.zip(role).ok_or(Error::NoIdentity)?;
-        Identity::new(name, role.parse()?)
+        Identity::with_rights(name, role)
     }
 }
 
@@ -92,6 +129,7 @@ impl Role {
             Role::Manager
             | Role::Catalog
             | Role::Admin
+            | Role::Operator
             | Role::Viewer
             | Role::Host
             | Role::Joiner => None,
@@ -107,17 +145,13 @@ impl Role {
 
     /// Whether it accepts connections.
     pub(crate) fn serves(self) -> bool {
-        !matches!(self, Role::Admin | Role::Viewer | Role::Host | Role::Joiner)
-    }
-
-    pub(crate) fn uri(self) -> String {
-        format!("{SCHEME}{self}")
+        !matches!(self, Role::Admin | Role::Operator | Role::Viewer | Role::Host | Role::Joiner)
     }
 }
 
 impl fmt::Display for Identity {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} ({})", self.name, self.role)
+        write!(f, "{} ({})", self.name, self.rights())
     }
 }
 
@@ -130,6 +164,7 @@ impl fmt::Display for Role {
             Role::Manager => f.write_str("manager"),
             Role::Catalog => f.write_str("catalog"),
             Role::Admin => f.write_str("admin"),
+            Role::Operator => f.write_str("operator"),
             Role::Viewer => f.write_str("viewer"),
             Role::Host => f.write_str("host"),
             Role::Joiner => f.write_str("joiner"),
@@ -153,6 +188,7 @@ impl FromStr for Role {
                 ["manager"] => Role::Manager,
                 ["catalog"] => Role::Catalog,
                 ["admin"] => Role::Admin,
+                ["operator"] => Role::Operator,
                 ["viewer"] => Role::Viewer,
                 ["host"] => Role::Host,
                 ["joiner"] => Role::Joiner,

@@ -19,12 +19,12 @@ pub fn is_issued(dir: &Path, name: &str) -> bool {
 /// Gives a process that joins its name. Fails with `AlreadyExists` if another has joined under it.
 pub fn take(dir: &Path, holder: &Identity) -> io::Result<()> {
     let mut file = File::create_new(record(dir, holder.name()))?;
-    file.write_all(holder.role().to_string().as_bytes())?;
+    file.write_all(holder.rights().as_bytes())?;
     file.sync_all()?;
     File::open(dir)?.sync_all()
 }
 
 pub(crate) fn has_another_joined_as(dir: &Path, holder: &Identity) -> bool {
     let record = record(dir, holder.name());
-    record.exists() && fs::read_to_string(record).ok() != Some(holder.role().to_string())
+    record.exists() && fs::read_to_string(record).ok() != Some(holder.rights())
 }

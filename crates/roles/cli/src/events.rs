@@ -125,6 +125,7 @@ mod tests {
             rule: Some(Rule::Preference),
             winner: Some(winner),
             by: None,
+            call: None,
             message: format!("site {winner} won"),
         }
     }

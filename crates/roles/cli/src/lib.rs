@@ -1,10 +1,13 @@
 //! The administration commands. Each makes a few calls to the manager, and prints the answer as
 //! text or JSON.
 
+mod audit;
 mod backup;
 mod capacity;
 mod catalog;
+mod command;
 mod confirm;
+mod credential;
 mod deleted;
 mod doctor;
 mod events;
@@ -78,6 +81,14 @@ pub enum Command {
     Wait(wait::Condition),
     /// Show the latest arbitrations, warnings and administrative actions, oldest first.
     Events(events::Args),
+    /// Show who has changed or exported what, and who was refused, oldest first.
+    Audit(audit::Args),
+    /// Settle a command whose outcome was unknown.
+    #[command(subcommand, name = "command")]
+    Settlement(command::Command),
+    /// Manage the credentials of admins, operators and viewers.
+    #[command(subcommand)]
+    Credential(credential::Command),
 }
 
 pub fn run(target: &Target, command: Command) -> anyhow::Result<()> {
@@ -99,5 +110,8 @@ pub fn run(target: &Target, command: Command) -> anyhow::Result<()> {
         Command::LoadBalancing(args) => load_balancing::run(&client()?, args),
         Command::Rebalance { format } => node::rebalance(&client()?, format),
         Command::Events(args) => events::run(&client()?, args),
+        Command::Audit(args) => audit::run(&client()?, args),
+        Command::Settlement(command) => command::run(&client()?, command),
+        Command::Credential(command) => credential::run(&client()?, command),
     }
 }

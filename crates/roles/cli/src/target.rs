@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
 use twinsite_api::admin::Client;
+use twinsite_identity::secret;
 
 #[derive(Debug, clap::Args)]
 pub struct Target {
@@ -20,14 +21,9 @@ pub struct Target {
     /// The default is TWINSITE_API.
     #[arg(long, global = true, help_heading = "Global options", value_name = "URL")]
     api: Option<String>,
-    /// For --api: an admin's or a viewer's credential, or for a plain URL on loopback the file with its token.
-    #[arg(
-        long,
-        global = true,
-        help_heading = "Global options",
-        value_name = "FILE",
-        env = "TWINSITE_CREDENTIAL"
-    )]
+    /// The credential to show, or for a plain URL on loopback the file with its token. With --api the
+    /// default is TWINSITE_CREDENTIAL, and with --lab it is the lab's own.
+    #[arg(long, global = true, help_heading = "Global options", value_name = "FILE")]
     credential: Option<PathBuf>,
 }
 
@@ -42,11 +38,12 @@ impl Target {
         // --lab.
         let api = self.api.clone().or_else(|| std::env::var("TWINSITE_API").ok());
         match (&self.lab, &api) {
-            (Some(dir), _) => lab_client(dir),
+            (Some(dir), _) => lab_client(dir, self.credential.as_deref()),
             (None, Some(url)) => {
                 let missing =
                     "the API needs a credential: give --credential FILE or set TWINSITE_CREDENTIAL";
-                Ok(Client::open(url, self.credential.as_ref().context(missing)?)?)
+                let default = || std::env::var_os("TWINSITE_CREDENTIAL").map(PathBuf::from);
+                Ok(Client::open(url, &self.credential.clone().or_else(default).context(missing)?)?)
             }
             (None, None) => {
                 bail!("say which deployment, with --lab DIR or --api URL, or set TWINSITE_API")
@@ -55,11 +52,14 @@ impl Target {
     }
 }
 
-fn lab_client(dir: &Path) -> anyhow::Result<Client> {
+fn lab_client(dir: &Path, credential: Option<&Path>) -> anyhow::Result<Client> {
     #[derive(serde::Deserialize)]
     struct Lab {
         apis: Vec<String>,
         token_file: PathBuf,
+        tls_api: String,
+        /// A lab that an earlier release has started has none.
+        tls_apis: Option<Vec<String>>,
     }
 
     let path = dir.join("lab.json");
@@ -69,5 +69,10 @@ fn lab_client(dir: &Path) -> anyhow::Result<Client> {
     })?;
     let lab: Lab = serde_json::from_slice(&text)
         .with_context(|| format!("{} is not valid", path.display()))?;
-    Ok(Client::open(&lab.apis.join(","), &lab.token_file)?)
+    let file = credential.unwrap_or(&lab.token_file);
+    let urls = match secret::read(file)?.contains("-----BEGIN") {
+        true => lab.tls_apis.unwrap_or(vec![lab.tls_api]),
+        false => lab.apis,
+    };
+    Ok(Client::open(&urls.join(","), file)?)
 }

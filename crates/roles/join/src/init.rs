@@ -81,7 +81,9 @@ pub fn run(Args { address: host, port, token: token_args }: &Args) -> anyhow::Re
         (&machine.credential("witness"), "witness", Role::Witness(WitnessId(0))),
     ] {
         make_folder_for(file, 0o700)?;
-        authority.issue_to(file, &Identity::new(name, role)?, &Terms::default())?;
+        let terms =
+            Terms { addresses: vec![host.trim_matches(['[', ']']).into()], ..Terms::default() };
+        authority.issue_to(file, &Identity::new(name, role)?, &terms)?;
     }
     machine.write_settings("witness", &witnesses_settings)?;
     machine.write_settings("manager", &managers_settings)?;

@@ -1,16 +1,16 @@
-//! Whether anybody still waits for a command.
-//!
-//! A request can lie in a socket for as long as the manager is paused. Its caller has been told by
-//! then that it failed, and has acted on that. So a command begins only while its caller is connected.
+//! Who has sent a request, and whether they are still connected.
 
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use twinsite_api::Name;
+use twinsite_identity::{GroupPatterns, Role};
 
+use crate::catalog::{Edit, Group, Key, Record, Volume};
 use crate::error::Error;
+use crate::state::State;
 
 /// Keeps its [`Line`]s open. The task that serves the connection holds it.
 pub(crate) struct Socket(Arc<OwnedFd>);
@@ -31,7 +31,7 @@ impl Socket {
 
 impl Line {
     /// It asks the kernel, which sees a close that the server has yet to read.
-    fn is_open(&self) -> bool {
+    pub(crate) fn is_open(&self) -> bool {
         self.0.upgrade().is_some_and(|socket| {
             let mut closes = [PollFd::new(&socket, PollFlags::RDHUP)];
             rustix::io::retry_on_intr(|| poll(&mut closes, Some(&Timespec::default()))) == Ok(0)
@@ -39,26 +39,69 @@ impl Line {
     }
 }
 
-/// One command of an operator.
-pub(crate) struct Command {
-    pub operator: Arc<str>,
-    line: Line,
-    has_begun: AtomicBool,
+/// An admin, an operator or a viewer who has been authenticated.
+#[derive(Clone)]
+pub(crate) struct Operator {
+    pub name: Arc<str>,
+    pub role: Role,
+    /// The groups to which the credential is limited, if it is.
+    pub groups: Option<Arc<GroupPatterns>>,
 }
 
-impl Command {
-    pub(crate) fn new(operator: Arc<str>, line: Line) -> Command {
-        Command { operator, line, has_begun: false.into() }
+impl Operator {
+    pub(crate) fn reaches(&self, group: &Name) -> bool {
+        self.groups.as_ref().is_none_or(|it| it.matches(group.as_str()))
     }
 
-    /// Fails if the caller has gone before the command has changed anything.
-    pub(crate) fn check(&self) -> Result<(), Error> {
-        let is_wanted = self.has_begun.load(Ordering::SeqCst) || self.line.is_open();
-        is_wanted.then_some(()).ok_or_else(|| Error::Malformed("its caller has gone".to_owned()))
+    /// Leaves only the items whose group is within reach.
+    pub(crate) fn sift<T>(&self, mut items: Vec<T>, group_of: impl Fn(&T) -> &Name) -> Vec<T> {
+        items.retain(|it| self.reaches(group_of(it)));
+        items
     }
 
-    /// Called before each change. After the first, the command runs to its end.
-    pub(crate) fn begin(&self) -> Result<(), Error> {
-        self.check().map(|()| self.has_begun.store(true, Ordering::SeqCst))
+    pub(crate) fn require_reach(&self, group: &Name) -> Result<(), Error> {
+        if self.reaches(group) { Ok(()) } else { Err(self.beyond_reach()) }
     }
+
+    pub(crate) fn beyond_reach(&self) -> Error {
+        Error::BeyondReach(self.groups.as_ref().map(ToString::to_string).unwrap_or_default())
+    }
+
+    pub(crate) fn require_admin(&self) -> Result<(), Error> {
+        match self.role {
+            Role::Admin => Ok(()),
+            Role::Operator => Err(Error::AdminRequired),
+            _ => Err(Error::MayOnlyLook),
+        }
+    }
+
+    /// An admin may act for anybody.
+    pub(crate) fn require_to_be(&self, name: &str) -> Result<(), Error> {
+        if *self.name == *name { Ok(()) } else { self.require_admin() }
+    }
+
+    /// Checks what a command is about to commit, whichever route it has come by and whatever its names
+    /// have come to mean since they were checked.
+    pub(crate) fn check_edits(&self, state: &State, edits: &[Edit]) -> Result<(), Error> {
+        for edit in edits.iter().filter(|_| self.role != Role::Admin) {
+            let (id, next) = match edit {
+                Edit::Put(Record::Group(group)) => (group.id, Some(group)),
+                Edit::Put(Record::Tombstone(tombstone)) => (tombstone.id, None),
+                Edit::Put(Record::Disregarded(id, _)) | Edit::Remove(Key::Group(id)) => (*id, None),
+                _ => continue,
+            };
+            let known = state.wanted.get(id);
+            known.iter().chain(&next).try_for_each(|it| self.require_reach(&it.name))?;
+            if known.zip(next).is_some_and(|(known, next)| purges(known, next)) {
+                self.require_admin()?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn purges(known: &Group, next: &Group) -> bool {
+    let is_purged = |it: &&Volume| it.is_being_deleted() || it.is_purge_deferred;
+    let mut purged = next.volumes.iter().filter(is_purged);
+    purged.any(|it| known.volumes.iter().filter(is_purged).all(|old| old.spec.id != it.spec.id))
 }

@@ -39,7 +39,27 @@ pub(crate) enum Error {
     #[error("{caller} may not {act}")]
     Forbidden { caller: twinsite_identity::Identity, act: &'static str },
     #[error("this credential may only look; repeat the command with an admin's")]
+    MayOnlyLook,
+    #[error(
+        "an operator may not purge, promote, export, issue credentials, change the deployment or settle \
+         another's command; repeat the command with an admin's credential"
+    )]
     AdminRequired,
+    #[error("this credential is limited to the groups {0}, and the request reaches beyond them")]
+    BeyondReach(String),
+    #[error("that is not the id of a command; the error of one whose outcome is unknown names it")]
+    NoSuchCommand,
+    #[error(
+        "this request has changed nothing, because its ticket has lapsed or is another manager's; \
+         send it again with a new one"
+    )]
+    TicketLapsed,
+    #[error("this id has been used or settled; `twinsite command settle` says what became of it")]
+    TicketUsed,
+    #[error("this credential holds too many unused tickets; wait until some have lapsed")]
+    TooManyTickets,
+    #[error("nothing was changed, because `twinsite command settle` has made the command void")]
+    MadeVoid,
     #[error("{0}")]
     Malformed(String),
     #[error(

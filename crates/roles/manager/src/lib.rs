@@ -21,6 +21,7 @@
 mod caller;
 mod catalog;
 mod clock;
+mod command;
 mod error;
 mod http;
 mod leadership;

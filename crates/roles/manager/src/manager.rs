@@ -4,6 +4,7 @@
 //! from which orders are derived. So no layout is sent to a node before it is durable. Edits run
 //! one at a time, while reports keep updating the state.
 
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -16,10 +17,9 @@ use twinsite_identity::Credential;
 use twinsite_settings::NodeEntry;
 
 use crate::COMMAND_TIMEOUT;
-use crate::caller::Command;
 use crate::catalog::{COMMIT_TIMEOUT, Catalog, CatalogError, Edit, Group, Record};
+use crate::command::Command;
 use crate::error::Error;
-use crate::request::Request;
 use crate::rules::{attachments, reconcile};
 use crate::state::{Moment, State};
 
@@ -32,19 +32,23 @@ const IDLE_FACTOR: u32 = 3;
 const CATALOG_RETRY: Duration = Duration::from_secs(1);
 /// How long a command's reply waits for its events to be saved.
 const SAVE_TIME: Duration = Duration::from_secs(5);
+/// How long a change that needs no catalog waits for its command to be recorded there.
+const RECORD_TIME: Duration = Duration::from_secs(2);
 
 /// A cheaply cloned handle on the running manager.
 #[derive(Clone)]
 pub(crate) struct Manager {
     shared: Arc<Shared>,
     /// The command for which this handle acts. `None` for the manager's own actions.
-    command: Option<Arc<(Command, Arc<Request>)>>,
+    command: Option<Arc<Command>>,
 }
 
 struct Shared {
     started: Instant,
     command_timeout: Duration,
     credential: Credential,
+    /// The file of the authority, if this manager may sign.
+    authority: Option<PathBuf>,
     /// This lock is held for the whole of an edit, so that edits run one at a time. It must be
     /// taken before `state`.
     catalog: Arc<tokio::sync::Mutex<Box<dyn Catalog>>>,
@@ -68,6 +72,7 @@ impl Manager {
         nodes: Vec<NodeEntry>,
         command_timeout: Duration,
         credential: Credential,
+        authority: Option<PathBuf>,
         in_force: InForce,
     ) -> Result<Manager, CatalogError> {
         let mut state = State::new(nodes, catalog.load()?);
@@ -80,6 +85,7 @@ impl Manager {
             started: Instant::now(),
             command_timeout,
             credential,
+            authority,
             catalog: Arc::new(tokio::sync::Mutex::new(catalog)),
             state: Mutex::new(state),
             fast_report_requests: watch::Sender::new(0),
@@ -89,42 +95,54 @@ impl Manager {
         Ok(Manager { shared, command: None })
     }
 
-    /// Returns a handle whose actions are recorded in the history under the operator's name.
-    pub(crate) fn acting_for(&self, command: Command, request: Arc<Request>) -> Manager {
-        Manager { shared: self.shared.clone(), command: Some((command, request).into()) }
+    /// Returns a handle whose actions are those of the command, or else the manager's own.
+    pub(crate) fn acting_for(&self, command: Option<Arc<Command>>) -> Manager {
+        Manager { shared: self.shared.clone(), command }
+    }
+
+    pub(crate) fn command(&self) -> Option<&Command> {
+        self.command.as_deref()
     }
 
     pub(crate) fn operator(&self) -> Option<&str> {
-        self.command.as_ref().map(|it| &*it.0.operator)
+        self.command().map(|it| &*it.operator.name)
     }
 
     /// Called before a change that is not an edit. It fails if that would be the first change of a
-    /// command whose caller has gone.
-    pub(crate) fn begin_change(&self) -> Result<(), Error> {
-        // Such a change needs no catalog, so it does not wait until its command has been saved.
-        self.begin_change_of(None).map(|()| self.reconcile_soon())
-    }
-
-    fn begin_change_of(&self, group: Option<&Name>) -> Result<(), Error> {
-        let Some((command, request)) = self.command.as_deref() else {
-            return Ok(());
-        };
-        command.begin()?;
-        if let Some(begun) = request.begin(&command.operator, group) {
-            self.state().history.begin(begun);
+    /// command that may no longer begin.
+    ///
+    /// A later manager takes a ticket with no record for void. So if the catalog does not take the record
+    /// soon, the caller must come again, and is then given a ticket that promises none.
+    pub(crate) async fn begin_change(&self) -> Result<(), Error> {
+        let Some(command) = self.command() else { return Ok(()) };
+        command.check(self.now())?;
+        let record = command.record(None);
+        self.state().history.begin(record);
+        let is_recorded = || self.state().versions.roster.unfinished.contains(record);
+        if command.has_ticket() && command.id.after.is_some() && !is_recorded() {
+            self.save_history_within(RECORD_TIME).await;
+            if !is_recorded() {
+                self.state().commands.unrecorded_at = Some(self.now());
+                command.lapse();
+            }
         }
-        Ok(())
+        self.reconcile_soon();
+        command.begin(self.now()).map(|()| command.note_change())
     }
 
-    /// Saves that commands have ended, with their events. If this fails, reconciliation does it.
-    pub(crate) async fn save_ended_commands(&self) {
+    /// Saves the new events, and which commands are under way. If this fails, reconciliation does it.
+    pub(crate) async fn save_history(&self) {
+        self.save_history_within(SAVE_TIME).await;
+    }
+
+    async fn save_history_within(&self, time: Duration) {
         let plan = |state: &State| {
-            let mut edits = Vec::new();
+            let mut edits = Vec::from_iter(state.history.edits());
             state.save_commands_with(&mut edits);
             Ok((edits, ()))
         };
         if self.state().catalog() == CatalogState::Up {
-            tokio::time::timeout(SAVE_TIME, self.edit(plan)).await.ok();
+            tokio::time::timeout(time, self.acting_for(None).edit(plan)).await.ok();
         }
     }
 
@@ -139,6 +157,10 @@ impl Manager {
 
     pub(crate) fn credential(&self) -> &Credential {
         &self.shared.credential
+    }
+
+    pub(crate) fn authority(&self) -> Option<&Path> {
+        self.shared.authority.as_deref()
     }
 
     /// Locks the state, and sets its clock to the present.
@@ -166,12 +188,17 @@ impl Manager {
         let work = tokio::task::spawn_blocking(move || {
             let (mut edits, outcome) = plan(&manager.state())?;
             if !edits.is_empty() {
-                manager.begin_change_of(only_group(&edits))?;
+                if let Some(command) = &manager.command {
+                    command.operator.check_edits(&manager.state(), &edits)?;
+                    command.begin(manager.now())?;
+                    manager.state().history.begin(command.record(only_group(&edits)));
+                }
                 let sets = Vec::from_iter(attachments::unsaved_exclusions(&manager.state()));
                 edits.splice(..0, sets.into_iter().map(|set| Edit::Put(Record::HostSet(set))));
                 manager.state().save_commands_with(&mut edits);
                 manager.state().save_count_with(&mut edits);
                 manager.commit(&mut **catalog, &edits)?;
+                manager.command.iter().for_each(|it| it.note_change());
                 manager.update(|state| edits.into_iter().for_each(|edit| state.apply(edit)));
             }
             Ok(outcome)
@@ -229,16 +256,17 @@ impl Manager {
     pub(crate) async fn keep_probing(self) {
         loop {
             tokio::time::sleep(CATALOG_RETRY).await;
-            if self.state().catalog_health.has_last_commit_failed
-                && let Ok(mut catalog) = self.lock_catalog().await
-            {
-                let manager = self.clone();
-                let probe = move || manager.commit(&mut **catalog, &[]);
-                if joined(tokio::task::spawn_blocking(probe)).await.is_ok() {
-                    tracing::info!("the catalog can be written again");
-                }
+            if self.state().catalog_health.has_last_commit_failed && self.probe().await.is_ok() {
+                tracing::info!("the catalog can be written again");
             }
         }
+    }
+
+    /// Commits nothing. That shows that no other manager can commit, and that the catalog has exactly
+    /// what the state has.
+    pub(crate) async fn probe(&self) -> Result<(), Error> {
+        let (manager, mut catalog) = (self.clone(), self.lock_catalog().await?);
+        joined(tokio::task::spawn_blocking(move || manager.commit(&mut **catalog, &[]))).await
     }
 
     /// Polls `check` until it returns a value or `timeout` has passed. It is called at least once.
@@ -381,9 +409,15 @@ mod tests {
         let credential =
             Authority::generate().unwrap().issue(&identity, &Terms::default()).unwrap();
         let catalog = Box::new(Scripted(script));
-        let manager =
-            Manager::load(catalog, Vec::new(), COMMAND_TIMEOUT, credential, InForce::default())
-                .unwrap();
+        let manager = Manager::load(
+            catalog,
+            Vec::new(),
+            COMMAND_TIMEOUT,
+            credential,
+            None,
+            InForce::default(),
+        )
+        .unwrap();
         let change = |manager: Manager| async move {
             let edit = Edit::Put(Record::ResyncControl(ResyncControl::default()));
             manager.edit(|_| Ok((vec![edit], ()))).await

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use tokio::net::TcpListener;
@@ -11,7 +11,7 @@ use tokio::runtime::{Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use twinsite_api::admin::{CatalogState, FaultKind, ProcessFault};
+use twinsite_api::admin::CatalogState;
 use twinsite_formats::InForce;
 use twinsite_identity::{Credential, Role, secret};
 use twinsite_settings::{LocalApi, ManagerSettings};
@@ -127,8 +127,11 @@ fn start_leader(
     credential: Credential,
     in_force: InForce,
 ) -> Result<Leader, CatalogError> {
-    let manager =
-        Manager::load(catalog, settings.nodes.clone(), command_timeout, credential, in_force)?;
+    let (nodes, authority) =
+        (settings.nodes.clone(), settings.joining.as_ref().map(|it| it.authority.clone()));
+    let manager = Manager::load(catalog, nodes, command_timeout, credential, authority, in_force)?;
+    let seconds = settings.joining.as_ref().and_then(|it| it.certificate_seconds);
+    manager.state().certificate_lifetime = seconds.map(|it| Duration::from_secs(it.get().into()));
     let mut tasks = JoinSet::new();
     tasks.spawn_on(manager.clone().keep_reconciling(), runtime);
     tasks.spawn_on(manager.clone().keep_probing(), runtime);
@@ -145,15 +148,10 @@ fn start_leader(
     Ok(Leader { manager, captures, routes, local_routes, stepped_down, _tasks: tasks })
 }
 
-/// Connections that are open, and the listener on loopback, outlive the certificate.
+/// The credential is read again when its file changes.
 async fn watch_own_certificate(manager: Manager) {
     loop {
-        let credential = manager.credential();
-        let fault = (credential.expires() <= SystemTime::now()).then(|| ProcessFault {
-            name: credential.identity().name().to_owned(),
-            kind: FaultKind::CertificateExpired,
-        });
-        manager.state().own_fault = fault;
+        manager.state().own_certificate_ends = Some(manager.credential().expires());
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
 }

@@ -168,6 +168,7 @@ impl Lab {
             apis: plan.managers().map(|it| format!("http://{}", it.local_api())).collect(),
             token_file: self.folder.token(),
             tls_api: format!("https://{}", plan.manager().address),
+            tls_apis: plan.managers().map(|it| format!("https://{}", it.address)).collect(),
             credential: self.folder.credential(credentials::ADMIN),
             processes: plan.members().iter().map(entry).collect(),
             floor: Site::BOTH.map(|site| (site, plan.floor(site))).into(),

@@ -19,6 +19,8 @@ pub(crate) struct Manifest {
     pub(crate) token_file: PathBuf,
     /// The manager's URL as a real deployment has it, for `credential`.
     pub(crate) tls_api: String,
+    /// Every manager's, in the order of `apis`.
+    pub(crate) tls_apis: Vec<String>,
     /// An admin's.
     pub(crate) credential: PathBuf,
     pub(crate) processes: Vec<ProcessEntry>,

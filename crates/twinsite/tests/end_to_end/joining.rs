@@ -37,6 +37,9 @@ impl Machines {
         eventually("the manager answers", || {
             all.admin("status").output().unwrap().status.success()
         });
+        let (pem, url) = (format!("{PKI}/admin.pem"), all.manager());
+        let curl = format!("-sf --noproxy * --cert {pem} --cacert {pem} https://{url}/v1/groups");
+        assert_eq!(all.scratch.run("curl", &curl).succeeds(), "[]");
         all.join("a1", 2, "--site a --nodes 1 --gateway");
         all.join("b1", 3, "--site b --nodes 1 --gateway");
         all.await_status("nodes a 1/1, b 1/1; gateways a 1/1, b 1/1; witnesses 1/1");

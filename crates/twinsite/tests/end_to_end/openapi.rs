@@ -70,7 +70,7 @@ fn every_operation_exists_admits_whom_it_says_and_answers_as_it_says() {
         for (method, operation) in item.as_object().unwrap().iter().filter(|it| it.1.is_object()) {
             let reply = call(&lab, "viewer-token", method, &path);
             let expected = match operation["security"][0]["certificate"][0].as_str().unwrap() {
-                "admin" => 403,
+                "admin" | "operator" => 403,
                 _ if operation["requestBody"].is_null() => 200,
                 _ => 400,
             };

@@ -9,7 +9,7 @@ use ureq::http::Uri;
 /// How a client proves its identity to the manager.
 #[derive(Clone)]
 pub enum Access {
-    /// An admin's or a viewer's certificate and key, for an `https://` URL.
+    /// An admin's, an operator's or a viewer's certificate and key, for an `https://` URL.
     Credential(Credential),
     /// A bearer token, for the manager's plain listener on loopback.
     Token(String),

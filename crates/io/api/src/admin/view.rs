@@ -29,6 +29,9 @@ pub struct Status {
     /// What is wrong with processes that report.
     #[serde(default)]
     pub faults: Vec<ProcessFault>,
+    /// The processes whose certificates end soon, and have yet to.
+    #[serde(default)]
+    pub expiring_certificates: Vec<String>,
     /// Whether the nodes hold groups or volumes that the catalog does not list.
     #[serde(default)]
     pub catalog_is_incomplete: bool,
@@ -478,6 +481,9 @@ pub struct Event {
     /// For an administrative act: the name in the operator's certificate, or `(token)`.
     pub by: Option<String>,
     pub message: String,
+    /// For an entry of the audit trail: the request and its outcome.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub call: Option<Box<super::Call>>,
 }
 
 impl Event {

@@ -60,7 +60,15 @@ pub(super) fn faults(status: &Status) -> impl Iterator<Item = Advice> {
         FaultKind::OwnSiteUnreachable,
         FaultKind::SlowDisk,
     ];
-    advise(status, kinds)
+    let names = some_of(status.expiring_certificates.iter().map(String::as_str));
+    let expiring = (!names.is_empty()).then(|| {
+        let text = format!(
+            "Run `twinsite certificates --renew` for {names} before their certificates end, or if they \
+             renew their own, read in their logs why they cannot. `twinsite doctor` shows the first date."
+        );
+        Advice::non_urgent("A certificate ends soon", text)
+    });
+    advise(status, kinds).chain(expiring)
 }
 
 /// Advice about what stops nothing now, and would once a site is lost.

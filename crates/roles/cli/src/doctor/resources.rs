@@ -2,7 +2,9 @@
 
 use std::time::{Duration, SystemTime};
 
-use twinsite_api::admin::{CertificateView, GroupView, MetricsView, NodeView, RoleKind};
+use twinsite_api::admin::{
+    CertificateView, GroupView, MetricsView, NodeView, RENEW_SOON, RoleKind,
+};
 
 use super::Verdict::{Failed, Ok, Unknown, Warning};
 use super::{Finding, milliseconds};
@@ -19,7 +21,6 @@ const SYNC_SECONDS_MAX: f64 = 0.020;
 const FREE_PARTS: u64 = 10;
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
-const RENEW_SOON: Duration = DAY.saturating_mul(60);
 const RENEW_NOW: Duration = DAY.saturating_mul(7);
 
 pub(super) fn sync_latency(processes: &[MetricsView]) -> Finding {

@@ -1,6 +1,7 @@
 //! The catalog's records of rollbacks and clones.
 
 use serde::{Deserialize, Serialize};
+use twinsite_api::Name;
 use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::ids::VolumeId;
 use twinsite_protocol::types::position::Era;
@@ -20,6 +21,12 @@ pub(crate) struct Rollback {
     /// Whether this manager ordered it. If not, its command has failed, and the guests may be running again.
     #[serde(skip)]
     pub is_awaited: bool,
+    /// The id of the command that ordered it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub command: Option<Name>,
+    /// Whether every shard has been heard to have done without it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_given_up: bool,
 }
 
 /// What a clone was made from.
@@ -165,8 +172,13 @@ mod tests {
             revision: group.revision,
             config: Default::default(),
         };
-        group.last_rollback =
-            Some(Box::new(Rollback { order, withdrawn_in: None, is_awaited: true }));
+        group.last_rollback = Some(Box::new(Rollback {
+            order,
+            withdrawn_in: None,
+            is_awaited: true,
+            command: None,
+            is_given_up: false,
+        }));
         assert_eq!(group.layout().snapshots.take, Some(SnapshotOrder(2)));
         let loaded: Group = serde_json::from_slice(&serde_json::to_vec(&group).unwrap()).unwrap();
         assert_eq!(loaded.layout().snapshots.take, None);

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::ids::{NodeId, WitnessId};
 
 use crate::clock::{Counted, Reading};
-use crate::request::Unfinished;
+use crate::command::Unfinished;
 
 /// The names of the witnesses and managers that have been heard. An upgrade waits for them all.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use aide::axum::ApiRouter;
 use axum::body::Bytes;
 use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
 use axum::extract::{Path, Query, Request, State};
-use axum::middleware::{from_fn_with_state, map_request, map_request_with_state};
+use axum::middleware::{map_request, map_request_with_state};
 use axum::{Json, Router};
 use twinsite_api::Name;
 use twinsite_api::admin::*;
@@ -15,14 +15,15 @@ use twinsite_protocol::util::codec;
 use super::auth::Acting;
 use super::openapi::{described_routes, document};
 use super::strict::Strict;
-use super::{recorded, unexpected};
+use super::unexpected;
+use crate::caller::Operator;
 use crate::error::Error;
 use crate::manager::{Manager, joined};
 use crate::ops::backup::{self, Backup};
 use crate::ops::{
-    adoption, bulk, deletion, diverged, groups, host_sets, hosts, import, inspect, limits,
-    maintenance, nodes, recovery, restores, resync, schedules, snapshots, traffic, upgrade, verify,
-    volumes,
+    adoption, bulk, commands, credentials, deletion, diverged, groups, host_sets, hosts, import,
+    inspect, limits, maintenance, nodes, recovery, restores, resync, schedules, snapshots, traffic,
+    upgrade, verify, volumes,
 };
 
 // Handlers receive the extractors' rejections, so that those get the same JSON body as other
@@ -36,97 +37,100 @@ type Answer<T> = Result<Json<T>, Error>;
 pub(super) fn routes(manager: &Manager) -> Router<Manager> {
     let wait = map_request_with_state(manager.clone(), after_first_reports);
     let routes = routes_that_need_reports().route_layer(wait).merge(immediate_routes());
-    let record = from_fn_with_state(manager.clone(), recorded::run);
-    routes.route_layer(record).route_layer(map_request(unexpected::refuse)).into()
+    routes.route_layer(map_request(unexpected::refuse)).into()
 }
 
 /// The routes whose answers depend on reports. A manager that has just started delays them until
 /// the first reports have arrived.
 pub(super) fn routes_that_need_reports() -> ApiRouter<Manager> {
     described_routes! {
-        get_with "/status" status: "How every group is doing, and who is reporting",
-        get_with "/vitals" vitals: "What each process has measured of its disk and its peers",
-        get_with "/certificates" certificates: "When the certificates that are in use end",
-        get_with "/events" events: "The history, oldest first",
-        post_with "/wait/in-sync" wait_in_sync: "Wait until every copy of every group is current",
-        get_with "/groups" list_groups: "List the groups",
-        post_with "/groups" create_group: "Create a group",
-        get_with "/groups/{group}" group: "How a group is doing",
-        delete_with "/groups/{group}" delete_group: "Delete a group that has no volumes",
-        get_with "/groups/{group}/loss" loss: "What a promotion would give up",
-        post_with "/groups/{group}/promote" promote: "Carry on from a site's old copy",
-        post_with "/groups/{group}/resume" resume: "Let a held site's hosts back in",
-        get_with "/groups/{group}/verify" verified_so_far: "How far the latest comparison has got",
-        post_with "/groups/{group}/verify" verify: "Compare a group's copies, and repair damaged blocks",
-        post_with "/groups/{group}/set" set_group: "Change a group",
-        get_with "/groups/{group}/diverged" list_diverged: "List the diverged extents that a former survivor saved",
-        delete_with "/groups/{group}/diverged" discard_diverged: "Delete the diverged extents, if all have been exported",
-        delete_with "/groups/{group}/diverged/all" discard_all_diverged: "Delete the diverged extents, even those that no export has",
-        post_with "/groups/{group}/diverged/exported" note_exported: "Pass back a listing once all of it has been read and stored",
-        delete_with "/groups/{group}/diverged/unsaved" give_up_unsaved: "Give up the sectors that nodes cannot read to save them",
-        post_with "/diverged/read" read_diverged: "Read diverged data, as `group diverged --export` does",
-        get_with "/snapshots" list_snapshots: "List the snapshots, the oldest of each group first",
-        post_with "/groups/{group}/snapshots" create_snapshot: "Take every volume of a group at one instant",
-        delete_with "/groups/{group}/snapshots/{snapshot}" delete_snapshot: "Delete a snapshot",
-        post_with "/groups/{group}/snapshots/{snapshot}/lock" lock_snapshot: "Keep anyone from deleting a snapshot until some time",
-        get_with "/schedules" list_schedules: "List the schedules for snapshots",
-        post_with "/groups/{group}/rollback" roll_back: "Return every volume of a group to a snapshot",
-        post_with "/volumes/{volume}/clone" clone_volume: "Make a writable volume from a snapshot of this one",
-        get_with "/losses" losses: "What a promotion would give up, for each group that does not serve",
-        post_with "/bulk/promote" promote_groups: "Promote many groups, and leave alone those that serve",
-        post_with "/bulk/resume" resume_groups: "Let a held site's hosts back into many groups",
-        post_with "/bulk/switchover" switch_over: "Make a site the preferred one of many groups, if they are in sync",
-        post_with "/bulk/set-groups" set_groups: "Change many groups",
-        post_with "/bulk/set-volumes" set_volumes: "Change who may write many volumes",
-        post_with "/bulk/limit-groups" limit_groups: "Limit the requests and bytes a second of groups",
-        post_with "/bulk/limit-volumes" limit_volumes: "Limit the requests and bytes a second of volumes",
-        post_with "/bulk/snapshots" change_snapshots: "Take, lock or delete a snapshot in many groups",
-        post_with "/bulk/schedule" set_schedule: "Set or remove a schedule of groups",
-        get_with "/host-sets" list_host_sets: "List the sets of hosts",
-        post_with "/host-sets/{set}" change_host_set: "Change a set's hosts, or the groups that are attached to it",
-        delete_with "/host-sets/{set}" delete_host_set: "Delete a set that has no hosts or no groups",
-        get_with "/capacity" capacity: "The space of each site, node and group",
-        get_with "/nodes" list_nodes: "List the nodes",
-        post_with "/nodes" add_node: "Let a new node take copies",
-        delete_with "/nodes/{node}" remove_node: "Remove a node that is empty or lost, and refuse its credential",
-        post_with "/nodes/{node}/check" check_node: "Wait until no data depends on a stopped node's disk",
-        post_with "/nodes/{node}/drain" drain_node: "Begin to move all copies off a node",
-        post_with "/nodes/{node}/undrain" undrain_node: "Let a drained node take copies again",
-        post_with "/maintenance/begin" begin_maintenance: "Announce that processes will be stopped, unless a group could stop",
-        post_with "/maintenance/end" end_maintenance: "End maintenance once the processes are back",
-        post_with "/rebalance" rebalance: "Begin to even out the data that the nodes hold",
-        get_with "/load-balancing" load_balancing: "Whether copies move off hot nodes",
-        post_with "/load-balancing" set_load_balancing: "Turn load balancing on or off, or set its threshold",
-        get_with "/top-volumes" top_volumes: "The traffic of the volumes that are in use, busiest first",
-        get_with "/resync" resyncs: "How every resync is going",
-        post_with "/resync" control_resync: "Pause, resume or cap all resyncs",
-        get_with "/volumes" volumes: "List the volumes",
-        post_with "/volumes" create_volume: "Create a volume",
-        get_with "/volumes/{volume}" volume: "Show a volume",
-        delete_with "/volumes/{volume}" delete_volume: "Delete a volume, whose data is kept for a day unless it is purged",
-        post_with "/volumes/{volume}/grow" grow_volume: "Make a volume larger",
-        post_with "/volumes/{volume}/rename" rename_volume: "Give a volume that is not open another name",
-        post_with "/volumes/{volume}/set" set_volume: "Change who may write a volume",
-        post_with "/volumes/{volume}/release" release: "Take a volume, or one of its seats, from its holder",
-        post_with "/volumes/{volume}/hosts/{host}" attach: "Let a host use a volume",
-        delete_with "/volumes/{volume}/hosts/{host}" detach: "Stop a host from using a volume",
-        get_with "/deleted-volumes" deleted_volumes: "List the volumes that can be undeleted, the latest first",
-        post_with "/deleted-volumes/{volume}/undelete" undelete_volume: "Bring a deleted volume back, by its former name or its handle",
-        delete_with "/deleted-volumes/{volume}" purge_volume: "Erase a deleted volume",
-        delete_with "/gateways/{gateway}" forget_gateway: "Stop missing a gateway that has been retired",
-        get_with "/upgrade" upgrade_status: "The version in force, and what each process runs",
-        post_with "/upgrade/finalize" finalize: "Put the newest version in force, for good",
-        get_with "/catalog" back_up: "Take a backup of the catalog",
-        post_with "/catalog" restore: "Bring back what a backup has and the catalog lacks",
-        post_with "/catalog/adopt" adopt: "Take in what the nodes hold and the catalog lacks",
-        post_with "/import" import: "Create many volumes, and the groups that they lack",
+        get_with "/status" status (Look, Sifted): "How every group is doing, and who is reporting",
+        get_with "/vitals" vitals (Look, Cluster): "What each process has measured of its disk and its peers",
+        get_with "/certificates" certificates (Look, Cluster): "When the certificates that are in use end",
+        get_with "/events" events (Look, Sifted): "The history, oldest first",
+        get_with "/audit" audit (Look, Cluster): "The audit trail, oldest first",
+        post_with "/commands" new_ticket (Look, NoGroup): "Take the id for a command that is about to be sent",
+        post_with "/commands/{command}/settle" settle (Operate, NoGroup): "Say what has become of a command, and make it void if it has not begun",
+        post_with "/credentials" issue_credential (Administer, Cluster): "Certify the key of an admin, an operator or a viewer",
+        post_with "/wait/in-sync" wait_in_sync (Look, Sifted): "Wait until every copy of every group is current",
+        get_with "/groups" list_groups (Look, Sifted): "List the groups",
+        post_with "/groups" create_group (Operate, NewGroup): "Create a group",
+        get_with "/groups/{group}" group (Look, Path): "How a group is doing",
+        delete_with "/groups/{group}" delete_group (Operate, Path): "Delete a group that has no volumes",
+        get_with "/groups/{group}/loss" loss (Look, Path): "What a promotion would give up",
+        post_with "/groups/{group}/promote" promote (Administer, Cluster): "Carry on from a site's old copy",
+        post_with "/groups/{group}/resume" resume (Operate, Path): "Let a held site's hosts back in",
+        get_with "/groups/{group}/verify" verified_so_far (Look, Path): "How far the latest comparison has got",
+        post_with "/groups/{group}/verify" verify (Operate, Path): "Compare a group's copies, and repair damaged blocks",
+        post_with "/groups/{group}/set" set_group (Operate, Path): "Change a group",
+        get_with "/groups/{group}/diverged" list_diverged (Look, Path): "List the diverged extents that a former survivor saved",
+        delete_with "/groups/{group}/diverged" discard_diverged (Administer, Cluster): "Delete the diverged extents, if all have been exported",
+        delete_with "/groups/{group}/diverged/all" discard_all_diverged (Administer, Cluster): "Delete the diverged extents, even those that no export has",
+        post_with "/groups/{group}/diverged/exported" note_exported (Administer, Cluster): "Pass back a listing once all of it has been read and stored",
+        delete_with "/groups/{group}/diverged/unsaved" give_up_unsaved (Administer, Cluster): "Give up the sectors that nodes cannot read to save them",
+        post_with "/diverged/read" read_diverged (Export, Cluster): "Read diverged data, as `group diverged --export` does",
+        get_with "/snapshots" list_snapshots (Look, Sifted): "List the snapshots, the oldest of each group first",
+        post_with "/groups/{group}/snapshots" create_snapshot (Operate, Path): "Take every volume of a group at one instant",
+        delete_with "/groups/{group}/snapshots/{snapshot}" delete_snapshot (Operate, Path): "Delete a snapshot",
+        post_with "/groups/{group}/snapshots/{snapshot}/lock" lock_snapshot (Operate, Path): "Keep anyone from deleting a snapshot until some time",
+        get_with "/schedules" list_schedules (Look, Sifted): "List the schedules for snapshots",
+        post_with "/groups/{group}/rollback" roll_back (Operate, Path): "Return every volume of a group to a snapshot",
+        post_with "/volumes/{volume}/clone" clone_volume (Operate, Path): "Make a writable volume from a snapshot of this one",
+        get_with "/losses" losses (Look, Sifted): "What a promotion would give up, for each group that does not serve",
+        post_with "/bulk/promote" promote_groups (Administer, Cluster): "Promote many groups, and leave alone those that serve",
+        post_with "/bulk/resume" resume_groups (Operate, Groups): "Let a held site's hosts back into many groups",
+        post_with "/bulk/switchover" switch_over (Operate, Groups): "Make a site the preferred one of many groups, if they are in sync",
+        post_with "/bulk/set-groups" set_groups (Operate, Groups): "Change many groups",
+        post_with "/bulk/set-volumes" set_volumes (Operate, Volumes): "Change who may write many volumes",
+        post_with "/bulk/limit-groups" limit_groups (Operate, Groups): "Limit the requests and bytes a second of groups",
+        post_with "/bulk/limit-volumes" limit_volumes (Operate, Volumes): "Limit the requests and bytes a second of volumes",
+        post_with "/bulk/snapshots" change_snapshots (Operate, Groups): "Take, lock or delete a snapshot in many groups",
+        post_with "/bulk/schedule" set_schedule (Operate, Groups): "Set or remove a schedule of groups",
+        get_with "/host-sets" list_host_sets (Look, Sifted): "List the sets of hosts",
+        post_with "/host-sets/{set}" change_host_set (Operate, HostSet): "Change a set's hosts, or the groups that are attached to it",
+        delete_with "/host-sets/{set}" delete_host_set (Operate, Cluster): "Delete a set that has no hosts or no groups",
+        get_with "/capacity" capacity (Look, Cluster): "The space of each site, node and group",
+        get_with "/nodes" list_nodes (Look, Cluster): "List the nodes",
+        post_with "/nodes" add_node (Administer, Cluster): "Let a new node take copies",
+        delete_with "/nodes/{node}" remove_node (Administer, Cluster): "Remove a node that is empty or lost, and refuse its credential",
+        post_with "/nodes/{node}/check" check_node (Operate, Cluster): "Wait until no data depends on a stopped node's disk",
+        post_with "/nodes/{node}/drain" drain_node (Operate, Cluster): "Begin to move all copies off a node",
+        post_with "/nodes/{node}/undrain" undrain_node (Operate, Cluster): "Let a drained node take copies again",
+        post_with "/maintenance/begin" begin_maintenance (Operate, Cluster): "Announce that processes will be stopped, unless a group could stop",
+        post_with "/maintenance/end" end_maintenance (Operate, Cluster): "End maintenance once the processes are back",
+        post_with "/rebalance" rebalance (Operate, Cluster): "Begin to even out the data that the nodes hold",
+        get_with "/load-balancing" load_balancing (Look, Cluster): "Whether copies move off hot nodes",
+        post_with "/load-balancing" set_load_balancing (Operate, Cluster): "Turn load balancing on or off, or set its threshold",
+        get_with "/top-volumes" top_volumes (Look, Sifted): "The traffic of the volumes that are in use, busiest first",
+        get_with "/resync" resyncs (Look, Cluster): "How every resync is going",
+        post_with "/resync" control_resync (Operate, Cluster): "Pause, resume or cap all resyncs",
+        get_with "/volumes" volumes (Look, Sifted): "List the volumes",
+        post_with "/volumes" create_volume (Operate, BodyGroup): "Create a volume",
+        get_with "/volumes/{volume}" volume (Look, Path): "Show a volume",
+        delete_with "/volumes/{volume}" delete_volume (Operate, Path): "Delete a volume, whose data is kept for a day unless it is purged",
+        post_with "/volumes/{volume}/grow" grow_volume (Operate, Path): "Make a volume larger",
+        post_with "/volumes/{volume}/rename" rename_volume (Operate, Path): "Give a volume that is not open another name",
+        post_with "/volumes/{volume}/set" set_volume (Operate, Path): "Change who may write a volume",
+        post_with "/volumes/{volume}/release" release (Operate, Path): "Take a volume, or one of its seats, from its holder",
+        post_with "/volumes/{volume}/hosts/{host}" attach (Operate, Path): "Let a host use a volume",
+        delete_with "/volumes/{volume}/hosts/{host}" detach (Operate, Path): "Stop a host from using a volume",
+        get_with "/deleted-volumes" deleted_volumes (Look, Sifted): "List the volumes that can be undeleted, the latest first",
+        post_with "/deleted-volumes/{volume}/undelete" undelete_volume (Operate, Path): "Bring a deleted volume back, by its former name or its handle",
+        delete_with "/deleted-volumes/{volume}" purge_volume (Administer, Cluster): "Erase a deleted volume",
+        delete_with "/gateways/{gateway}" forget_gateway (Administer, Cluster): "Stop missing a gateway that has been retired",
+        get_with "/upgrade" upgrade_status (Look, Cluster): "The version in force, and what each process runs",
+        post_with "/upgrade/finalize" finalize (Administer, Cluster): "Put the newest version in force, for good",
+        get_with "/catalog" back_up (Export, Cluster): "Take a backup of the catalog",
+        post_with "/catalog" restore (Administer, Cluster): "Bring back what a backup has and the catalog lacks",
+        post_with "/catalog/adopt" adopt (Administer, Cluster): "Take in what the nodes hold and the catalog lacks",
+        post_with "/import" import (Operate, Rows): "Create many volumes, and the groups that they lack",
     }
 }
 
 pub(super) fn immediate_routes() -> ApiRouter<Manager> {
     described_routes! {
-        get_with "/roles" roles: "Who is reporting",
-        get_with "/openapi.json" document: "This document",
+        get_with "/roles" roles (Look, NoGroup): "Who is reporting",
+        get_with "/openapi.json" document (Look, NoGroup): "This document",
     }
 }
 
@@ -143,8 +147,42 @@ async fn run_detached<T: Send + 'static>(
     joined(tokio::spawn(change)).await.map(Json)
 }
 
-async fn status(State(manager): State<Manager>) -> Json<Status> {
-    Json(inspect::status(&manager.state()))
+async fn status(State(manager): State<Manager>, by: Operator) -> Json<Status> {
+    let state = manager.state();
+    let mut status = inspect::status(&state);
+    status.groups.retain(|it| by.reaches(&it.name));
+    for names in [&mut status.attached_at_one_site, &mut status.served_at_one_site] {
+        names.retain(|name| {
+            state.wanted.volume(name).map_or(by.groups.is_none(), |it| by.reaches(&it.0.name))
+        });
+    }
+    Json(status)
+}
+
+async fn audit(
+    State(manager): State<Manager>,
+    filter: Result<Query<AuditFilter>, QueryRejection>,
+) -> Answer<Vec<AuditEntry>> {
+    Ok(Json(commands::audit(&manager, filter?.0).await))
+}
+
+async fn new_ticket(
+    State(manager): State<Manager>,
+    by: Operator,
+    body: Body<NewTicket>,
+) -> Answer<Ticket> {
+    commands::ticket(&manager, &by, body?.0).map(Json)
+}
+
+async fn settle(State(manager): State<Manager>, by: Operator, id: NamePath) -> Answer<Settlement> {
+    commands::settle(&manager, &by, id?.0).await.map(Json)
+}
+
+async fn issue_credential(
+    Acting(manager): Acting,
+    body: Body<IssueCredential>,
+) -> Answer<IssuedCredential> {
+    credentials::issue(manager, body?.0).await.map(Json)
 }
 
 async fn roles(State(manager): State<Manager>) -> Json<Roles> {
@@ -167,14 +205,23 @@ async fn vitals(State(manager): State<Manager>) -> Json<Vec<MetricsView>> {
     Json(inspect::metrics(&manager.state()))
 }
 
-async fn events(State(manager): State<Manager>, filter: Filter) -> Answer<Vec<Event>> {
+async fn events(
+    State(manager): State<Manager>,
+    by: Operator,
+    filter: Filter,
+) -> Answer<Vec<Event>> {
     let GroupFilter { group, limit } = filter?.0;
     let mut events = inspect::events(&manager.state(), group.as_ref())?;
+    events.retain(|it| it.group.as_ref().map_or(by.groups.is_none(), |group| by.reaches(group)));
     Ok(Json(events.split_off(events.len().saturating_sub(limit.unwrap_or(usize::MAX)))))
 }
 
-async fn wait_in_sync(State(manager): State<Manager>, body: Body<WaitInSync>) -> Answer<()> {
-    inspect::wait_in_sync(manager, Duration::from_millis(body?.timeout_ms)).await.map(Json)
+async fn wait_in_sync(
+    State(manager): State<Manager>,
+    by: Operator,
+    body: Body<WaitInSync>,
+) -> Answer<()> {
+    inspect::wait_in_sync(manager, by, Duration::from_millis(body?.timeout_ms)).await.map(Json)
 }
 
 fn first<T>(limit: Option<usize>, mut all: Vec<T>) -> Json<Vec<T>> {
@@ -182,13 +229,17 @@ fn first<T>(limit: Option<usize>, mut all: Vec<T>) -> Json<Vec<T>> {
     Json(all)
 }
 
-async fn list_groups(State(manager): State<Manager>, filter: Filter) -> Answer<Vec<GroupView>> {
+async fn list_groups(
+    State(manager): State<Manager>,
+    by: Operator,
+    filter: Filter,
+) -> Answer<Vec<GroupView>> {
     let GroupFilter { group, limit } = filter?.0;
     let groups = match group {
         Some(name) => vec![inspect::group(&manager.state(), &name)?],
         None => inspect::status(&manager.state()).groups,
     };
-    Ok(first(limit, groups))
+    Ok(first(limit, by.sift(groups, |it| &it.name)))
 }
 
 async fn group(State(manager): State<Manager>, name: NamePath) -> Answer<GroupView> {
@@ -241,10 +292,11 @@ async fn set_group(
 
 async fn list_snapshots(
     State(manager): State<Manager>,
+    by: Operator,
     filter: Filter,
 ) -> Answer<Vec<SnapshotView>> {
     let GroupFilter { group, limit } = filter?.0;
-    Ok(first(limit, snapshots::list(&manager.state(), group.as_ref())?))
+    Ok(first(limit, by.sift(snapshots::list(&manager.state(), group.as_ref())?, |it| &it.group)))
 }
 
 async fn create_snapshot(
@@ -283,8 +335,8 @@ async fn clone_volume(
     run_detached(restores::clone(manager, volume?.0, body?.0)).await
 }
 
-async fn losses(State(manager): State<Manager>) -> Json<Vec<GroupLoss>> {
-    Json(bulk::losses(&manager.state()))
+async fn losses(State(manager): State<Manager>, by: Operator) -> Json<Vec<GroupLoss>> {
+    Json(by.sift(bulk::losses(&manager.state()), |it| &it.name))
 }
 
 async fn promote_groups(Acting(manager): Acting, body: Body<Bulk<Promote>>) -> Answer<Promotions> {
@@ -311,8 +363,10 @@ async fn set_volumes(Acting(manager): Acting, body: Body<Bulk<SetVolume>>) -> An
     run_detached(bulk::set_volumes(manager, body?.0)).await
 }
 
-async fn list_host_sets(State(manager): State<Manager>) -> Json<Vec<HostSetView>> {
-    Json(host_sets::list(&manager.state()))
+async fn list_host_sets(State(manager): State<Manager>, by: Operator) -> Json<Vec<HostSetView>> {
+    let mut sets = host_sets::list(&manager.state());
+    sets.iter_mut().for_each(|set| set.groups.retain(|it| by.reaches(it)));
+    Json(sets)
 }
 
 async fn change_host_set(
@@ -370,9 +424,16 @@ async fn set_load_balancing(
     run_detached(traffic::set_load_balancing(manager, body?.0)).await
 }
 
-async fn top_volumes(State(manager): State<Manager>, filter: Filter) -> Answer<Vec<VolumeTraffic>> {
+async fn top_volumes(
+    State(manager): State<Manager>,
+    by: Operator,
+    filter: Filter,
+) -> Answer<Vec<VolumeTraffic>> {
     let GroupFilter { group, limit } = filter?.0;
-    Ok(first(limit, traffic::top_volumes(&manager.state(), group.as_ref())?))
+    Ok(first(
+        limit,
+        by.sift(traffic::top_volumes(&manager.state(), group.as_ref())?, |it| &it.group),
+    ))
 }
 
 async fn switch_over(Acting(manager): Acting, body: Body<Bulk<Switchover>>) -> Answer<Outcomes> {
@@ -440,9 +501,13 @@ async fn note_exported(
     run_detached(diverged::note_exported(manager, name?.0, body?.0)).await
 }
 
-async fn volumes(State(manager): State<Manager>, filter: Filter) -> Answer<Vec<VolumeView>> {
+async fn volumes(
+    State(manager): State<Manager>,
+    by: Operator,
+    filter: Filter,
+) -> Answer<Vec<VolumeView>> {
     let GroupFilter { group, limit } = filter?.0;
-    Ok(first(limit, inspect::volumes(&manager.state(), group.as_ref())?))
+    Ok(first(limit, by.sift(inspect::volumes(&manager.state(), group.as_ref())?, |it| &it.group)))
 }
 
 async fn volume(State(manager): State<Manager>, name: NamePath) -> Answer<VolumeView> {
@@ -501,10 +566,11 @@ async fn delete_volume(
 
 async fn deleted_volumes(
     State(manager): State<Manager>,
+    by: Operator,
     filter: Filter,
 ) -> Answer<Vec<DeletedVolume>> {
     let GroupFilter { group, limit } = filter?.0;
-    Ok(first(limit, deletion::list(&manager.state(), group.as_ref())?))
+    Ok(first(limit, by.sift(deletion::list(&manager.state(), group.as_ref())?, |it| &it.group)))
 }
 
 async fn undelete_volume(
@@ -549,10 +615,11 @@ async fn change_snapshots(
 
 async fn list_schedules(
     State(manager): State<Manager>,
+    by: Operator,
     filter: Filter,
 ) -> Answer<Vec<ScheduleView>> {
     let GroupFilter { group, limit } = filter?.0;
-    Ok(first(limit, schedules::list(&manager.state(), group.as_ref())?))
+    Ok(first(limit, by.sift(schedules::list(&manager.state(), group.as_ref())?, |it| &it.group)))
 }
 
 async fn set_schedule(Acting(manager): Acting, body: Body<Bulk<SetSchedule>>) -> Answer<Outcomes> {

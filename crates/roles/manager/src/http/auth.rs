@@ -1,10 +1,8 @@
-//! Authenticates callers by certificate or by token, and checks what each may do.
+//! Authenticates callers by certificate or by token.
 
 use std::sync::Arc;
 
-use axum::body::HttpBody;
 use axum::extract::{ConnectInfo, FromRequestParts, Request, State};
-use axum::http::Method;
 use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use subtle::ConstantTimeEq;
@@ -13,12 +11,10 @@ use twinsite_handshakes::Slot;
 use twinsite_identity::{Identity, Role};
 use twinsite_protocol::types::ids::{NodeId, Peer};
 
-use crate::caller::{Command, Line};
+use crate::caller::Operator;
+use crate::command::Command;
 use crate::error::Error;
 use crate::manager::Manager;
-
-/// The longest body that a viewer may send, in bytes.
-const VIEWER_BODY_LEN_MAX: u64 = 4 << 10;
 
 /// The operator's name in the history for a request that used a token. No certificate can have this
 /// name.
@@ -61,11 +57,14 @@ impl Caller {
 
 pub(super) async fn operators_only(
     ConnectInfo(caller): ConnectInfo<Caller>,
-    request: Request,
+    mut request: Request,
 ) -> Result<Request, Error> {
-    let is_admin = caller.role() == Role::Admin;
-    caller.require(is_admin || caller.role() == Role::Viewer, "administer the cluster")?;
-    Operator { name: caller.identity.name().into(), is_admin }.admit(request)
+    let (identity, role) = (&caller.identity, caller.role());
+    let is_known = matches!(role, Role::Admin | Role::Operator | Role::Viewer);
+    caller.require(is_known, "administer the cluster")?;
+    let groups = identity.groups().cloned().map(Arc::new);
+    request.extensions_mut().insert(Operator { name: identity.name().into(), role, groups });
+    Ok(request)
 }
 
 /// Admits only nodes, gateways and witnesses. It runs before the request's body is read.
@@ -85,7 +84,7 @@ pub(crate) struct Tokens {
 
 pub(super) async fn token_holders_only(
     State(tokens): State<Tokens>,
-    request: Request,
+    mut request: Request,
 ) -> Result<Request, Error> {
     let header = request.headers().get(AUTHORIZATION);
     let shown = header.and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
@@ -97,36 +96,17 @@ pub(super) async fn token_holders_only(
     if let Some(slot) = request.extensions().get::<Arc<Slot>>() {
         slot.release();
     }
-    Operator { name: TOKEN_HOLDER.into(), is_admin }.admit(request)
+    let role = if is_admin { Role::Admin } else { Role::Viewer };
+    request.extensions_mut().insert(Operator { name: TOKEN_HOLDER.into(), role, groups: None });
+    Ok(request)
 }
 
-/// An authenticated operator: an admin, or a viewer who has read-only access.
-#[derive(Clone)]
-pub(super) struct Operator {
-    pub name: Arc<str>,
-    pub is_admin: bool,
-}
+impl<S: Sync> FromRequestParts<S> for Operator {
+    type Rejection = Error;
 
-impl Operator {
-    pub(super) fn admit(self, mut request: Request) -> Result<Request, Error> {
-        if !self.is_admin && !is_open_to_viewers(request.method(), request.uri().path()) {
-            return Err(Error::AdminRequired);
-        }
-        let len = request.body().size_hint().upper();
-        if !self.is_admin && len.is_none_or(|len| len > VIEWER_BODY_LEN_MAX) {
-            return Err(Error::Malformed(
-                "a viewer's request must state a short length".to_owned(),
-            ));
-        }
-        request.extensions_mut().insert(self);
-        Ok(request)
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Operator, Error> {
+        parts.extensions.get().cloned().ok_or(Error::NoToken)
     }
-}
-
-/// Viewers may use every `GET`, so a route that changes anything or returns a volume's data must
-/// use another method. The catalog's backup is excluded because it holds the groups' keys.
-pub(super) fn is_open_to_viewers(method: &Method, path: &str) -> bool {
-    (method == Method::GET && path != "/v1/catalog") || path == "/v1/wait/in-sync"
 }
 
 /// Extracts a handle on the manager whose actions are attributed to the operator who made the
@@ -137,10 +117,8 @@ impl FromRequestParts<Manager> for Acting {
     type Rejection = Error;
 
     async fn from_request_parts(parts: &mut Parts, manager: &Manager) -> Result<Acting, Error> {
-        let operator = parts.extensions.remove::<Operator>().ok_or(Error::NoToken)?;
-        let line = parts.extensions.remove::<Line>().ok_or(Error::AdminRequired)?;
-        let request = parts.extensions.get().cloned().ok_or(Error::AdminRequired)?;
-        let command = Command::new(operator.name, line);
-        command.check().map(|()| Acting(manager.acting_for(command, request)))
+        // A route that only looks has no command, so it cannot act by mistake.
+        let command = parts.extensions.remove::<Arc<Command>>().ok_or(Error::MayOnlyLook)?;
+        command.check(manager.now()).map(|()| Acting(manager.acting_for(Some(command))))
     }
 }

@@ -27,7 +27,7 @@ pub(super) fn routes(leadership: Leadership, pick: Pick) -> Router {
 
 pub(super) fn own_routes() -> ApiRouter<Leadership> {
     described_routes! {
-        get_with "/standing" standing: "Whether this manager is the one to ask",
+        get_with "/standing" standing (Look, NoGroup): "Whether this manager is the one to ask",
     }
 }
 

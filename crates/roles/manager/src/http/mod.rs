@@ -6,6 +6,7 @@ mod console;
 mod dispatch;
 pub(crate) mod joining;
 mod openapi;
+mod permissions;
 mod plain;
 mod recorded;
 mod strict;
@@ -20,12 +21,12 @@ pub(crate) use auth::{Caller, Tokens};
 use axum::extract::DefaultBodyLimit;
 use axum::http::StatusCode;
 use axum::http::header::CONNECTION;
-use axum::middleware::{map_request, map_request_with_state};
+use axum::middleware::{from_fn_with_state, map_request, map_request_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router};
 pub(crate) use plain::serve_plain;
 pub(crate) use tls::serve_tls;
-use twinsite_api::admin::{Client, ErrorBody};
+use twinsite_api::admin::{Client, ErrorBody, UNSETTLED_HEADER};
 
 use crate::error::Error;
 use crate::leadership::Leadership;
@@ -38,19 +39,20 @@ const HEAD_LEN_MAX: usize = 16 << 10;
 /// The service behind [`serve_tls`], which identifies each [`Caller`] by its certificate.
 pub(crate) fn tls_service(leadership: Leadership) -> Router {
     dispatch::routes(leadership.clone(), |leader| &leader.routes)
-        .layer(map_request_with_state(leadership, dispatch::note_caller))
+        .layer(map_request_with_state(leadership.clone(), dispatch::note_caller))
+        .layer(from_fn_with_state(leadership, recorded::other_callers))
 }
 
 /// The service behind the plain listener on loopback, which serves operators only.
 pub(crate) fn local_service(leadership: Leadership, tokens: Tokens) -> Router {
-    dispatch::routes(leadership, |leader| &leader.local_routes)
+    dispatch::routes(leadership.clone(), |leader| &leader.local_routes)
         .layer(map_request_with_state(tokens, auth::token_holders_only))
+        .layer(from_fn_with_state(leadership, recorded::other_callers))
         .merge(console::files())
 }
 
 pub(crate) fn router(manager: Manager, captures: Arc<CaptureCache>) -> Router {
-    console::routes(captures)
-        .nest("/v1", admin::routes(&manager))
+    operators_routes(&manager, captures)
         .layer(map_request(auth::operators_only))
         .merge(sync::routes(&manager).route_layer(map_request(auth::peers_only)))
         .layer(DefaultBodyLimit::max(twinsite_api::BODY_BYTES_MAX))
@@ -58,10 +60,15 @@ pub(crate) fn router(manager: Manager, captures: Arc<CaptureCache>) -> Router {
 }
 
 pub(crate) fn local_router(manager: Manager, captures: Arc<CaptureCache>) -> Router {
-    console::routes(captures)
-        .nest("/v1", admin::routes(&manager))
+    operators_routes(&manager, captures)
         .layer(DefaultBodyLimit::max(twinsite_api::BODY_BYTES_MAX))
         .with_state(manager)
+}
+
+fn operators_routes(manager: &Manager, captures: Arc<CaptureCache>) -> Router<Manager> {
+    console::routes(captures)
+        .nest("/v1", admin::routes(manager))
+        .layer(from_fn_with_state(manager.clone(), recorded::operators))
 }
 
 /// The service of `twinsite console`, which runs on an operator's own machine.
@@ -75,15 +82,32 @@ pub(crate) fn relay(manager: Client, token: &str) -> Router {
 impl IntoResponse for Error {
     fn into_response(self) -> Response {
         let close = matches!(self, Error::NodeRemoved(_)).then_some([(CONNECTION, "close")]);
-        (status_of(&self), close, Json(ErrorBody { error: self.to_string() })).into_response()
+        let unsettled = is_unsettled(&self).then_some([(UNSETTLED_HEADER, "1")]);
+        let body = Json(ErrorBody { error: self.to_string() });
+        (status_of(&self), close, unsettled, body).into_response()
     }
+}
+
+/// Whether the error leaves open what its command has done, or will still do.
+fn is_unsettled(error: &Error) -> bool {
+    use Error::*;
+    matches!(
+        error,
+        Superseded | CommitHangs | Catalog(_) | RollbackUndecided { .. } | Uncommitted { .. }
+    )
 }
 
 fn status_of(error: &Error) -> StatusCode {
     use Error::*;
     match error {
         NoToken => StatusCode::UNAUTHORIZED,
-        Forbidden { .. } | AdminRequired | NodeRemoved(_) => StatusCode::FORBIDDEN,
+        Forbidden { .. } | MayOnlyLook | AdminRequired | BeyondReach(_) | NodeRemoved(_) => {
+            StatusCode::FORBIDDEN
+        }
+        TicketLapsed => StatusCode::GONE,
+        TooManyTickets => StatusCode::TOO_MANY_REQUESTS,
+        TicketUsed | MadeVoid => StatusCode::CONFLICT,
+        NoSuchCommand => StatusCode::NOT_FOUND,
         Malformed(_)
         | BadSize { .. }
         | BadShape

@@ -1,29 +1,39 @@
-//! Generates the OpenAPI document from the routes, their handlers' types and the rule that admits
-//! viewers, so that it cannot drift from them.
+//! Generates the OpenAPI document from the routes, their handlers' types and their permissions,
+//! so that it cannot drift from them.
 
 use std::borrow::Cow;
+use std::sync::LazyLock;
 
 use aide::axum::ApiRouter;
 use aide::openapi::OpenApi;
 use aide::{OperationInput, OperationOutput};
 use axum::Json;
+use axum::http::Method;
 use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 use serde_json::{Value, json};
 use twinsite_api::admin::ErrorBody;
+use twinsite_identity::Role;
 
-use super::auth::{Acting, is_open_to_viewers};
+use super::auth::Acting;
+use super::permissions::Permission;
 use super::{admin, dispatch};
+use crate::caller::Operator;
 use crate::error::Error;
 use crate::leadership::Leadership;
 use crate::ops::backup::Backup;
 
-/// Builds a router from rows of `method "/path" handler: "summary"`. The handler's name is the
-/// operation's id.
+/// Builds a router from rows of `method "/path" handler (Right, Reach): "summary"`. The handler's name is
+/// the operation's id, and the pair is its [`Permission`].
 macro_rules! described_routes {
-    ($($method:ident $path:literal $handler:ident: $summary:literal,)*) => {
+    ($($method:ident $path:literal $handler:ident ($right:ident, $reach:ident): $summary:literal,)*) => {
         aide::axum::ApiRouter::new()$(.api_route(
             $path,
-            aide::axum::routing::$method($handler, |it| {
+            aide::axum::routing::$method($handler, |mut it| {
+                let permission = $crate::http::permissions::Permission {
+                    right: $crate::http::permissions::Right::$right,
+                    reach: $crate::http::permissions::Reach::$reach,
+                };
+                it.inner_mut().extensions.extend([permission.extension()]);
                 it.id(stringify!($handler)).summary($summary)
             }),
         ))*
@@ -31,11 +41,19 @@ macro_rules! described_routes {
 }
 pub(super) use described_routes;
 
+static DOCUMENT: LazyLock<Value> = LazyLock::new(generate);
+
 pub(super) async fn document() -> Json<Value> {
-    Json(generate())
+    Json(DOCUMENT.clone())
 }
 
-pub(super) fn generate() -> Value {
+/// What the document says of a route. It is null for one that is not described.
+pub(super) fn operation(method: &Method, path: &str) -> &'static Value {
+    let method = if method == Method::HEAD { &Method::GET } else { method };
+    &DOCUMENT["paths"][path][method.as_str().to_lowercase()]
+}
+
+fn generate() -> Value {
     aide::generate::reset_context();
     let routes = admin::routes_that_need_reports().merge(admin::immediate_routes());
     let routes = routes.merge(dispatch::own_routes().with_state(Leadership::without_leader()));
@@ -48,14 +66,15 @@ pub(super) fn generate() -> Value {
     });
     let mut document = serde_json::to_value(api).expect("the document is plain data");
     document["components"]["securitySchemes"] = json!({
-        "certificate": {"type": "mutualTLS", "description": "From `twinsite certificates`."},
+        "certificate": {"type": "mutualTLS", "description": "From `twinsite credential issue` or `twinsite certificates`."},
         "token": {"type": "http", "scheme": "bearer", "description": "On the local listener."},
     });
     for (path, item) in document["paths"].as_object_mut().expect("there are paths") {
-        for (method, operation) in item.as_object_mut().expect("a path has operations") {
-            let method = method.to_uppercase().parse().expect("it is a method");
-            let role = if is_open_to_viewers(&method, path) { "viewer" } else { "admin" };
-            operation["security"] = json!([{"certificate": [role]}, {"token": [role]}]);
+        for operation in item.as_object_mut().expect("a path has operations").values_mut() {
+            let role = Permission::of(operation).right.least_role();
+            let token = if role == Role::Viewer { role } else { Role::Admin };
+            let [role, token] = [role, token].map(|it| it.to_string());
+            operation["security"] = json!([{"certificate": [role]}, {"token": [token]}]);
         }
         let names = path.split('/').filter_map(|it| it.strip_prefix('{')?.strip_suffix('}'));
         let parameters: Vec<_> = names.map(path_parameter).collect();
@@ -72,6 +91,7 @@ fn path_parameter(name: &str) -> Value {
 }
 
 impl OperationInput for Acting {}
+impl OperationInput for Operator {}
 
 /// All errors have the same body, so it is documented as each operation's default response.
 impl OperationOutput for Error {

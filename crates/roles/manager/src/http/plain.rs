@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use axum::Router;
@@ -22,17 +23,23 @@ pub(crate) async fn serve_plain(mut listener: TcpListener, routes: Router) -> In
     loop {
         let (stream, from) = Listener::accept(&mut listener).await;
         let (slot, routes) = (Arc::new(slots.admit(Some(from.ip()))), routes.clone());
-        tokio::spawn(async move { slot.run(answer(stream, routes, &slot)).await });
+        tokio::spawn(async move { slot.run(answer(stream, from, routes, &slot)).await });
     }
 }
 
-async fn answer(stream: TcpStream, routes: Router, slot: &Arc<Slot>) -> io::Result<()> {
+async fn answer(
+    stream: TcpStream,
+    from: SocketAddr,
+    routes: Router,
+    slot: &Arc<Slot>,
+) -> io::Result<()> {
     stream.set_nodelay(true)?;
     slot.wait_until_started(&stream).await?;
     let socket = Socket::of(&stream)?;
     let service = service_fn(|mut request: Request<_>| {
         request.extensions_mut().insert(slot.clone());
         request.extensions_mut().insert(socket.line());
+        request.extensions_mut().insert(from);
         routes.clone().call(request)
     });
     let mut http = http1::Builder::new();

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::io;
+use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -65,7 +66,7 @@ pub(crate) async fn serve_tls(
         let (stream, from) = Listener::accept(&mut listener).await;
         let (slot, server) = (slots.admit(Some(from.ip())), server.clone());
         tokio::spawn(async move {
-            if let Err(error) = server.answer(stream, slot).await {
+            if let Err(error) = server.answer(stream, from, slot).await {
                 tracing::debug!(%error, "closed a connection");
             }
         });
@@ -73,7 +74,7 @@ pub(crate) async fn serve_tls(
 }
 
 impl Server {
-    async fn answer(&self, stream: TcpStream, slot: Slot) -> io::Result<()> {
+    async fn answer(&self, stream: TcpStream, from: SocketAddr, slot: Slot) -> io::Result<()> {
         stream.set_nodelay(true)?;
         let handshake = slot.run(async {
             slot.wait_until_started(&stream).await?;
@@ -84,12 +85,13 @@ impl Server {
         let mut certificate = self.credential.peer_certificate(stream.get_ref().1);
         let identity = Identity::of_peer(stream.get_ref().1).map_err(io::Error::other)?;
         let closes_at = (identity.role() == Role::Joiner).then(|| Instant::now() + JOINER_TIME_MAX);
-        let socket = (identity.role() == Role::Admin).then(|| Socket::of(stream.get_ref().0));
-        let socket = socket.transpose()?;
+        let may_change = matches!(identity.role(), Role::Admin | Role::Operator);
+        let socket = may_change.then(|| Socket::of(stream.get_ref().0)).transpose()?;
         let shown = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
         let (caller, slot) = self.admit(identity, shown.expect("it has an identity"));
         let service = service_fn(|mut request: Request<_>| {
             request.extensions_mut().insert(ConnectInfo(caller.clone()));
+            request.extensions_mut().insert(from);
             if let Some(socket) = &socket {
                 request.extensions_mut().insert(socket.line());
             }

@@ -1,24 +1,18 @@
 //! Refuses a request that has an option or a body which its route would ignore. What each route takes
 //! is read from the OpenAPI document, so a new route needs nothing here.
 
-use std::sync::LazyLock;
-
 use axum::body::{Body, to_bytes};
 use axum::extract::{MatchedPath, Query, Request};
-use axum::http::Method;
 use serde_json::{Value, json};
 
 use super::openapi;
 use crate::error::Error;
 
-static DOCUMENT: LazyLock<Value> = LazyLock::new(openapi::generate);
-
 /// A body that says nothing is shorter than this.
 const EMPTY_BODY_LEN_MAX: usize = 1 << 10;
 
 pub(super) async fn refuse(path: MatchedPath, request: Request) -> Result<Request, Error> {
-    let method = if request.method() == Method::HEAD { &Method::GET } else { request.method() };
-    let operation = &DOCUMENT["paths"][path.as_str()][method.as_str().to_lowercase()];
+    let operation = openapi::operation(request.method(), path.as_str());
     let known = operation["parameters"].as_array().map_or(&[][..], Vec::as_slice);
     for (name, _) in Query::<Vec<(String, String)>>::try_from_uri(request.uri())?.0 {
         if !known.iter().any(|it| it["in"] == "query" && it["name"] == name) {

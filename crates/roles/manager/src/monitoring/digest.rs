@@ -67,6 +67,7 @@ mod tests {
             rule: None,
             winner: Some(Site::BOTH[index % 2]),
             by: None,
+            call: None,
             message: String::new(),
         };
         let split = (0..12_000).map(|it| event(it, EventKind::Arbitration, "2027-01-04T03:07:01Z"));
@@ -86,6 +87,7 @@ fn an_entry_counts_each_group_once_and_names_the_nodes_of_none() {
         rule: Some(twinsite_protocol::types::status::Rule::Admission),
         winner: None,
         by: None,
+        call: None,
         message: format!("both sites are current, on {group}-0, {group}-1: they caught up"),
     });
     let [entry] = &of(events.iter())[..] else { panic!() };

@@ -1,7 +1,7 @@
 //! The manager's Prometheus metrics. None has a label for a group or a volume, which bounds their
 //! number.
 
-use twinsite_api::admin::ResyncPhase;
+use twinsite_api::admin::{FaultKind, ResyncPhase};
 use twinsite_api::advice::{self, ClusterContext};
 use twinsite_metrics::Page;
 use twinsite_protocol::types::ids::Site;
@@ -98,6 +98,9 @@ fn processes(page: &mut Page, capture: &StatusCapture) {
     advice.retain(|it| it.headline != advice::UNDER_MAINTENANCE);
     page.gauge("advice", "The pieces of advice in `status`, which is not OK while there are any.")
         .set(&[], advice.len() as f64);
+    let expired = capture.status.with_fault(FaultKind::CertificateExpired).count();
+    page.gauge("expiring_certificates", "Those of running processes that end soon, or have ended.")
+        .set(&[], (capture.status.expiring_certificates.len() + expired) as f64);
     let roles = &capture.status.roles;
     let lists =
         [("node", &roles.nodes), ("gateway", &roles.gateways), ("witness", &roles.witnesses)];

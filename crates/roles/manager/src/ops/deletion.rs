@@ -57,7 +57,7 @@ pub(crate) async fn delete(
     change(&manager, &name, plan, event).await?;
     // Whoever deletes a volume to make room has that room when the command returns.
     let _fast_reports = manager.request_fast_reports();
-    let purged = housekeeping::purge_now(&manager, group, id).await?;
+    let purged = housekeeping::purge_now(&manager.acting_for(None), group, id).await?;
     await_commit(&manager, &[group], |volume| purged.contains(volume)).await
 }
 

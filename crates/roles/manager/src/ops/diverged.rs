@@ -153,7 +153,7 @@ pub(crate) async fn discard(
     }
 
     let _fast_reports = manager.request_fast_reports();
-    manager.begin_change()?;
+    manager.begin_change().await?;
     for (node, order_id, revision) in &transient_orders {
         let order = NodeOrder::DiscardDiverged(id, *revision);
         manager.update(|state| state.orders.begin_transient_order(*node, *order_id, order));
@@ -190,7 +190,7 @@ pub(crate) async fn give_up_unsaved(manager: Manager, name: Name) -> Result<Dive
     };
 
     let _fast_reports = manager.request_fast_reports();
-    manager.begin_change()?;
+    manager.begin_change().await?;
     for (node, order_id, unsaved) in &keepers {
         let order = NodeOrder::GiveUpUnsaved(id, unsaved.below);
         manager.update(|state| state.orders.begin_transient_order(*node, *order_id, order));

@@ -15,6 +15,7 @@ use twinsite_protocol::types::ids::{Peer, Site, VolumeId};
 use twinsite_protocol::types::layout::Placement;
 use twinsite_protocol::types::time::{LEASE, with_drift};
 
+use crate::caller::Operator;
 use crate::catalog::{Bundles, Group, Volume};
 use crate::clock;
 use crate::error::Error;
@@ -68,6 +69,7 @@ pub(crate) fn status(state: &State) -> Status {
         filling_nodes,
         maintenance: super::maintenance::list(state),
         faults: crate::rules::faults::of(state),
+        expiring_certificates: crate::rules::faults::expiring_certificates(state),
         catalog_is_incomplete,
         awaited_node: names::may_hide_a_group(state).map(|node| state.fleet.name(node)),
         attached_at_one_site,
@@ -200,9 +202,16 @@ pub(crate) fn events(state: &State, group: Option<&Name>) -> Result<Vec<Event>, 
 /// Waits until every group is in sync, judging only by reports that were gathered at least one
 /// lease after the call. Until its lease expires, a copy that has just been cut off still reports
 /// that it serves.
-pub(crate) async fn wait_in_sync(manager: Manager, timeout: Duration) -> Result<(), Error> {
+pub(crate) async fn wait_in_sync(
+    manager: Manager,
+    by: Operator,
+    timeout: Duration,
+) -> Result<(), Error> {
     let lease = with_drift(LEASE);
     let after = manager.now() + lease;
+    let needs_no_wait = |group: &Group, health: &GroupHealth| {
+        !by.reaches(&group.name) || needs_no_wait(group, health)
+    };
     let is_done = |state: &State, group: &Group| {
         needs_no_wait(group, &GroupHealth::gathered_after(state, group, after))
     };
@@ -229,7 +238,7 @@ pub(crate) async fn wait_in_sync(manager: Manager, timeout: Duration) -> Result<
     };
     Err(Error::NotInSync {
         count: 1 + behind.count(),
-        total: state.wanted.groups().len() + unlisted.len(),
+        total: state.wanted.groups().filter(|it| by.reaches(&it.name)).count() + unlisted.len(),
         group: group.name.clone(),
         reason: health.reason(),
     })

@@ -3,6 +3,8 @@
 pub(crate) mod adoption;
 pub(crate) mod backup;
 pub(crate) mod bulk;
+pub(crate) mod commands;
+pub(crate) mod credentials;
 pub(crate) mod deletion;
 pub(crate) mod diverged;
 pub(crate) mod group_creation;

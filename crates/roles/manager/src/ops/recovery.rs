@@ -277,7 +277,7 @@ async fn ask_witness(
     group: GroupId,
     promotion: Promotion,
 ) -> Result<Result<(), PromotionRefused>, Error> {
-    manager.begin_change()?;
+    manager.begin_change().await?;
     let (mut begun, order_id) = (false, OrderId(rand::random()));
     manager
         .update(|state| begun = state.orders.begin_promotion(witness, group, order_id, promotion));

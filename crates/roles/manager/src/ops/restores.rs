@@ -56,8 +56,9 @@ pub(crate) async fn roll_back(
     let (id, keeps, outcome) = loop {
         manager.wait_until(deadline.saturating_sub(manager.now()), has_turn).await;
         let (of, request) = (group.clone(), request.clone());
+        let command = manager.command().map(|it| it.id.name());
         let plan = move |state: &State| {
-            let (group, outcome) = order(state, &of, &request)?;
+            let (group, outcome) = order(state, &of, &request, command)?;
             let keeps = group.ordered_snapshot().expect("it has just been ordered").order;
             let id = group.id;
             Ok((vec![group.into()], (id, keeps, outcome)))
@@ -102,7 +103,12 @@ fn check(state: &State, group: &Name, request: &RollBack) -> Result<Name, Error>
     check_new(group, &name).map(|()| name)
 }
 
-fn order(state: &State, name: &Name, request: &RollBack) -> Result<(Group, RolledBack), Error> {
+fn order(
+    state: &State,
+    name: &Name,
+    request: &RollBack,
+    command: Option<Name>,
+) -> Result<(Group, RolledBack), Error> {
     let kept_as = check(state, name, request)?;
     let mut group = revisions::next(state, state.wanted.founded_group(name)?)?;
     let config = state.config(group.id).ok_or_else(|| Error::MembersUnheard(name.clone()))?;
@@ -133,12 +139,18 @@ fn order(state: &State, name: &Name, request: &RollBack) -> Result<(Group, Rolle
         config: config.id,
     };
     group.restores.add(to, Made::Rollback { keeps }, order.shards.clone(), config.era);
-    group.last_rollback = Some(Box::new(Rollback { order, withdrawn_in: None, is_awaited: true }));
+    group.last_rollback = Some(Box::new(Rollback {
+        order,
+        withdrawn_in: None,
+        is_awaited: true,
+        command,
+        is_given_up: false,
+    }));
     Ok((group, RolledBack { group: name.clone(), snapshot, kept_as, volumes, unchanged }))
 }
 
 /// Whether the rollback has been carried out, once that is known.
-fn is_done(state: &State, id: GroupId, keeps: SnapshotOrder) -> Option<bool> {
+pub(super) fn is_done(state: &State, id: GroupId, keeps: SnapshotOrder) -> Option<bool> {
     match find(state, id, keeps) {
         Some((_, Snapshot { phase: Phase::Ordered, .. })) => None,
         found => Some(found.is_some()),

@@ -3,7 +3,7 @@
 use std::time::SystemTime;
 
 use twinsite_api::Name;
-use twinsite_api::admin::{FaultKind, ProcessFault};
+use twinsite_api::admin::{FaultKind, ProcessFault, RENEW_SOON};
 use twinsite_protocol::types::ids::{Peer, Site};
 
 use super::health::GroupHealth;
@@ -50,8 +50,26 @@ pub(crate) fn of(state: &State) -> Vec<ProcessFault> {
         let kinds = kinds.into_iter().filter(|(_, holds)| *holds);
         faults.extend(kinds.map(|(kind, _)| ProcessFault { name: state.name_of(peer), kind }));
     }
-    faults.extend(state.own_fault.iter().chain(&state.catalog_health.faults).cloned());
+    if state.own_certificate_ends.is_some_and(|at| at <= today) {
+        let name = state.versions.own_name.clone();
+        faults.push(ProcessFault { name, kind: FaultKind::CertificateExpired });
+    }
+    faults.extend(state.catalog_health.faults.iter().cloned());
     faults
+}
+
+/// A short certificate that renews itself counts only once its renewal is long overdue.
+pub(crate) fn expiring_certificates(state: &State) -> Vec<String> {
+    let today = SystemTime::now();
+    let ends_within = |span, at: SystemTime| today < at && at < today + span;
+    let notice = state.certificate_lifetime.map_or(RENEW_SOON, |it| RENEW_SOON.min(it / 2));
+    let running = state.metrics.processes().filter(|(_, it)| it.is_fresh(state.now));
+    let others = running.map(|(peer, _)| peer).filter(|peer| {
+        state.reports.certificates.get(peer).is_some_and(|it| ends_within(notice, it.expires))
+    });
+    let own = state.own_certificate_ends.filter(|at| ends_within(RENEW_SOON, *at));
+    let own = own.map(|_| state.versions.own_name.clone());
+    others.map(|peer| state.name_of(peer)).chain(own).collect()
 }
 
 /// An attachment needs the manager and its catalog, which may be lost with the same site. The site
@@ -77,16 +95,19 @@ mod tests {
     use crate::state::Certificate;
 
     #[test]
-    fn an_expired_certificate_is_a_fault() {
+    fn a_certificate_is_named_before_it_ends_and_is_a_fault_afterwards() {
         let (mut state, id) = (State::new(Vec::new(), Vec::new()), WitnessId(0));
         state.metrics.hear(state.now, Peer::Witness(id), state.run, Default::default());
         let mut faults_if_it_ends_at = |expires| {
             let holder = Identity::new("witness", Role::Witness(id)).unwrap();
             let certificate = Certificate { holder, expires, shown_at: state.now };
             state.reports.certificates.insert(Peer::Witness(id), certificate);
-            Vec::from_iter(of(&state).into_iter().map(|fault| fault.kind))
+            let faults = Vec::from_iter(of(&state).into_iter().map(|fault| fault.kind));
+            (expiring_certificates(&state).len(), faults)
         };
-        assert_eq!(faults_if_it_ends_at(SystemTime::now() + Duration::from_secs(86_400)), []);
-        assert_eq!(faults_if_it_ends_at(SystemTime::UNIX_EPOCH), [FaultKind::CertificateExpired]);
+        let in_days = |days: u64| SystemTime::now() + Duration::from_secs(days * 86_400);
+        assert_eq!(faults_if_it_ends_at(in_days(61)), (0, vec![]));
+        assert_eq!(faults_if_it_ends_at(in_days(59)), (1, vec![]));
+        assert_eq!(faults_if_it_ends_at(in_days(0)), (0, vec![FaultKind::CertificateExpired]));
     }
 }

@@ -9,7 +9,7 @@ use crate::state::State;
 
 /// Returns the group's next record, if the reports call for one.
 pub(super) fn follow(state: &State, group: &Group) -> Option<Group> {
-    let (Rollback { order, withdrawn_in, is_awaited }, kept) =
+    let (Rollback { order, withdrawn_in, is_awaited, .. }, kept) =
         (group.rollback_under_way()?, group.ordered_snapshot()?);
     let config = state.config(group.id).filter(|_| revisions::is_current(state, group))?;
     let mut next = revisions::raised(group);
@@ -29,6 +29,7 @@ pub(super) fn follow(state: &State, group: &Group) -> Option<Group> {
             // It is not deleted, so that it is found if a promotion should finish the rollback after all.
             None => {
                 next.snapshots.remove(at);
+                next.last_rollback.as_mut()?.is_given_up = true;
                 next.restores.forget(|it| it.made == Made::Rollback { keeps: kept.order });
             }
         }

@@ -81,7 +81,16 @@ mod tests {
             revision: group.revision,
             config: config.id,
         };
-        group.last_rollback = Some(Rollback { order, withdrawn_in: None, is_awaited: true }.into());
+        group.last_rollback = Some(
+            Rollback {
+                order,
+                withdrawn_in: None,
+                is_awaited: true,
+                command: None,
+                is_given_up: false,
+            }
+            .into(),
+        );
         let [mut a, b] = placements.map(|it| copy(&group, &config, it.node, ReplicaState::Serving));
         a.snapshots.push(kept);
         a.fences.push((volume, FenceStatus { last_fence: ROLLBACK, ..Default::default() }));

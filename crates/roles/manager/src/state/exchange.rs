@@ -485,6 +485,7 @@ impl State {
             rule: Some(Rule::NoWitness),
             winner: None,
             by: None,
+            call: None,
             message: format!("both sites carry on without {name}: {}", explain(Rule::NoWitness)),
         });
     }
@@ -512,6 +513,7 @@ impl State {
             rule: Some(*rule),
             winner: config.sole_site(),
             by: None,
+            call: None,
             message: format!("{outcome}, on {}: {}", members.join(", "), explain(*rule)),
         });
     }

@@ -29,7 +29,7 @@ mod wanted;
 mod writers;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 pub(crate) use directories::Recollections;
 pub(crate) use exchange::{Gateways, Nodes, Role, Witnesses, make_printable};
@@ -41,9 +41,7 @@ pub(crate) use reports::{Certificate, Reports};
 pub(crate) use resync::{is_moving, reading};
 pub(crate) use traffic_history::Point;
 use twinsite_api::Name;
-use twinsite_api::admin::{
-    AdminState, Event, EventKind, LoadBalancing, ProcessFault, ResyncControl,
-};
+use twinsite_api::admin::{AdminState, Event, EventKind, LoadBalancing, ResyncControl};
 use twinsite_api::sync::Removals;
 use twinsite_api::sync::wire::RunId;
 use twinsite_protocol::types::ids::{GatewayId, GroupId, NodeId, Peer, Site};
@@ -71,8 +69,10 @@ pub(crate) struct State {
     /// What the wall clock said then.
     started_at: WallTime,
     pub catalog_health: catalog_health::CatalogHealth,
-    /// What is wrong with this manager's own certificate.
-    pub own_fault: Option<ProcessFault>,
+    /// When this manager's own certificate ends. Its open connections, and the listener on loopback, outlive it.
+    pub own_certificate_ends: Option<SystemTime>,
+    /// How long the certificates last that this manager renews, if its settings say.
+    pub certificate_lifetime: Option<Duration>,
     pub fleet: Fleet,
     pub versions: KnownVersions,
     /// The removed nodes, merged from the catalog and from what other processes agree on. Reconciliation saves any that
@@ -89,6 +89,7 @@ pub(crate) struct State {
     pub reports: Reports,
     pub orders: orders::Orders,
     pub history: history::History,
+    pub commands: crate::command::Commands,
     /// The last known state of each group, which is updated with every report.
     pub last_known_states: Map<GroupId, LastKnown>,
     /// The last known states as the catalog has them. Reconciliation saves the difference.
@@ -122,7 +123,8 @@ impl State {
             uncounted_change: None,
             started_at: clock::wall_time(),
             catalog_health: Default::default(),
-            own_fault: None,
+            own_certificate_ends: None,
+            certificate_lifetime: None,
             fleet: Fleet::new(nodes),
             versions: KnownVersions::default(),
             removals: Removals::default(),
@@ -135,6 +137,7 @@ impl State {
             reports: Default::default(),
             orders: Default::default(),
             history: Default::default(),
+            commands: Default::default(),
             last_known_states: Map::default(),
             saved_last_known_states: Map::default(),
             last_known_saved_at: Map::default(),
@@ -307,6 +310,7 @@ impl State {
             rule: None,
             winner: None,
             by: by.map(str::to_owned),
+            call: None,
             message,
         });
     }

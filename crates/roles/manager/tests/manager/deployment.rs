@@ -44,7 +44,7 @@ pub(crate) struct Deployment {
     pub gateway: Option<SyncThread>,
     /// What each process runs from its next start, unless that is this build on an empty folder.
     pub builds: HashMap<Peer, InForce>,
-    authority: Authority,
+    pub authority: Authority,
     world: Arc<Mutex<World>>,
     _folder: tempfile::TempDir,
 }

@@ -2,6 +2,7 @@
 
 mod access;
 mod catalog;
+mod commands;
 mod deployment;
 mod failures;
 mod fences;
@@ -12,8 +13,10 @@ mod lost_nodes;
 mod node_records;
 mod preference;
 mod provisioning;
+mod raw;
 mod renames;
 mod resync;
+mod roles;
 mod succession;
 mod unlisted;
 mod versions;

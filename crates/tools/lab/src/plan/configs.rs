@@ -107,7 +107,12 @@ impl Configs<'_> {
 
     fn manager(&self, member: &Member) -> ManagerSettings {
         ManagerSettings {
-            joining: None,
+            joining: Some(twinsite_settings::Joining {
+                authority: self.folder.credentials().join(twinsite_identity::Authority::FILE),
+                manager: self.managers(member),
+                witnesses: self.witnesses(member),
+                certificate_seconds: None,
+            }),
             dir: self.folder.disk(member),
             credential: self.folder.credential(&member.name),
             listen: member.address.to_string(),

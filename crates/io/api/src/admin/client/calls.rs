@@ -264,7 +264,7 @@ impl Client {
     /// JSON.
     pub fn read_diverged(&self, request: ReadDiverged) -> Result<ExportChunk, Error> {
         let body = serde_json::to_vec(&request).expect("requests are plain data");
-        let reply = self.exchange(Method::POST, "diverged/read", body, Some(CHANGE_TIMEOUT))?;
+        let reply = self.ask_once("/v1/diverged/read", body, Some(CHANGE_TIMEOUT))?;
         codec::from_bytes(&reply).map_err(|reason| self.invalid_response(reason))
     }
 
@@ -371,13 +371,8 @@ impl Client {
             let left = timeout.saturating_sub(began.elapsed());
             let timeout_ms = u64::try_from(left.as_millis()).unwrap_or(u64::MAX);
             let http_timeout = Duration::from_millis(timeout_ms) + READ_TIMEOUT;
-            match self.post("wait/in-sync", &WaitInSync { timeout_ms }, Some(http_timeout)) {
-                // A wait changes nothing, so it can be repeated.
-                Err(Error::OutcomeUnknown { url, reason }) => {
-                    Err(Error::Unreachable { url, reason })
-                }
-                outcome => outcome,
-            }
+            let body = serde_json::to_vec(&WaitInSync { timeout_ms }).expect("it is plain data");
+            self.decode(&self.ask_once("/v1/wait/in-sync", body, Some(http_timeout))?)
         })
     }
 
@@ -388,7 +383,7 @@ impl Client {
 
     /// Returns a backup of the catalog, for [`Client::restore_catalog`].
     pub fn back_up_catalog(&self) -> Result<Vec<u8>, Error> {
-        self.exchange(Method::GET, "catalog", (), Some(CHANGE_TIMEOUT))
+        self.read("/v1/catalog", CHANGE_TIMEOUT)
     }
 
     pub fn restore_catalog(&self, backup: Vec<u8>) -> Result<Restored, Error> {
@@ -412,6 +407,10 @@ impl Client {
         self.post_empty(&format!("catalog/adopt?{query}"), Some(CHANGE_TIMEOUT))
     }
 
+    pub fn issue_credential(&self, request: &IssueCredential) -> Result<IssuedCredential, Error> {
+        self.post("credentials", request, Some(CHANGE_TIMEOUT))
+    }
+
     /// Stops missing a gateway that has been retired.
     pub fn forget_gateway(&self, gateway: &Name) -> Result<(), Error> {
         self.delete(&format!("gateways/{gateway}"))
@@ -419,7 +418,7 @@ impl Client {
 
     /// Returns the console's overview as the JSON that the manager sent.
     pub fn overview(&self, query: &str) -> Result<Vec<u8>, Error> {
-        self.exchange_at(Method::GET, &format!("{OVERVIEW_PATH}?{query}"), (), Some(READ_TIMEOUT))
+        self.read(&format!("{OVERVIEW_PATH}?{query}"), READ_TIMEOUT)
     }
 }
 

@@ -22,7 +22,7 @@ impl Client {
 
     fn post_at<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T, Error> {
         let body = serde_json::to_vec(body).expect("requests are plain data");
-        let reply = self.exchange_at(Method::POST, path, body, Some(READ_TIMEOUT))?;
-        serde_json::from_slice(&reply).map_err(|reason| self.invalid_response(reason))
+        let reply = self.exchange(Method::POST, path, None, body, Some(READ_TIMEOUT))?;
+        self.decode(&reply)
     }
 }

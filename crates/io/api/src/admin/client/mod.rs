@@ -1,6 +1,7 @@
 //! A blocking client of the admin API. Given several managers, it sends each request to the leader.
 
 mod calls;
+mod commands;
 mod joining;
 mod takeover;
 
@@ -12,7 +13,8 @@ use serde::de::DeserializeOwned;
 use twinsite_identity::Role;
 use ureq::http::{Method, StatusCode};
 
-use super::{Access, AccessError, ErrorBody};
+use super::{Access, AccessError, COMMAND_HEADER, ErrorBody, UNSETTLED_HEADER};
+use crate::Name;
 use crate::leader::{LeaderState, query_managers, split_list};
 use crate::transport;
 
@@ -39,15 +41,20 @@ pub enum Error {
         "no answer from the manager at {url}: {reason}; check that it is running, and that the credential is of its cluster (I/O and failover go on without it)"
     )]
     Unreachable { url: String, reason: ureq::Error },
-    /// A change may have reached the manager, which can carry it out at any later time.
+    /// A change may have reached the manager. One that has an `id` can no longer begin.
     #[error(
-        "the outcome is unknown: no answer from the manager at {url}: {reason}; the command may have been carried out, or may still be, so read `twinsite events` once the manager answers, before you repeat it or rely on its failure"
+        "the outcome is unknown: no answer from the manager at {url}: {reason}; the command may have been carried out, or may still be, so {} once a manager answers, before you repeat it or rely on its failure",
+        how_to_settle(id.as_ref())
     )]
-    OutcomeUnknown { url: String, reason: ureq::Error },
+    OutcomeUnknown { url: String, reason: ureq::Error, id: Option<Name> },
     #[error("{message}")]
     Refused { status: u16, message: String },
     #[error("{url} did not answer as a twinsite manager does: {reason}")]
     InvalidResponse { url: String, reason: String },
+}
+
+fn how_to_settle(id: Option<&Name>) -> String {
+    id.map_or("read `twinsite events`".into(), |id| format!("run `twinsite command settle {id}`"))
 }
 
 impl Error {
@@ -137,11 +144,32 @@ impl Client {
     }
 
     fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
-        self.retry_on_failover(|| self.call(Method::GET, path, (), Some(READ_TIMEOUT)))
+        self.decode(&self.read(&format!("/v1/{path}"), READ_TIMEOUT)?)
+    }
+
+    fn read(&self, path: &str, timeout: Duration) -> Result<Vec<u8>, Error> {
+        self.retry_on_failover(|| self.exchange(Method::GET, path, None, (), Some(timeout)))
+    }
+
+    /// Sends a `POST` that does no harm if it is late or repeated.
+    fn ask(&self, path: &str, body: Vec<u8>, timeout: Option<Duration>) -> Result<Vec<u8>, Error> {
+        self.retry_on_failover(|| self.ask_once(path, body.clone(), timeout))
+    }
+
+    fn ask_once(
+        &self,
+        path: &str,
+        body: Vec<u8>,
+        timeout: Option<Duration>,
+    ) -> Result<Vec<u8>, Error> {
+        self.exchange(Method::POST, path, None, body, timeout).map_err(|error| match error {
+            Error::OutcomeUnknown { url, reason, .. } => Error::Unreachable { url, reason },
+            other => other,
+        })
     }
 
     fn delete<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
-        self.call(Method::DELETE, path, (), Some(CHANGE_TIMEOUT))
+        self.call(Method::DELETE, path, Vec::new(), Some(CHANGE_TIMEOUT))
     }
 
     fn post<T: DeserializeOwned>(
@@ -161,18 +189,21 @@ impl Client {
         path: &str,
         timeout: Option<Duration>,
     ) -> Result<T, Error> {
-        self.call(Method::POST, path, Vec::<u8>::new(), timeout)
+        self.call(Method::POST, path, Vec::new(), timeout)
     }
 
     fn call<T: DeserializeOwned>(
         &self,
         method: Method,
         path: &str,
-        body: impl ureq::AsSendBody + Send + 'static,
+        body: Vec<u8>,
         timeout: Option<Duration>,
     ) -> Result<T, Error> {
-        let reply = self.exchange(method, path, body, timeout)?;
-        serde_json::from_slice(&reply).map_err(|reason| self.invalid_response(reason))
+        self.decode(&self.command(method, path, body, timeout)?)
+    }
+
+    fn decode<T: DeserializeOwned>(&self, reply: &[u8]) -> Result<T, Error> {
+        serde_json::from_slice(reply).map_err(|reason| self.invalid_response(reason))
     }
 
     fn invalid_response(&self, reason: impl ToString) -> Error {
@@ -183,16 +214,7 @@ impl Client {
         &self,
         method: Method,
         path: &str,
-        body: impl ureq::AsSendBody + Send + 'static,
-        timeout: Option<Duration>,
-    ) -> Result<Vec<u8>, Error> {
-        self.exchange_at(method, &format!("/v1/{path}"), body, timeout)
-    }
-
-    fn exchange_at(
-        &self,
-        method: Method,
-        path: &str,
+        id: Option<&Name>,
         body: impl ureq::AsSendBody + Send + 'static,
         timeout: Option<Duration>,
     ) -> Result<Vec<u8>, Error> {
@@ -200,12 +222,15 @@ impl Client {
         let url = &self.urls[leader.1];
         let is_change = !method.is_safe();
         let unreachable = |reason| match is_change && !was_never_sent(&reason) {
-            true => Error::OutcomeUnknown { url: url.to_owned(), reason },
+            true => Error::OutcomeUnknown { url: url.to_owned(), reason, id: id.cloned() },
             false => Error::Unreachable { url: url.to_owned(), reason },
         };
         let mut request = ureq::http::Request::builder();
         if let Some(token) = &self.token {
             request = request.header("authorization", format!("Bearer {token}"));
+        }
+        if let Some(id) = id {
+            request = request.header(COMMAND_HEADER, id.as_str());
         }
         let request = request
             .method(method)
@@ -217,14 +242,19 @@ impl Client {
         let agent = self.agent.clone();
         let call = move || {
             let mut response = agent.run(request)?;
-            Ok((response.status(), crate::read_body(&mut response)?))
+            let is_unsettled = response.headers().contains_key(UNSETTLED_HEADER);
+            Ok((response.status(), is_unsettled, crate::read_body(&mut response)?))
         };
-        let (status, body) = self.until_takeover(leader, call).map_err(unreachable)?;
+        let (status, is_unsettled, body) =
+            self.until_takeover(leader, call).map_err(unreachable)?;
         if !status.is_success() {
-            let message = match serde_json::from_slice::<ErrorBody>(&body) {
+            let mut message = match serde_json::from_slice::<ErrorBody>(&body) {
                 Ok(body) => body.error,
                 Err(_) => format!("{url} answered {status}"),
             };
+            if is_unsettled && id.is_some() {
+                message += &format!("; to learn the outcome, {}", how_to_settle(id));
+            }
             return Err(Error::Refused { status: status.as_u16(), message });
         }
         Ok(body)
@@ -232,36 +262,4 @@ impl Client {
 }
 
 #[cfg(test)]
-mod tests {
-    use std::io::{BufRead, BufReader, Write};
-    use std::net::TcpListener;
-
-    use super::*;
-
-    #[test]
-    fn a_change_that_gets_no_answer_has_failed_only_if_it_was_never_sent() {
-        let client = |address: &str| Client::new(address, Access::Token("token".to_owned()));
-        assert!(matches!(client("127.0.0.1:0").rebalance(), Err(Error::Unreachable { .. })));
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let client = client(&listener.local_addr().unwrap().to_string());
-        std::thread::scope(|scope| {
-            scope.spawn(|| BufReader::new(listener.accept().unwrap().0).lines().next());
-            assert!(matches!(client.rebalance(), Err(Error::OutcomeUnknown { .. })));
-        });
-    }
-
-    #[test]
-    fn a_command_without_arguments_sends_no_body() {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let address = listener.local_addr().unwrap().to_string();
-        let client = Client::new(&address, Access::Token("token".to_owned()));
-        std::thread::scope(|scope| {
-            scope.spawn(|| client.rebalance());
-            let (mut stream, _) = listener.accept().unwrap();
-            let lines = BufReader::new(&stream).lines().map(|line| line.unwrap().to_lowercase());
-            let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
-            stream.write_all(b"HTTP/1.1 409 Conflict\r\ncontent-length: 0\r\n\r\n").unwrap();
-            assert!(head.iter().any(|line| line == "content-length: 0"), "{head:?}");
-        });
-    }
-}
+mod tests;

@@ -75,7 +75,9 @@ mod tests {
         let addresses = [0, 1].map(|index| {
             let calls = calls.clone();
             manager(move |line| {
-                if !line.contains(LeaderState::PATH) {
+                if line.contains("/v1/commands") {
+                    return Some(r#"{"id":"1"}"#.to_owned());
+                } else if !line.contains(LeaderState::PATH) {
                     calls[index].fetch_add(1, SeqCst);
                     return (index == 1).then(|| "null".to_owned());
                 }

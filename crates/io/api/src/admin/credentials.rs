@@ -1,0 +1,43 @@
+//! The credentials of people and of their tools.
+
+use std::time::Duration;
+
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+use crate::Name;
+
+/// How long before a certificate ends `status` and `doctor` warn of it.
+pub const RENEW_SOON: Duration = Duration::from_secs(60 * 24 * 3600);
+
+/// What a credential may do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum CredentialRole {
+    Admin,
+    /// May manage groups, volumes and snapshots, but not purge, promote, export or issue credentials.
+    Operator,
+    /// May only look.
+    Viewer,
+}
+
+/// A request to certify a key that stays with the caller.
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct IssueCredential {
+    pub name: Name,
+    pub role: CredentialRole,
+    /// Limits an operator or a viewer to the groups that match one of these patterns, which commas part.
+    #[serde(default)]
+    pub groups: Option<String>,
+    /// In PEM.
+    pub public_key: String,
+    pub valid_for_seconds: u32,
+}
+
+/// A new certificate.
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct IssuedCredential {
+    /// In PEM, followed by the authorities. The credential's file has the private key, and then this.
+    pub certificates: String,
+    pub expires: String,
+}
