@@ -60,6 +60,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [no-write-without-a-grant](no-write-without-a-grant.md): plain names over TCP are read-only, and a process that is older than the records is refused.
 - [grants](grants.md): the log knows a writer by a name that outlives its connections.
 - [grants-remainders](grants-remainders.md): locks, a fenced guest's flush, and the losses that stay.
+- [repeats-until-read](repeats-until-read.md): the log keeps a write until its reply has been read, and remembers what it forgets.
 - [connecting-during-an-outage](connecting-during-an-outage.md): the manager names the size, and a grant that is issued late keeps its age.
 - [knowing-local-processes](knowing-local-processes.md): how a gateway knows a process, and how a hypervisor claims.
 - [grants-for-operators](grants-for-operators.md): showing holders, and refusing to delete a volume that is in use.
@@ -614,6 +615,8 @@ U comes from a review of the documents. The new ones were found while these were
 - [New](bugs/new-stray-writer-waits-out-a-limited-guest.md): A stray writer at a limited guest's own gateway took its disk.
 - [New](bugs/new-switchover-to-a-site-that-lacks-blocks.md): A switchover succeeded to a site that would lose a split.
 - [New](bugs/new-two-gaps-in-grants.md): A lock outlived its process, and a detached host could use a claim.
+- [New](bugs/new-replaced-node-answers-a-local-read.md): A node that a clone had just replaced answered a local read.
+- [New](bugs/new-cloned-gateways-and-witnesses.md): Two gateways or two witnesses ran with one credential unreported.
 - [New](bugs/new-two-images-of-unknown-age.md): `status` did not say which of two images of unknown age was newer.
 - [New](bugs/new-undelete-gives-another-volume.md): After a restore of the catalog, `volume undelete` brought back an earlier holder of the name.
 - [New](bugs/new-unread-replies-fail-a-check.md): A TCP host that left its replies unread got `EIO` for a write.

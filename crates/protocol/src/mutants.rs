@@ -75,6 +75,12 @@ pub enum Mutant {
     ReleaseAnyHolder,
     /// A write that a host sends again by a new path lands on another host's.
     ApplyResend,
+    /// The writes that a log has no room for leave no outline.
+    ForgetOutline,
+    /// A gateway has the log forget writes whose replies its host has not read.
+    ForgetUnread,
+    /// A gateway does not tell the log that one of a path's connections has been lost.
+    HideLostConnection,
     /// A request from one run of a gateway erases the history of its other runs.
     ForgetOtherRuns,
     /// A leader acknowledges a write that the log has refused.

@@ -85,7 +85,6 @@ expected_to_fail! {
     restore_revives_an_abandoned_promotion,
     new_authority_and_lost_catalog_forget_a_removal,
     overload_gives_eio,
-    small_writes_fail_behind_slow_ones_on_a_shared_volume,
     both_sites_dip_one_returns,
     site_returns_while_witness_down,
     survivor_loses_witness_then_site_returns,

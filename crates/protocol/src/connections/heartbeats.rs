@@ -46,8 +46,11 @@ impl Connections {
         if connection.peer_clock.is_some_and(|(latest, _)| heartbeat.clock < latest) {
             return;
         }
-        let is_urgent =
-            connection.peer_clock.is_none() || heartbeat.check > connection.checks.received;
+        let is_new_check = heartbeat.check > connection.checks.received;
+        let is_urgent = connection.peer_clock.is_none() || is_new_check;
+        if is_new_check {
+            state.runs.note_check(now);
+        }
         // Only a new echo counts as hearing the peer, because its heartbeats still arrive when the
         // link is cut in the other direction alone.
         if heartbeat.echo > Some(connection.echoed) || (heartbeat.echo.is_some() && !connection.up)

@@ -70,6 +70,7 @@ enum Outgoing {
 /// A process's connections to all its peers.
 pub(crate) struct Connections {
     peers: BTreeMap<Peer, PeerState>,
+    started: Instant,
     last_tick: Instant,
     next_round: Instant,
     rest: Rest,
@@ -97,6 +98,7 @@ impl Connections {
     pub(crate) fn new(now: Instant) -> Connections {
         Connections {
             peers: BTreeMap::new(),
+            started: now,
             last_tick: now,
             next_round: now,
             rest: Rest::default(),
@@ -306,6 +308,7 @@ impl Connections {
         let has_just_woken = self.has_just_woken();
         let Some(state) = self.peers.get_mut(&peer) else { return };
         let was_up = state.connection.take().is_some_and(|connection| connection.up);
+        state.runs.note_close();
         state.pace.note_close(self.last_tick, was_up && !self.withdrawn);
         if was_up {
             state.went_silent = self.last_tick.since(state.last_heard) > ECHO_LATE;

@@ -116,6 +116,7 @@ impl Connections {
     pub(crate) fn note_incarnation(&mut self, peer: Peer, incarnation: Incarnation) {
         if let Some(state) = self.peers.get_mut(&peer) {
             state.pace.note_incarnation(incarnation);
+            state.runs.note_incarnation(incarnation);
         }
     }
 }

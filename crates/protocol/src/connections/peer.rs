@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::backlog::Backlog;
-use super::local_reads::DatedChecks;
+use super::local_reads::{CheckedRuns, DatedChecks};
 use super::queueing::OneWayQueue;
 use crate::pace::PathPace;
 use crate::types::time::{Instant, LEASE};
@@ -154,6 +154,7 @@ pub(super) struct PeerState {
     /// Whether the last connection ended with a pause of this process.
     pub(super) follows_pause: bool,
     pub(super) granted_until: Instant,
+    pub(super) runs: CheckedRuns,
     pub(super) pace: PathPace,
     /// What the peer's last heartbeat said of the path towards it.
     pub(super) peer_verdict: PathVerdict,

@@ -175,6 +175,8 @@ pub enum HostEvent {
     /// Why the directory no longer lets the host use the volume, if it does not. That fails requests
     /// early. The shard's log has the last word on the others.
     Barred(Option<Failure>),
+    /// Answers [`HostEffect::CountUnread`], with its `of`. The host has read all but `at_most` the last replies.
+    Unread { of: u64, at_most: u64 },
     /// The gateway is stopping, and the host has read the reply to every request that was begun.
     Settled,
     /// The connection has ended. It was `answered` if its host is known to have had every reply. Its
@@ -197,6 +199,8 @@ pub enum HostEffect {
     Check(CheckId, Proof),
     /// Nothing waits for that check any more.
     DropCheck(CheckId),
+    /// Say how many of the replies so far the host may not have read. If nothing shows that, say nothing.
+    CountUnread { of: u64 },
     /// A request `is_unserved` if the lack of a serving copy has failed it while its host waited.
     Done { tag: Tag, result: Result<Outcome, Failure>, is_unserved: bool },
 }

@@ -175,6 +175,14 @@ impl Entry {
         }
     }
 
+    /// Whether it may change who writes.
+    fn changes_fences(&self) -> bool {
+        match self {
+            Entry::Change(update) => !matches!(update.change, FenceChange::Replies { .. }),
+            _ => matches!(self, Entry::Fence { .. }),
+        }
+    }
+
     /// The bytes of a host's data that it carries.
     pub(crate) fn payload(&self) -> u64 {
         if let Entry::Write(write) = self { write.piece.payload() } else { 0 }
@@ -570,7 +578,7 @@ impl Log {
         }
         self.tail.base = Position { view, index: self.tail.base.index.next() };
         self.note_author(&entry);
-        if matches!(entry, Entry::Change(_) | Entry::Fence { .. }) {
+        if entry.changes_fences() {
             // No entry of release 0.3 can follow.
             self.reservations = Default::default();
             if !mutants::active(Mutant::LeaveOutAcrossTakeover) {
@@ -683,7 +691,7 @@ impl Log {
         if self.rollbacks.closes_volumes() {
             return Err(Failure::Unavailable);
         }
-        let fits = extent.fits(*size);
+        let (fits, version) = (extent.fits(*size), self.version());
         let fences = self.fences.entry(volume).or_default();
         let is_seated = fences.check_writer(now, origin.gateway, token)?;
         let history = self.request_histories.of(origin);
@@ -696,7 +704,10 @@ impl Log {
         }
         if !new {
             history.verdict(origin).transpose()?;
-        } else if let Err(failure) = fences.check_new_write(&write) {
+        } else if let Err(failure) = fences
+            .check_new_write(&write)
+            .and_then(|()| fences.check_resend(now.index, version, &write))
+        {
             // The host's own retry will land, so the gateway's repeat must not pass for that.
             if failure == Failure::InDoubt {
                 history.once(origin, || Err(failure))?;
@@ -712,7 +723,8 @@ impl Log {
         if !(new && fits) {
             return Ok(fits.then_some(Applied::Repeat(view, write)));
         }
-        fences.note_write(now.index, &write, parts.is_some());
+        fences.note_write(now.index, &write);
+        fences.note_for_resends(now.index, version, &write, parts.is_some());
         Ok(Some(Applied::Write(view, write, parts)))
     }
 

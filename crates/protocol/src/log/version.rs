@@ -41,6 +41,10 @@ impl Log {
         if to >= Version::SAFEGUARDS && self.misdates_deletions() {
             self.fences.values_mut().for_each(|it| it.forget_when_deleted());
         }
+        if to >= Version::TAGGED {
+            let now = self.committed().index;
+            self.fences.values_mut().for_each(|it| it.convert_last_writes(now));
+        }
         self.version = match std::mem::take(&mut self.version) {
             LogVersion::WithAuthors(_, authors) => LogVersion::WithAuthors(to, authors),
             _ if to < Version::SAFEGUARDS => LogVersion::Raised(to),

@@ -61,6 +61,8 @@ pub(super) struct PeerReplica {
     pub(super) was_heard_unbound: bool,
     /// When the leases that the peer held in our last view run out.
     leased_until: Instant,
+    /// When the peer's former runs can no longer answer a local read.
+    former_runs_read_until: Instant,
     /// When the peer and this copy last became members together. Trouble before that does not
     /// count.
     fellow_since: Instant,
@@ -84,6 +86,7 @@ impl PeerReplica {
             was_heard_unbound: false,
             // For all we know, our last run gave a lease just before it ended.
             leased_until: now + with_drift(LEASE),
+            former_runs_read_until: Instant::default(),
             fellow_since: now,
             troubled_since: None,
             known_since: now,
@@ -124,9 +127,26 @@ impl PeerReplica {
     }
 
     /// When the peer can no longer be serving in our last view. A peer that has sent a new view
-    /// nonce has left that view, and so has handed its leases back.
+    /// nonce has left that view, and so has handed its leases back. It does not speak for its former runs.
     pub(super) fn fenced_at(&self) -> Instant {
-        if self.fresh_view_nonce().is_some() { Instant::default() } else { self.leased_until }
+        let own =
+            if self.fresh_view_nonce().is_some() { Instant::default() } else { self.leased_until };
+        own.max(self.former_runs_read_until)
+    }
+
+    /// Must precede [`hear`](Self::hear). A peer that has met no former run of this node may be new itself,
+    /// and only that run knew what it had granted to the peer's last.
+    pub(super) fn note_former_runs(&mut self, cx: &Cx, peer_status: &PeerStatus) {
+        let is_stranger = self.runs.is_empty()
+            && !self.is_first_met_after_another_run(cx.shared, peer_status)
+            && cx.membership().is_some_and(|config| config.has(self.placement.node))
+            && cx.durable.log.end().view != View::default();
+        let connections = &cx.shared.connections;
+        let until = match is_stranger {
+            true => connections.unknown_runs_read_until(),
+            false => connections.former_runs_read_until(self.id()),
+        };
+        self.former_runs_read_until = self.former_runs_read_until.max(until);
     }
 
     pub(super) fn reached_in(&self, view: View) -> Option<Reached> {
@@ -322,6 +342,11 @@ impl PeerReplicas {
     pub(super) fn fenced_at(&self, config: &Config, proposal: &Config) -> Instant {
         let removed = self.members(config).filter(|peer| !proposal.has(peer.placement.node));
         removed.map(PeerReplica::fenced_at).max().unwrap_or_default()
+    }
+
+    /// No view may open before then, since it could commit what a replaced process would not read.
+    pub(super) fn former_runs_read_until(&self, config: &Config) -> Instant {
+        self.members(config).map(|peer| peer.former_runs_read_until).max().unwrap_or_default()
     }
 
     pub(super) fn met(&self, config: &Config) -> SmallVec<(NodeId, Incarnation)> {

@@ -99,11 +99,28 @@ fn a_local_read_is_stale_only_if_both_clocks_have_stood_still() {
 }
 
 #[test]
-#[should_panic = "the replaced process has answered"]
-fn known_issue_a_process_that_a_clone_has_just_replaced_answers_a_local_read() {
+fn a_process_that_a_clone_has_just_replaced_answers_no_local_read() {
+    expect_no_stale_read(with_local_reads(), Site::B, |_| {});
+}
+
+#[test]
+fn nor_does_it_if_its_peer_restarts_and_forgets_the_lease() {
+    expect_no_stale_read(with_local_reads(), Site::B, |cluster| cluster.restart(B));
+}
+
+#[test]
+fn nor_does_a_lone_survivor() {
     let mut cluster = with_local_reads();
+    cluster.stop(B);
+    cluster.await_members(&[A]);
+    cluster.write(Site::A, 0..8, 1);
+    expect_no_stale_read(cluster, Site::A, |_| {});
+}
+
+fn expect_no_stale_read(mut cluster: Cluster, writer: Site, meanwhile: fn(&mut Cluster)) {
     let replaced = cluster.replace_by_clone(Peer::Node(A));
-    cluster.write(Site::B, 0..8, 2);
+    meanwhile(&mut cluster);
+    cluster.write(writer, 0..8, 2);
     cluster.wake(Peer::Node(A), replaced);
     let now = cluster.now;
     let read = Request::LocalRead(VolumeId(1), Extent::of_blocks(0..1), <_>::default(), now);

@@ -13,6 +13,7 @@
 //! - `simulation` runs one seed, and `campaign` many.
 //! - `race` sets resyncs against hosts that never stop writing, and counts what is copied.
 //! - `overload` offers more than can be carried, and measures flow control.
+//! - `resends` has hosts send writes again whose replies they have not read.
 
 mod actors;
 mod agenda;
@@ -27,6 +28,8 @@ mod overload;
 #[cfg(test)]
 mod race;
 mod referee;
+#[cfg(test)]
+mod resends;
 mod rng;
 mod scenario;
 mod script;

@@ -430,6 +430,7 @@ impl Simulation {
             HostEffect::Record(record) => sockets::record(world, evidence, id, record),
             HostEffect::AskManager => sockets::vouch(world, evidence, id),
             HostEffect::Check(check, _) => sockets::check(world, evidence, id, check),
+            HostEffect::CountUnread { of } => sockets::count_unread(world, evidence, id, of),
             HostEffect::Admitted | HostEffect::DropCheck(_) => {}
             HostEffect::Done { tag, result, .. } => {
                 referee.on_answer(world, evidence, tag, &result, from)?;

@@ -33,6 +33,7 @@ mod origins;
 mod overload;
 mod placement;
 mod promotion;
+mod repeats;
 mod restores;
 mod resync;
 mod resync_bench;

@@ -80,6 +80,8 @@ pub enum FaultKind {
     CatalogTooSmall,
     /// The manager is not the one in the witness's site, and no other stands for election.
     NoOtherManager,
+    /// Two processes run at once with its credential.
+    RunsTwice,
 }
 
 impl Status {

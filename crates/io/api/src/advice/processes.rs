@@ -54,6 +54,7 @@ pub(super) fn filling_nodes(status: &Status) -> Option<Advice> {
 
 pub(super) fn faults(status: &Status) -> impl Iterator<Item = Advice> {
     let kinds = [
+        FaultKind::RunsTwice,
         FaultKind::CertificateExpired,
         FaultKind::UnknownNode,
         FaultKind::RequestsFail,
@@ -99,6 +100,13 @@ pub(super) fn advise<const N: usize>(
                 format!(
                     "Run `twinsite certificates --renew` for {names}: with an expired certificate, \
                      a connection that is lost cannot be made again."
+                ),
+            ),
+            FaultKind::RunsTwice => Advice::urgent(
+                "A process runs twice",
+                format!(
+                    "Two processes use the credential of {names}, as on a machine that has been \
+                     cloned. Stop one, and give it a name of its own with `twinsite join`."
                 ),
             ),
             FaultKind::UnknownNode => Advice::urgent(

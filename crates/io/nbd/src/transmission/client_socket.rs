@@ -133,6 +133,13 @@ impl ClientSocket {
             || self.state().contains(PollFlags::ERR)
     }
 
+    /// At most so many bytes have yet to be read by a client on a Unix socket, or to reach the machine of one
+    /// over TCP. There is no answer once it has closed, since that discards them.
+    pub(super) fn undelivered(&self) -> Option<u64> {
+        let bytes = unacknowledged(self.fd()?).ok()?;
+        (!self.state().intersects(PollFlags::ERR | PollFlags::HUP)).then_some(bytes)
+    }
+
     pub(super) fn peer(&self) -> PeerState {
         self.fd().and_then(|fd| peer_state(fd).ok()).unwrap_or_default()
     }
@@ -210,12 +217,17 @@ impl PriorConnection {
 
 /// The open connections, by their export's name.
 #[derive(Default)]
-pub(super) struct SocketsByExport(HashMap<String, Vec<Rc<ClientSocket>>>);
+pub(super) struct SocketsByExport {
+    all: HashMap<String, Vec<Rc<ClientSocket>>>,
+    /// How many are not the only one of their export.
+    further: usize,
+}
 
 impl SocketsByExport {
     /// Records a new connection to `export`, and returns the earlier ones that have a backlog.
     pub(super) fn add(&mut self, export: &str, socket: &Rc<ClientSocket>) -> Vec<PriorConnection> {
-        let sockets = self.0.entry(export.into()).or_default();
+        let sockets = self.all.entry(export.into()).or_default();
+        self.further += usize::from(!sockets.is_empty());
         sockets.iter().for_each(|socket| socket.note_newer_connection());
         let prior_connections = sockets.iter().filter_map(PriorConnection::new).collect();
         sockets.push(socket.clone());
@@ -223,10 +235,17 @@ impl SocketsByExport {
     }
 
     pub(super) fn remove(&mut self, export: &str, socket: &Rc<ClientSocket>) {
-        let sockets = self.0.get_mut(export).expect("the connection has been added");
+        let sockets = self.all.get_mut(export).expect("the connection has been added");
         sockets.retain(|other| !Rc::ptr_eq(other, socket));
         if sockets.is_empty() {
-            self.0.remove(export);
+            self.all.remove(export);
+        } else {
+            self.further -= 1;
         }
+    }
+
+    /// Whether any export has several connections.
+    pub(super) fn has_several(&self) -> bool {
+        self.further > 0
     }
 }

@@ -8,7 +8,7 @@
 //! 4. The backend answers, `outbox` encodes the answer, and the table's next flush sends it.
 //!
 //! `connection` notices a hang-up, `probe` finds out whether a client still waits for its replies, and
-//! `sightings` when it last did. The remaining modules handle overload and slow clients: `payload`
+//! `sightings` when it last did. `receipts` says which of them it has read. The remaining modules handle overload and slow clients: `payload`
 //! awaits one that comes in pieces, `shed` fails requests that are overdue, and `slow_buffer` bounds
 //! the memory that slow clients hold.
 
@@ -20,6 +20,7 @@ mod inbox;
 mod outbox;
 mod payload;
 mod probe;
+mod receipts;
 mod receiver;
 mod request;
 mod shed;

@@ -6,6 +6,7 @@ use std::{io, mem};
 use tokio::time::Instant;
 
 use super::frames::Frames;
+use super::receipts::Receipts;
 use super::request::ReplyContext;
 use super::sightings::Sightings;
 use super::slow_buffer::{BufferShare, Transfer};
@@ -27,6 +28,7 @@ const SLOW_CLIENT_AFTER: Duration = Duration::from_secs(1);
 pub(super) struct Outbox {
     pub(super) share: BufferShare,
     pub(super) sightings: Sightings,
+    pub(super) receipts: Receipts,
     /// Whether the client takes structured replies.
     structured: bool,
     limit: Load,
@@ -86,6 +88,7 @@ impl Outbox {
         Outbox {
             share: BufferShare::new(slow_buffer.clone()),
             sightings: Sightings::new(greeted),
+            receipts: Receipts::default(),
             structured,
             limit: Load { requests: limits.requests, bytes: limits.bytes },
             in_flight: Load::default(),
@@ -173,6 +176,7 @@ impl Outbox {
             sent => encode::rest_of_reply(frames, context, result, sent),
         }
         load.add(context);
+        self.receipts.note_reply(context.header.cookie);
         self.unanswered -= 1;
         self.count_unread();
     }
@@ -228,6 +232,11 @@ impl Outbox {
 
     pub(super) fn in_flight(&self) -> usize {
         self.in_flight.requests
+    }
+
+    /// How many of the last replies the client may not have read.
+    pub(super) fn unread_replies(&self, stream: &Stream) -> u64 {
+        self.receipts.unread(stream, self.in_flight.requests - self.unanswered)
     }
 
     pub(super) fn fence(&self) -> Option<Failure> {

@@ -128,6 +128,7 @@ impl<V> Connection<V> {
             return Poll::Pending;
         };
         self.has_received = true;
+        self.outbox.receipts.note_request(header.cookie);
         if header.command == command::DISCONNECT {
             self.stop_shedding(backend);
             return Poll::Ready(Ok(Step::Finish));

@@ -78,6 +78,8 @@ pub struct Table<V> {
     epoll: Option<AsyncFd<OwnedFd>>,
     events: Vec<Event>,
     expects_events: bool,
+    /// The connections that have closed since the last poll, if some export has several.
+    closed: Vec<Key>,
     buffer: Vec<u8>,
     /// The task that polls the table.
     owner: Waker,
@@ -128,6 +130,7 @@ impl<V> Table<V> {
             epoll: None,
             events: Vec::with_capacity(EVENTS_MAX),
             expects_events: false,
+            closed: Vec::new(),
             buffer: vec![0; READ_MAX],
             owner: Waker::noop().clone(),
         }
@@ -225,6 +228,12 @@ impl<V> Table<V> {
         })
     }
 
+    /// How many of the last replies that were queued the client may not have read.
+    pub fn unread_replies(&mut self, key: Key) -> Option<u64> {
+        let Connection { outbox, stream, .. } = &find(&mut self.places, key)?.connection;
+        Some(outbox.unread_replies(stream))
+    }
+
     /// Writes a bounded batch of replies, and returns whether more are waiting.
     pub fn flush(&mut self) -> bool {
         for _ in 0..self.answered.len().min(WRITES_MAX) {
@@ -259,12 +268,28 @@ impl<V> Table<V> {
         self.ring_alarms();
         // Sending may have caused a reset, so the kernel is asked after that, and before any turn.
         self.collect_events(cx);
-        for _ in 0..self.due.len().min(TURNS_MAX) {
+        let turns = self.due.len().min(TURNS_MAX);
+        for _ in 0..turns {
             let key = self.due.pop_front().expect("they have been counted");
             self.advance(key, backend);
         }
+        if turns > 0 && self.sockets.has_several() {
+            self.end_closed(cx, backend);
+        }
+        self.closed.clear();
         if self.is_busy() || self.poll_timer(cx).is_ready() {
             cx.waker().wake_by_ref();
+        }
+    }
+
+    /// A client may close one connection and send its unanswered writes again by another. So the backend
+    /// hears, within the same poll, of each close that has preceded a request.
+    fn end_closed(&mut self, cx: &mut Context<'_>, backend: &mut impl Backend<Volume = V>) {
+        self.expects_events = true;
+        self.collect_events(cx);
+        while let Some(key) = self.closed.pop() {
+            self.due.retain(|it| *it != key);
+            self.advance(key, backend);
         }
     }
 
@@ -320,6 +345,9 @@ impl<V> Table<V> {
         entry.connection.stream.note_event(flags);
         entry.queue_replies(&mut self.answered);
         let key = entry.connection.key;
+        if flags.contains(EventFlags::HUP) && self.sockets.has_several() {
+            self.closed.push(key);
+        }
         self.wake(key);
     }
 

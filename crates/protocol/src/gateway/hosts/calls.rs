@@ -16,6 +16,8 @@ pub(super) enum Question {
     Seat,
     Stamp,
     Backlog,
+    /// It may have several of these.
+    Replies,
 }
 
 /// Who waits for an answer.

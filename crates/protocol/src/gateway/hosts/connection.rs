@@ -7,7 +7,7 @@ use super::backlog::{Backlog, Work};
 use super::calls::Question;
 use super::checks::Checks;
 use super::grantee::{Grantee, Seat};
-use super::repeats::PathId;
+use super::repeats::{PathId, Replies, path_of};
 use super::shared::{Link, Shared};
 use super::stamps::Stamps;
 use crate::gateway::Tag;
@@ -78,6 +78,7 @@ pub(super) struct Connection {
     writes: usize,
     /// Its path, once it has asked for a place in that one's window.
     window: Option<PathId>,
+    pub(super) replies: Replies,
     checks: Checks,
     backlog: Backlog,
 }
@@ -103,6 +104,7 @@ impl Connection {
             requests: 0,
             writes: 0,
             window: None,
+            replies: Replies::default(),
             checks: Checks::default(),
             backlog: Backlog::default(),
         }
@@ -153,6 +155,10 @@ impl Connection {
 
     pub(super) fn token(&self) -> FencingToken {
         self.stamps.token()
+    }
+
+    pub(super) fn path(&self) -> Option<PathId> {
+        path_of(self.link.address.volume, self.token())
     }
 
     pub(super) fn has_written(&self) -> bool {
@@ -337,16 +343,22 @@ impl Connection {
         self.writes += usize::from(demand.writes);
         // The wait for an operator's limit does not count.
         let waited = waited.min(now.since(permit.since()));
-        shared.running.start(tag, self.link.id, permit, probes);
+        shared.running.start(tag, self.link.id, permit, probes, self.replies.date());
+        if demand.writes {
+            self.replies.note_write(demand.bytes);
+        }
         shared.to_router.push(RouterInput::Request(tag, self.link.address, command, waited));
-        if demand.writes && self.checks.has_doubt() {
+        if demand.writes && (self.checks.has_doubt() || shared.losses.has(self.path())) {
             shared.to_router.push(RouterInput::Doubt(tag));
         }
     }
 
     /// Whether the announced write has a place in its path's window, or needs none.
     fn enter_window(&mut self, shared: &mut Shared) -> bool {
-        let authority = self.path_with_kept_writes().map(|it| it.authority);
+        let authority = self
+            .path_with_kept_writes()
+            .filter(|_| !self.replies.has_date())
+            .map(|it| it.authority);
         let Some(Authority::Granted { path, .. }) = authority else { return true };
         shared
             .windows

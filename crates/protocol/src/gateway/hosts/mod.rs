@@ -108,6 +108,7 @@ impl Hosts {
             }
             HostEvent::Vouched(voucher) => self.take_voucher(now, id, voucher),
             HostEvent::Barred(failure) => self.update(now, id, |it, _| it.barred = failure),
+            HostEvent::Unread { of, at_most } => self.take_unread(now, id, of, at_most),
             HostEvent::Settled => self.settle(now, id),
             HostEvent::Gone { answered } => self.disconnect(now, id, answered),
         }
@@ -148,6 +149,7 @@ impl Hosts {
         }
         let Some(connection) = self.connections.swap_remove(&id) else { return };
         let (address, has_left) = (connection.link.address, connection.has_left);
+        let is_lost = !answered && connection.has_written();
         let path = connection.close(now, &mut self.shared);
         let others = &mut self.shared.volumes[&address.volume].connections;
         others.remove(&id);
@@ -157,6 +159,9 @@ impl Hosts {
         }
         if !has_left {
             self.leave(now, address, path, answered);
+        }
+        if is_lost && self.shared.paths.is_open(address.volume, path.0) {
+            self.note_loss(id, address, path.0);
         }
     }
 
@@ -219,6 +224,7 @@ impl Hosts {
         if let Some(Call { asker, turn_of }) = self.shared.calls.finish(tag) {
             match asker {
                 Some((id, Question::Handshake)) => self.take_shards_answer(now, id, result),
+                Some((id, Question::Replies)) => self.end_round(now, id, result),
                 Some((id, question)) => {
                     if let (Question::FirstUse, Ok(Outcome::Described(it))) =
                         (question, &mut result)
@@ -229,7 +235,7 @@ impl Hosts {
                         it.take_answer(now, shared, question, result)
                     });
                 }
-                None => {}
+                None => self.end_report(now, tag, result.err()),
             }
             if let Some(grant) = turn_of {
                 self.shared.paths.end_turn(grant);
@@ -241,14 +247,25 @@ impl Hosts {
         let finished = self.shared.running.finish(now, &mut self.shared.admission, tag, peer_wait);
         let result = result.map_err(|failure| finished.refusal.unwrap_or(failure));
         let is_unserved = matches!(result, Err(Failure::Unavailable)) && finished.was_awaited;
-        let id = finished.connection;
+        let (id, mut is_round_due) = (finished.connection, false);
         self.update(now, id, |it, shared| {
             if finished.writes && result.is_ok() {
                 it.note_landed(now);
             }
+            if finished.writes {
+                let was_judged = matches!(result, Ok(_) | Err(Failure::InDoubt));
+                it.replies.note_reply(now, finished.date, result.is_ok(), was_judged);
+                is_round_due = was_judged
+                    && it.path_with_kept_writes().is_some()
+                    && shared.in_force >= Version::TAGGED
+                    && it.replies.take_due_round();
+            }
             it.note_done(shared, tag, finished.writes);
         });
         self.shared.effects.push((id, HostEffect::Done { tag, result, is_unserved }));
+        if is_round_due {
+            self.count_unread(id);
+        }
     }
 
     /// The driver announces a first write only after the queues of older connections, which a limit can make
@@ -262,9 +279,14 @@ impl Hosts {
     /// The router holds a write until it has what it needs.
     pub(super) fn hold(&mut self, now: Instant, tag: Tag, need: Need) {
         let id = self.shared.running.await_host(now, tag);
-        match self.connections.contains_key(&id) {
-            true => self.update(now, id, |it, shared| it.hold(now, shared, tag, need)),
-            false => self.shared.abandon(now, tag),
+        self.go_on(now, id, tag, need);
+    }
+
+    fn go_on(&mut self, now: Instant, id: ConnectionId, tag: Tag, need: Need) {
+        match self.connections.get(&id) {
+            Some(it) if self.shared.losses.hold(it.path(), tag, need) => {}
+            Some(_) => self.update(now, id, |it, shared| it.hold(now, shared, tag, need)),
+            None => self.shared.abandon(now, tag),
         }
     }
 
@@ -285,6 +307,7 @@ impl Hosts {
     }
 
     pub(super) fn admit_waiting(&mut self, now: Instant) {
+        self.report_losses();
         while let Some(id) = self.shared.windows.pop_woken() {
             self.update(now, id, |_, _| {});
         }

@@ -8,7 +8,8 @@ use std::collections::VecDeque;
 
 use crate::gateway::VolumeAddress;
 use crate::gateway::interface::ConnectionId;
-use crate::types::fence::{FenceChange, Grant};
+use crate::types::fence::{Authority, FenceChange, FencingToken, Grant, GrantId};
+use crate::types::ids::VolumeId;
 use crate::types::position::Index;
 use crate::types::time::Instant;
 use crate::util::tables::Map;
@@ -134,6 +135,14 @@ impl Paths {
         let path = path.filter(|it| it.is_of_process && it.connections > 0)?;
         path.connections += 1;
         Some(path.index)
+    }
+
+    /// Whether the path of `token` still has a connection, or one that is joining it.
+    pub(super) fn is_open(&self, volume: VolumeId, token: FencingToken) -> bool {
+        let Authority::Granted { grant: number, path, .. } = token.authority else { return false };
+        let grant = Grant { volume, id: GrantId { era: token.era, number } };
+        let open = self.0.get(&grant).and_then(|it| it.path.as_ref());
+        open.is_some_and(|it| it.index == path && it.connections > 0)
     }
 
     /// The first use that any of a process's connections has reported.

@@ -10,6 +10,7 @@ use crate::gateway::admission::{Admission, Permit};
 use crate::gateway::interface::ConnectionId;
 use crate::types::ids::VolumeId;
 use crate::types::outcome::Failure;
+use crate::types::position::Index;
 use crate::types::time::Instant;
 use crate::util::series::Series;
 
@@ -23,6 +24,8 @@ pub(super) const SLOW_CHECK: Duration = Duration::from_millis(250);
 struct Request {
     connection: ConnectionId,
     permit: Permit,
+    /// See [`Replies::date`](super::repeats::Replies::date).
+    date: Index,
     /// How many probes its connection had passed when it was sent.
     probes_before: usize,
     /// Whether it was abandoned so early that its failure says nothing about the service.
@@ -35,6 +38,7 @@ struct Request {
 pub(super) struct Finished {
     pub(super) connection: ConnectionId,
     pub(super) writes: bool,
+    pub(super) date: Index,
     pub(super) was_awaited: bool,
     /// Why it was abandoned, if the log has refused its connection a seat or a stamp.
     pub(super) refusal: Option<Failure>,
@@ -49,10 +53,18 @@ pub(super) struct Running {
 }
 
 impl Running {
-    pub(super) fn start(&mut self, tag: Tag, of: ConnectionId, permit: Permit, probes: usize) {
+    pub(super) fn start(
+        &mut self,
+        tag: Tag,
+        of: ConnectionId,
+        permit: Permit,
+        probes: usize,
+        date: Index,
+    ) {
         let request = Request {
             connection: of,
             permit,
+            date,
             probes_before: probes,
             was_left_early: false,
             awaits_host: false,
@@ -75,6 +87,7 @@ impl Running {
         Finished {
             connection: request.connection,
             writes,
+            date: request.date,
             was_awaited: !request.was_left_early,
             refusal: request.refusal,
         }
@@ -95,6 +108,11 @@ impl Running {
     pub(super) fn writes_to(&self, volume: VolumeId) -> Vec<Tag> {
         let is_meant = |it: &Request| it.permit.writes() && it.permit.volume() == volume;
         Vec::from_iter(self.requests.iter().filter(|(_, it)| is_meant(it)).map(|(tag, _)| *tag))
+    }
+
+    pub(super) fn writes_of(&self, id: ConnectionId) -> impl Iterator<Item = Tag> {
+        let is_meant = move |it: &Request| it.permit.writes() && it.connection == id;
+        self.requests.iter().filter(move |(_, it)| is_meant(it)).map(|(tag, _)| *tag)
     }
 
     /// A write's bytes, and how many probes its connection had passed when it was sent.

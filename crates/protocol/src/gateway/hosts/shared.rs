@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::calls::{Call, Calls, Question};
 use super::paths::Paths;
-use super::repeats::Windows;
+use super::repeats::{Losses, Windows};
 use super::running::Running;
 use crate::gateway::admission::Admission;
 use crate::gateway::interface::{CheckId, ConnectionId, HostEffect, Proof};
@@ -50,6 +50,7 @@ pub(super) struct Shared {
     pub(super) calls: Calls,
     pub(super) paths: Paths,
     pub(super) windows: Windows,
+    pub(super) losses: Losses,
     /// The newest entry that each shard has named in a handshake.
     pub(super) last_heard: Map<(GroupId, ShardIndex), GrantId>,
     pub(super) in_force: Version,
@@ -72,6 +73,7 @@ impl Shared {
             calls: Calls::default(),
             paths: Paths::default(),
             windows: Windows::default(),
+            losses: Losses::default(),
             last_heard: Map::default(),
             in_force: Version::FIRST,
             is_stopping: false,
@@ -92,8 +94,10 @@ impl Shared {
         to: VolumeAddress,
         command: Command,
         waited: Duration,
-    ) {
-        self.to_router.push(RouterInput::Request(self.calls.start(call), to, command, waited));
+    ) -> Tag {
+        let tag = self.calls.start(call);
+        self.to_router.push(RouterInput::Request(tag, to, command, waited));
+        tag
     }
 
     pub(super) fn ask(&mut self, link: Link, question: Question, command: Command) {

@@ -29,8 +29,8 @@ use std::net::IpAddr;
 use serde::{Deserialize, Serialize};
 
 use self::backlogs::Backlogs;
-use self::resends::LastWrites;
-pub use self::resends::edits::LastWritesEdit;
+pub use self::resends::LastWritesEdit;
+use self::resends::{LastWrites, Resends};
 use self::seats::{Occupant, Seats};
 use self::stamp::Stamp;
 pub(crate) use self::wanted::WantedFences;
@@ -75,6 +75,9 @@ pub struct Fences {
     inherited_writer: Option<format_12::Writer>,
     /// What release 0.3 had, for as long as entries of its own may follow.
     pub(super) format_12: Option<Box<format_12::Fences>>,
+    /// It takes the place of `last_writes`.
+    #[serde(default, with = "crate::util::since_20")]
+    resends: Resends,
 }
 
 impl Fences {
@@ -127,7 +130,7 @@ impl Fences {
     pub(crate) fn note_new_era(&mut self) {
         self.format_12.iter_mut().for_each(|old| old.note_promotion());
         self.seats.note_new_era();
-        (self.last_writes, self.backlogs, self.refused) = Default::default();
+        (self.last_writes, self.resends, self.backlogs, self.refused) = Default::default();
     }
 
     /// Ends every token, as a new era does.
@@ -292,25 +295,20 @@ impl Fences {
     }
 
     /// The further checks on a write that is no repeat, unless a seat keeps all others off the volume.
-    pub(crate) fn check_new_write(&mut self, write: &Write) -> Result<(), Failure> {
+    pub(crate) fn check_new_write(&self, write: &Write) -> Result<(), Failure> {
         let FencingToken { authority, stamp, .. } = write.token;
         if !self.is_shared() && matches!(authority, Authority::Granted { .. }) {
             Ok(())
         } else if stamp != self.stamp() && !mutants::active(Mutant::IgnoreStamp) {
             Err(Failure::OldStamp(self.stamp()))
-        } else if self.last_writes.refuse_once(write) && !mutants::active(Mutant::ApplyResend) {
-            Err(Failure::InDoubt)
         } else {
             Ok(())
         }
     }
 
-    /// Takes in a write that has been applied. It `is_overwritten` if it has left out sectors of later ones.
-    pub(crate) fn note_write(&mut self, now: Index, write: &Write, is_overwritten: bool) {
+    /// Takes in a write that has been applied.
+    pub(crate) fn note_write(&mut self, now: Index, write: &Write) {
         self.seats.note_write(now, write.token.authority);
-        if self.is_shared() {
-            self.last_writes.note(write, is_overwritten);
-        }
     }
 
     /// Applies a change that `gateway` has asked for, by the rules of the log's `version`.
@@ -408,6 +406,7 @@ impl Fences {
                 Ok(())
             }
             FenceChange::Backlog { token, step } => self.step_backlog(now, gateway, token, step),
+            FenceChange::Replies { token, step } => self.step_replies(now, version, token, step),
         }
     }
 
@@ -527,7 +526,7 @@ impl Fences {
                 .into_iter()
                 .for_each(|it| it.leave(oldest, path, is_dated.then_some(now.index)));
             if was_answered {
-                self.last_writes.forget(path);
+                self.forget_writes_of(now.index, token);
             }
         }
     }
@@ -551,7 +550,9 @@ impl Validate for Fences {
             refused: _,
             inherited_writer: _,
             format_12,
+            resends,
         } = self;
+        resends.validate()?;
         format_12.iter().try_for_each(|old| old.validate())?;
         at_most(detached.len(), 2 * FENCE_ITEMS_MAX)?;
         policy.validate().and(seats.validate()).and(last_writes.validate()).and(stamp.validate())

@@ -97,6 +97,8 @@ pub(super) struct Replica {
     trust: Fitness,
     /// Whether that trust rests on nothing but the copy's own disk.
     self_vouched: bool,
+    /// When a survivor that is not yet trusted had heard all its recorders.
+    informed_since: Option<Instant>,
     /// Whether the copy is trusted, but does not know that of the other members on its disk.
     awaits_lanes: bool,
     view_nonce: ViewNonce,
@@ -152,6 +154,7 @@ impl Replica {
             omission: Omission::default(),
             trust: Fitness::Unvouched,
             self_vouched: false,
+            informed_since: None,
             awaits_lanes: false,
             view_nonce: shared.new_view_nonce(),
             peer_status: None,

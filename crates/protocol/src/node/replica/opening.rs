@@ -63,7 +63,14 @@ impl Replica {
         })
     }
 
+    /// If so, the replica is woken when that ends.
+    fn waits_for_a_former_run(&self, cx: &mut Cx) -> bool {
+        let until = cx.membership().map(|config| self.peers.former_runs_read_until(config));
+        !cx.has_passed(until.unwrap_or_default())
+    }
+
     pub(super) fn leave_view_if_over(&mut self, cx: &mut Cx) {
+        self.waits_for_a_former_run(cx);
         let unready = self.has_offered_view_nonce()
             && ready_log(self.member_state(cx), self.omission.member).is_none();
         let deserted = cx.membership().filter(|_| self.view.is_some()).is_some_and(|config| {
@@ -123,7 +130,10 @@ impl Replica {
         {
             return;
         }
-        if self.view.is_some() || opening.view <= cx.durable.log.end().view {
+        if self.view.is_some()
+            || opening.view <= cx.durable.log.end().view
+            || self.waits_for_a_former_run(cx)
+        {
             return self.leave_view(cx);
         }
         let Some(tail) = cx.durable.log.complete_tail(opening.committed, opening.suffix) else {

@@ -135,6 +135,7 @@ impl Replica {
         {
             self.proposer_client.drop_confirmation();
         }
+        peer.note_former_runs(cx, &peer_status);
         peer.hear(cx.now, peer_status);
         // A clone of this node may have gone on without that member, which need not know. The witness's
         // next announcement will tell, and it sends one at the latest when one of us suspects the other.
@@ -211,8 +212,9 @@ impl Replica {
         let pending = self.is_bound(cx) && !dropped;
         let changing = promoting || pending || self.proposal(cx).is_some();
         let Omission { suspect, member: omits, is_fenced, promise } = self.omission;
-        let is_prepared =
-            (omits.is_none() || is_fenced) && promise.is_none_or(|(_, lsn)| cx.is_synced(lsn));
+        let is_prepared = (omits.is_none() || is_fenced)
+            && promise.is_none_or(|(_, lsn)| cx.is_synced(lsn))
+            && cx.now >= self.peers.former_runs_read_until(config);
         let readiness = if changing || self.sources.is_frozen() || !is_prepared {
             Readiness::Busy
         } else if self.participants(config).all(|peer| cx.shared.connections.is_up(peer.id())) {

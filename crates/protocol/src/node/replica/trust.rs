@@ -51,6 +51,7 @@ use crate::types::config::{Config, LogPoint};
 use crate::types::ids::{GatewayId, count_disks};
 use crate::types::layout::Placement;
 use crate::types::position::{Index, Position};
+use crate::types::time::{LEASE, with_drift};
 use crate::util::tables::SmallVec;
 use crate::wire::message::{Credit, MemberState, QuorumState};
 
@@ -168,7 +169,7 @@ impl Replica {
         if (!long_enough || has_lost_a_write) && !cx.durable.damage.exists() {
             cx.record(Step::FellShort);
         }
-        self.trust = match evidence {
+        let trust = match evidence {
             _ if mutants::active(Mutant::TrustOwnDisk) => Fitness::Trusted,
             Evidence::Lacking => Fitness::Unvouched,
             _ if lacks_a_write => Fitness::Doubtful,
@@ -182,6 +183,18 @@ impl Replica {
             }
             Evidence::Corroborated | Evidence::Unrivalled { .. } => Fitness::Trusted,
         };
+        // A former run may answer local reads on a recorder's word, until a lease after that has heard this one.
+        if trust == Fitness::Trusted
+            && is_exposed
+            && evidence != Evidence::Vouched
+            && !self.is_promoted(cx)
+        {
+            let since = *self.informed_since.get_or_insert(cx.now);
+            if !cx.has_passed(since + with_drift(LEASE)) {
+                return;
+            }
+        }
+        (self.trust, self.informed_since) = (trust, None);
         self.self_vouched = self.trust == Fitness::Trusted
             && matches!((evidence, watermark), (Evidence::Unrivalled { .. }, None))
             && !self.proposer_client.is_founding()

@@ -20,6 +20,7 @@ use crate::types::snapshot::{SnapshotId, SnapshotMark, SnapshotOrder};
 use crate::types::store::Answer;
 use crate::types::time::Instant;
 use crate::types::validate::Validate;
+use crate::types::version::Version;
 use crate::wire::message::{GroupMessage, ResyncMessage};
 
 const GROUP: GroupId = GroupId(0);
@@ -82,9 +83,13 @@ fn a_group_at_risk_goes_before_a_move_of_any_priority() {
 /// Hosts go on writing, and chunks arrive, between the parts and the seal.
 #[test]
 fn the_last_writes_of_many_shared_volumes_reach_the_joiner_whole_in_valid_messages() {
+    [Version::SAFEGUARDS, Version::NEWEST].into_iter().for_each(pass_last_writes);
+}
+
+fn pass_last_writes(version: Version) {
     as_survivor(|cx, _| {
         let (mut source, mut transfer) = (cx.durable.clone(), map_transfer::MapTransfer::default());
-        source.log.note_shared_writes(VOLUME, 0, 4096);
+        source.log.note_shared_writes(VOLUME, 0, 4096, version);
         (1..600).for_each(|volume| source.log.copy_fences(VOLUME, VolumeId(volume)));
         let seal = |state| ResyncMessage::Seal(Seal(1), Box::new(state));
         assert!(seal(source.sealed_state(OTHER)).validate().is_err(), "they fit in a seal");
@@ -96,7 +101,7 @@ fn the_last_writes_of_many_shared_volumes_reach_the_joiner_whole_in_valid_messag
             transfer.handle_stored();
         }
         for volume in (0..700_u64).step_by(25) {
-            source.log.note_shared_writes(VolumeId(volume), 1 + volume, 1 + volume);
+            source.log.note_shared_writes(VolumeId(volume), 1 + volume, 1 + volume, version);
         }
         messages.extend(transfer.rest_of_last_writes(&source.log));
         messages.push(seal(source.sealed_state_after(OTHER, &transfer)));

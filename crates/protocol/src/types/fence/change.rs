@@ -85,6 +85,18 @@ pub enum FenceChange {
     /// The same for a handover whose `source` may be the last one's guest. Without that word there may be
     /// no migration, since a claim of a handover is also how the operator ends one.
     Migration { applicant: Applicant, locks: bool, since: GrantId, source: Source },
+    /// Says which of a path's writes its host may still send again.
+    Replies { token: FencingToken, step: RepliesStep },
+}
+
+/// See `gateway/hosts/repeats.rs`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RepliesStep {
+    /// The host has read the replies to the path's writes `up_to` that entry. If it `has_resent`, it has also
+    /// sent again whatever it will of those that were in doubt then. It is answered with a description.
+    Read { up_to: Index, has_resent: bool },
+    /// The path has lost one of its connections, so its writes so far are in doubt.
+    Lost,
 }
 
 /// What a claim says of the guest that is migrated.
@@ -146,6 +158,7 @@ impl FenceChange {
             FenceChange::Backlog { step, .. } => {
                 matches!(step, BacklogStep::Await { .. } | BacklogStep::GiveUp)
             }
+            FenceChange::Replies { step, .. } => matches!(step, RepliesStep::Read { .. }),
             _ => self.applicant().is_some(),
         }
     }
@@ -163,7 +176,8 @@ impl FenceChange {
             | FenceChange::StartWriting { .. }
             | FenceChange::HoldStamp { .. }
             | FenceChange::ReleaseStamp { .. }
-            | FenceChange::Backlog { .. } => None,
+            | FenceChange::Backlog { .. }
+            | FenceChange::Replies { .. } => None,
         }
     }
 }

@@ -15,7 +15,7 @@ mod status;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::change::{Applicant, BacklogStep, FenceChange, QUIET, Source, Taker};
+pub use self::change::{Applicant, BacklogStep, FenceChange, QUIET, RepliesStep, Source, Taker};
 pub(crate) use self::grant::KEPT_WRITES_MAX;
 pub use self::grant::{
     BadGrant, Grant, GrantId, ProcessRecord, Role, SEAT_NAME_MAX, SEATS_MAX, SeatId,

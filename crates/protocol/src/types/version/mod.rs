@@ -46,6 +46,7 @@ pub const ADDITIONS: &[Addition] = &[
     (Version::SAFEGUARDS, "StagingStep", "SealWithLastWrites"),
     (Version::TAGGED, "Fenced", "Stale"),
     (Version::TAGGED, "Fenced", "CutOff"),
+    (Version::TAGGED, "FenceChange", "Replies"),
 ];
 
 pub type Addition = (Version, &'static str, &'static str);

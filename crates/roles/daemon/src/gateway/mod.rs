@@ -87,6 +87,7 @@ async fn serve(
     own_folder.mark();
     // Every file is read before any is written, in case one has an unknown format.
     let cuts = checksummed::load(&settings.dir.join(saved::CUTS), &format_12::CUTS)?;
+    settings.socket().map(|it| points::own_spare(it, settings.id)).transpose()?;
     let (points_file, points, old_rings) = PointsFile::open(&settings.dir, settings.socket())?;
     let (tls, acl) = (listen::tls(&settings, &credential), ExportAcl::new(&settings, &credential));
     let monitor = Monitor::start(role, &settings.nodes, settings.metrics)?;

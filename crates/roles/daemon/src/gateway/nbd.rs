@@ -83,6 +83,10 @@ impl FrontEnd for Nbd {
     fn has_read_all_replies(&mut self, id: ConnectionId) -> bool {
         self.keys.get(&id).is_some_and(|key| self.table.has_read_all_replies(*key))
     }
+
+    fn unread_replies(&mut self, id: ConnectionId) -> Option<u64> {
+        self.table.unread_replies(*self.keys.get(&id)?)
+    }
 }
 
 /// Passes the table's calls on.

@@ -119,6 +119,9 @@ async fn exchange<R: Role>(
         let (expires, shown_at) = (call.certificate_expires, state.now);
         let certificate = Certificate { holder: caller.identity, expires, shown_at };
         let is_new = state.reports.certificates.insert(R::PEER(id), certificate).is_none();
+        let stamp =
+            call.report.as_ref().map(|it| it.gathered_after).filter(|it| it.manager == state.run);
+        state.reports.twins.hear(shown_at, R::PEER(id), run, stamp.map(|it| it.elapsed));
         let (mut heard, now) = (R::hear(&mut state, call)?, state.now);
         let known = state.removals.clone();
         state.hear_removals(R::PEER(id), enforced.clone(), proven.clone());

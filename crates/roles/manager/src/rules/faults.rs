@@ -46,6 +46,7 @@ pub(crate) fn of(state: &State) -> Vec<ProcessFault> {
             (FaultKind::OwnSiteUnreachable, is_cut_off),
             (FaultKind::SlowDisk, has_slow_disk),
             (FaultKind::PeerUnreachable, process.misses_a_peer()),
+            (FaultKind::RunsTwice, state.reports.twins.has_twin(state.now, peer)),
         ];
         let kinds = kinds.into_iter().filter(|(_, holds)| *holds);
         faults.extend(kinds.map(|(kind, _)| ProcessFault { name: state.name_of(peer), kind }));

@@ -23,6 +23,7 @@ mod reports;
 mod resync;
 mod traffic;
 mod traffic_history;
+mod twins;
 mod usage;
 mod versions;
 mod wanted;

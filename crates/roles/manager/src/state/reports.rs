@@ -47,6 +47,7 @@ pub(crate) struct Reports {
     gateway_statuses: BTreeMap<GatewayId, (Moment, GatewayStatus)>,
     /// The certificate of each process, as of its latest call.
     pub certificates: BTreeMap<Peer, Certificate>,
+    pub twins: super::twins::Twins,
     /// The node removals that each process enforces, with the time of its latest accepted call.
     pub removals: BTreeMap<Peer, (Moment, Removals)>,
     /// The list that each process has shown with a manager's signature, if it has anything new.

@@ -173,6 +173,11 @@ pub(crate) fn check(world: &mut World, evidence: &Evidence, id: ConnectionId, ch
     tell(world, evidence, id, HostEvent::Seen { check, is_there, checks: 0 });
 }
 
+/// A host reads each reply at once.
+pub(crate) fn count_unread(world: &mut World, evidence: &Evidence, id: ConnectionId, of: u64) {
+    tell(world, evidence, id, HostEvent::Unread { of, at_most: 0 });
+}
+
 pub(crate) fn on_stop(world: &World, evidence: &mut Evidence, gateway: GatewayId) {
     let connections = &mut evidence.connections;
     let guests = &connections.guests;

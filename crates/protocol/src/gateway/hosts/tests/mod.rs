@@ -33,6 +33,8 @@ struct Socket {
     /// The check that the host has yet to answer, and how many it has been asked for.
     check: Option<CheckId>,
     checks: usize,
+    /// How many of its last replies the host leaves unread.
+    unread: u64,
 }
 
 struct Fixture {
@@ -189,6 +191,10 @@ impl Fixture {
             }
             HostEffect::Check(it, _) => {
                 (socket.check, socket.checks) = (Some(it), socket.checks + 1)
+            }
+            HostEffect::CountUnread { of } => {
+                let at_most = socket.unread;
+                self.tell(id, HostEvent::Unread { of, at_most });
             }
             HostEffect::DropCheck(check) => assert_eq!(socket.check.take(), Some(check)),
             HostEffect::Done { tag, result, is_unserved } => {

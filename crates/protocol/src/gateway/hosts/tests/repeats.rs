@@ -133,3 +133,54 @@ fn a_write_whose_payload_is_being_fetched_has_a_place_in_its_paths_window_until_
     hosts.admit_waiting(now);
     assert!(hosts.is_admitted(id));
 }
+
+/// The same with a log that has the newest version, and has said so.
+fn process_without_window(connections: usize) -> (Fixture, Vec<ConnectionId>) {
+    let (mut fixture, all) = process(connections);
+    fixture.apply(Entry::Version(Version::NEWEST)).unwrap();
+    for _ in 0..256 {
+        assert_eq!(fixture.request(all[0], write_at(5000)), DONE);
+    }
+    (fixture, all)
+}
+
+#[test]
+fn no_write_waits_for_one_that_is_far_before_it() {
+    let (mut fixture, all) = process_without_window(1);
+    let slow = fixture.start_write(all[0]);
+    fixture.judge(fixture.sent[&slow].clone()).unwrap();
+    for sector in 1..2000 {
+        assert_eq!(fixture.request(all[0], write_at(sector)), DONE);
+    }
+    fixture.expect_repeat_to_be_noticed(all[0]);
+}
+
+#[test]
+fn a_repeat_is_noticed_however_many_replies_its_host_has_left_unread() {
+    let (mut fixture, all) = process_without_window(1);
+    for sector in 0..2000 {
+        fixture.socket(all[0]).unread += 1;
+        assert_eq!(fixture.request(all[0], write_at(sector)), DONE);
+    }
+    fixture.expect_repeat_to_be_noticed(all[0]);
+}
+
+#[test]
+fn a_repeat_by_a_surviving_connection_waits_until_the_log_has_heard_of_the_loss() {
+    let (mut fixture, all) = process_without_window(2);
+    fixture.socket(all[1]).unread = 1;
+    assert_eq!(fixture.write(all[1]), DONE);
+    let other = fixture.connect(NEW_PROCESS);
+    assert_eq!(fixture.write(other), DONE);
+    let write = fixture.start(all[0], write_at(5000));
+    fixture.answer_check(all[0], true, 0);
+    assert_eq!(fixture.deliver(write), DONE);
+    fixture.is_served = false;
+    fixture.tell(all[1], HostEvent::Gone { answered: false });
+    let repeat = fixture.start_write(all[0]);
+    assert!(fixture.socket(all[0]).check.is_none(), "the repeat is about to go on");
+    fixture.is_served = true;
+    fixture.settle();
+    fixture.answer_check(all[0], true, 0);
+    assert_eq!(fixture.deliver(repeat), Some(Err(Failure::InDoubt)));
+}

@@ -1,84 +1,106 @@
-//! Passes a log's [`LastWrites`] to a joiner apart from its seal, since those of many volumes do not fit
-//! in one message. They are sent as edits, so that what follows the first pass is as small as the
-//! number of writes since then.
+//! Passes what a log keeps against repeats to a joiner apart from its seal, since that of many volumes
+//! does not fit in one message. It is sent as edits, so that what follows the first pass is as small as
+//! the number of writes since then.
 
 use serde::{Deserialize, Serialize};
 
-use super::{GRANTS_MAX, Kept, LastWrites, PARTS_MAX};
+use super::version_19::edits::GrantEdit;
+use super::{ITEMS_MAX, Kept, Outline, Resends, SoleWrite, WRITERS_MAX, Writer};
 use crate::log::Log;
+use crate::log::fence::Fences;
 use crate::types::ids::VolumeId;
 use crate::types::position::Index;
 use crate::types::validate::{VOLUMES_MAX, Validate, Validity, at_most, in_range};
 
-/// What turns the writes of one grant that the joiner has into those that the source has.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-struct GrantEdit {
-    grant: Index,
-    /// Ascending positions among the joiner's writes.
-    removed: Vec<u16>,
-    overwritten: Vec<u16>,
-    added: Vec<Kept>,
-}
-
-/// The same for one volume. It lists the grants that remain, in their order.
+/// What turns that which the joiner has of one volume into that which the source has.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LastWritesEdit {
     volume: VolumeId,
     grants: Vec<GrantEdit>,
+    #[serde(default, with = "crate::util::since_20")]
+    resends: ResendsEdit,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct ResendsEdit {
+    /// Those that differ.
+    writers: Vec<WriterEdit>,
+    dropped: Option<Index>,
+    sole_write: Option<SoleWrite>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct WriterEdit {
+    grant: Index,
+    removed: Vec<Index>,
+    changed: Vec<(Index, Kept)>,
+    /// If they differ.
+    outlines: Option<Vec<Outline>>,
+    lost_at: Index,
+}
+
+impl ResendsEdit {
+    fn items(&self) -> usize {
+        let items = |it: &WriterEdit| {
+            let ranges = it.outlines.iter().flatten().map(|it| 1 + it.items()).sum::<usize>();
+            1 + it.removed.len() + it.changed.len() + ranges
+        };
+        self.writers.iter().map(items).sum()
+    }
 }
 
 impl LastWritesEdit {
     /// How many items it lists. Each takes some tens of bytes at most.
     pub(crate) fn items(&self) -> usize {
-        let items = |it: &GrantEdit| 1 + it.removed.len() + it.overwritten.len() + it.added.len();
-        1 + self.grants.iter().map(items).sum::<usize>()
+        1 + self.grants.iter().map(GrantEdit::items).sum::<usize>() + self.resends.items()
     }
 }
 
 impl Validate for LastWritesEdit {
     fn validate(&self) -> Validity {
-        at_most(self.grants.len(), GRANTS_MAX)?;
-        at_most(self.items(), 1 + GRANTS_MAX + 2 * PARTS_MAX)?;
-        in_range(self.grants.iter().flat_map(|it| &it.added).map(|it| it.extent))
+        GrantEdit::validate_all(&self.grants)?;
+        at_most(self.resends.items(), 2 * WRITERS_MAX + 3 * ITEMS_MAX)?;
+        in_range(self.resends.writers.iter().flat_map(|it| &it.changed).map(|it| it.1.extent))
     }
 }
 
-impl LastWrites {
-    fn of_grant(&self, grant: Index) -> impl Iterator<Item = (u16, Kept)> {
-        let kept = self.0.iter().find(|it| it.0 == grant).into_iter().flat_map(|it| &it.1);
-        (0..).zip(kept.copied())
-    }
-
-    fn edits_to(&self, new: &LastWrites) -> Vec<GrantEdit> {
-        let mut edits = Vec::new();
-        for (grant, kept) in &new.0 {
-            let (mut removed, mut overwritten) = (Vec::new(), Vec::new());
-            let mut rest = kept.iter().copied().peekable();
-            for (at, old) in self.of_grant(*grant) {
-                match rest.next_if(|new| [old, Kept { is_overwritten: true, ..old }].contains(new))
-                {
-                    None => removed.push(at),
-                    Some(new) => overwritten.extend((new != old).then_some(at)),
-                }
-            }
-            edits.push(GrantEdit { grant: *grant, removed, overwritten, added: rest.collect() });
-        }
-        edits
+impl Resends {
+    fn edit_to(&self, new: &Resends) -> ResendsEdit {
+        let none = Writer::default();
+        let added = new.writers.keys().filter(|it| !self.writers.contains_key(it));
+        let writers = self.writers.keys().chain(added).filter_map(|&grant| {
+            let [old, new] = [self, new].map(|it| it.writers.get(&grant).unwrap_or(&none));
+            let is_changed = |(entry, it): &(&Index, &Kept)| old.writes.get(entry) != Some(it);
+            (old != new).then(|| WriterEdit {
+                grant,
+                removed: old
+                    .writes
+                    .keys()
+                    .filter(|it| !new.writes.contains_key(it))
+                    .copied()
+                    .collect(),
+                changed: new.writes.iter().filter(is_changed).map(|(at, it)| (*at, *it)).collect(),
+                outlines: (old.outlines != new.outlines).then(|| new.outlines.clone()),
+                lost_at: new.lost_at,
+            })
+        });
+        ResendsEdit { writers: writers.collect(), dropped: new.dropped, sole_write: new.sole_write }
     }
 
     /// Only a faulty source's edits can exceed the bounds, and they leave nothing.
-    fn edit(&mut self, edits: &[GrantEdit]) {
-        let edited = |edit: &GrantEdit| {
-            let lists = |positions: &[u16], at| positions.binary_search(&at).is_ok();
-            let old = self.of_grant(edit.grant).filter(|(at, _)| !lists(&edit.removed, *at));
-            let old = old.map(|(at, it)| Kept {
-                is_overwritten: it.is_overwritten || lists(&edit.overwritten, at),
-                ..it
-            });
-            (edit.grant, old.chain(edit.added.iter().copied()).collect())
-        };
-        let new = LastWrites(edits.iter().map(edited).collect());
-        *self = if new.validate().is_ok() { new } else { LastWrites::default() };
+    fn edit(&mut self, edit: &ResendsEdit) {
+        for WriterEdit { grant, removed, changed, outlines, lost_at } in &edit.writers {
+            let writer = self.writers.entry(*grant).or_default();
+            removed.iter().for_each(|it| _ = writer.writes.remove(it));
+            writer.writes.extend(changed.iter().copied());
+            outlines.iter().for_each(|it| writer.outlines.clone_from(it));
+            writer.lost_at = *lost_at;
+        }
+        self.writers.retain(|_, it| it.items() > 0);
+        (self.dropped, self.sole_write, self.lookup) = (edit.dropped, edit.sole_write, None);
+        if self.validate().is_err() {
+            *self = Resends::default();
+        }
     }
 }
 
@@ -90,26 +112,33 @@ impl Log {
 
     /// What turns the last writes of the log `passed` into those of this one.
     pub(crate) fn last_writes_beyond(&self, passed: &Log) -> Vec<LastWritesEdit> {
-        let none = LastWrites::default();
-        let edits = self.fences.iter().filter_map(|(&volume, fences)| {
-            let old = passed.fences.get(&volume).map_or(&none, |it| &it.last_writes);
-            let new = &fences.last_writes;
-            (old.0 != new.0).then(|| LastWritesEdit { volume, grants: old.edits_to(new) })
+        let none = Fences::default();
+        let edits = self.fences.iter().filter_map(|(&volume, new)| {
+            let old = passed.fences.get(&volume).unwrap_or(&none);
+            let is_same = old.last_writes.0 == new.last_writes.0 && old.resends == new.resends;
+            (!is_same).then(|| LastWritesEdit {
+                volume,
+                grants: old.last_writes.edits_to(&new.last_writes),
+                resends: old.resends.edit_to(&new.resends),
+            })
         });
         edits.collect()
     }
 
     pub(crate) fn edit_last_writes(&mut self, edits: &[LastWritesEdit]) {
-        for LastWritesEdit { volume, grants } in edits {
+        for LastWritesEdit { volume, grants, resends } in edits {
             if self.fences.len() < VOLUMES_MAX || self.fences.contains_key(volume) {
-                self.fences.entry(*volume).or_default().last_writes.edit(grants);
+                let fences = self.fences.entry(*volume).or_default();
+                fences.last_writes.edit(grants);
+                fences.resends.edit(resends);
             }
         }
     }
 
     pub(crate) fn take_last_writes_from(&mut self, mut passed: Log) {
         for (volume, fences) in &mut self.fences {
-            fences.last_writes = passed.fences.remove(volume).unwrap_or_default().last_writes;
+            let passed = passed.fences.remove(volume).unwrap_or_default();
+            (fences.last_writes, fences.resends) = (passed.last_writes, passed.resends);
         }
     }
 }
@@ -117,17 +146,27 @@ impl Log {
 #[cfg(test)]
 impl Log {
     /// Notes `count` writes to a shared volume, which 32 grants make in turn. Some overlap.
-    pub(crate) fn note_shared_writes(&mut self, volume: VolumeId, seed: u64, count: u64) {
+    pub(crate) fn note_shared_writes(
+        &mut self,
+        volume: VolumeId,
+        seed: u64,
+        count: u64,
+        version: crate::types::version::Version,
+    ) {
         use crate::log::fence::tests::Shard;
         use crate::types::fence::{Authority, FencingToken, SeatId};
 
         let (mut shard, mut rng) = (Shard::without_fences(), crate::util::rng::Rng::new(seed));
         let anonymous = shard.anonymous(&crate::log::fence::tests::local());
-        for grant in (0..count).map(|nth| Index(nth % 32)) {
+        for (nth, grant) in (0..count).map(|nth| (nth, Index(nth % 32))) {
             let authority = Authority::Granted { grant, path: grant, seat: SeatId::NONE };
             let write =
                 shard.request(FencingToken { authority, ..anonymous }, rng.next_u64() % 50_000, 1);
-            self.fences.entry(volume).or_default().last_writes.note(&write, false);
+            let fences = self.fences.entry(volume).or_default();
+            match version < crate::types::version::Version::TAGGED {
+                true => fences.last_writes.note(&write, false),
+                false => fences.resends.note(Index((seed << 20) + nth), &write, false),
+            }
         }
     }
 

@@ -134,9 +134,10 @@ fn a_repeat_is_noticed_behind_the_largest_requests_of_qemu_and_among_many_grants
 }
 
 #[test]
-#[should_panic(expected = "the repeat has landed")]
-fn known_issue_a_repeat_behind_128_requests_is_not_noticed() {
-    assert!(repeat_after(128, 1, 1).is_err(), "the repeat has landed");
+fn a_repeat_is_noticed_behind_any_number_of_requests_and_parts() {
+    for (requests, parts, others) in [(128, 1, 1), (40, 1024, 2)] {
+        assert_eq!(repeat_after(requests, parts, others), Err(Failure::InDoubt));
+    }
 }
 
 #[test]

@@ -41,6 +41,10 @@ pub(in crate::gateway) trait FrontEnd: Sized + 'static {
 
     /// Whether it has that connection, and its host is known to have no reason to send a write again.
     fn has_read_all_replies(&mut self, id: ConnectionId) -> bool;
+
+    /// If it has that connection, how many of the last replies its host may not have read. The log keeps a
+    /// grant's writes to a shared volume until this shows that they will not be sent again.
+    fn unread_replies(&mut self, id: ConnectionId) -> Option<u64>;
 }
 
 /// A socket for one volume, whose handshake has ended on the main thread.

@@ -4,7 +4,7 @@ use std::any::Any;
 use std::task::Context;
 
 use twinsite_net::clock;
-use twinsite_protocol::gateway::{ConnectionId, HostEffect, HostRequest, Tag};
+use twinsite_protocol::gateway::{ConnectionId, HostEffect, HostEvent, HostRequest, Tag};
 use twinsite_protocol::types::ids::VolumeId;
 use twinsite_protocol::types::outcome::{Failure, Outcome};
 use twinsite_protocol::types::time::Instant;
@@ -57,6 +57,7 @@ trait AnyFrontEnd: Any {
     fn notice(&mut self, id: ConnectionId, notice: Notice);
     fn flush(&mut self) -> bool;
     fn has_read_all_replies(&mut self, id: ConnectionId) -> bool;
+    fn unread_replies(&mut self, id: ConnectionId) -> Option<u64>;
     /// Takes the result, unless the request is another front end's.
     fn answer(
         &mut self,
@@ -89,6 +90,10 @@ impl<F: FrontEnd> AnyFrontEnd for Served<F> {
 
     fn has_read_all_replies(&mut self, id: ConnectionId) -> bool {
         self.front_end.has_read_all_replies(id)
+    }
+
+    fn unread_replies(&mut self, id: ConnectionId) -> Option<u64> {
+        self.front_end.unread_replies(id)
     }
 
     fn answer(
@@ -174,6 +179,12 @@ impl Backend {
             HostEffect::Admitted => Notice::Admitted,
             HostEffect::Check(check, proof) => Notice::Check(check, proof),
             HostEffect::DropCheck(check) => Notice::DropCheck(check),
+            HostEffect::CountUnread { of } => {
+                if let Some(at_most) = front_ends.iter_mut().find_map(|it| it.unread_replies(id)) {
+                    self.machine.tell_of_host(clock::now(), id, HostEvent::Unread { of, at_most });
+                }
+                return;
+            }
             HostEffect::Done { tag, result, is_unserved } => {
                 if let Err(failure) = result
                     && let Some(connection) = self.connections.borrow().get(&id)

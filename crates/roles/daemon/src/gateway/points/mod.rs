@@ -41,6 +41,7 @@ pub(super) use self::device::create as create_ring;
 use self::patience::Patience;
 pub(super) use self::saves::{Ended, Saves};
 use self::spare::Spare;
+pub(super) use self::spare::own_spare;
 use self::table::{ShardId, Table};
 use crate::checksummed;
 

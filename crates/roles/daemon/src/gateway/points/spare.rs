@@ -6,12 +6,14 @@
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::sync::mpsc::Receiver;
 
 use tokio::sync::watch;
 use twinsite_protocol::gateway::PointChanges;
+use twinsite_protocol::types::ids::GatewayId;
 
 use super::table::Table;
 use super::{RETRY_PAUSE, State, lock, publish, read};
@@ -20,6 +22,29 @@ pub(super) struct Spare {
     path: PathBuf,
     table: Table,
     may_exist: bool,
+}
+
+/// Sees to it that the spare beside `socket` is that of the gateway `id`. A node would take another's points
+/// for writes that it has lost. Those are set aside, in case their gateway comes back.
+pub(in crate::gateway) fn own_spare(socket: &Path, id: GatewayId) -> io::Result<()> {
+    let named = |ending: &str| socket.with_added_extension(format!("acknowledged{ending}"));
+    let (spare, note, id) = (named(""), named("-by"), id.0.to_string());
+    let rename = |from, to| match fs::rename(from, to) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    };
+    let owner = String::from_utf8(read(&note)).ok().filter(|it| it.parse::<u64>().is_ok());
+    if owner.as_ref() != Some(&id) {
+        if UnixStream::connect(socket).is_ok() {
+            let message = format!("{} is in use by another process", socket.display());
+            return Err(io::Error::new(io::ErrorKind::AddrInUse, message));
+        }
+        socket.parent().map_or(Ok(()), fs::create_dir_all)?;
+        // Release 0.4.1 names no owner.
+        owner.map_or(Ok(()), |owner| rename(spare.clone(), named(&format!("-of-{owner}"))))?;
+        fs::write(note, &id)?;
+    }
+    rename(named(&format!("-of-{id}")), spare)
 }
 
 impl Spare {

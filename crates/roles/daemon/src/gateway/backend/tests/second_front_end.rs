@@ -91,6 +91,10 @@ impl FrontEnd for InMemory {
         false
     }
 
+    fn unread_replies(&mut self, _: ConnectionId) -> Option<u64> {
+        None
+    }
+
     fn has_read_all_replies(&mut self, _: ConnectionId) -> bool {
         false
     }

@@ -55,3 +55,18 @@ async fn the_spare_brings_back_no_point_that_has_been_dropped() {
     eventually(|| in_spare(&socket).is_empty());
     assert_eq!(disk.after_a_loss_of_power(), points(1..100, 1));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_with_another_id_leaves_the_spare_to_its_owner() {
+    use twinsite_protocol::types::ids::GatewayId;
+
+    let (_clock, dir) = (stop_clock(), tempfile::tempdir().unwrap());
+    let socket = dir.path().join("nbd");
+    own_spare(&socket, GatewayId(1)).unwrap();
+    let (_, mut file) = save_on_a_faulty_disk(&socket, Fault::HungWrite).await;
+    file.save(changes(&points(0..100, 2))).await;
+    for (id, groups) in [(1, 100), (2, 0), (2, 0), (1, 100)] {
+        own_spare(&socket, GatewayId(id)).unwrap();
+        assert_eq!(in_spare(&socket), changes(&points(0..groups, 2)), "gateway {id}");
+    }
+}

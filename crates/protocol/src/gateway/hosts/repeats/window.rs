@@ -1,24 +1,21 @@
-//! Keeps the unanswered writes of a grant's path among those that the log would recognise if they were sent again.
+//! Keeps a path's unanswered writes among those that a log of version 19 would recognise if they were sent again.
 //!
-//! The log keeps a grant's last writes to a shared volume. So a write waits until it is no more than
-//! [`WINDOW`] after the oldest that is unanswered, on whichever of the path's connections.
+//! Such a log keeps only a grant's last writes to a shared volume. So until the log is known to have version 20, a write
+//! waits until it is no more than [`WINDOW`] after the oldest that is unanswered, on whichever connection.
 
 use std::collections::VecDeque;
 
+use super::PathId;
 use crate::gateway::Tag;
 use crate::gateway::interface::ConnectionId;
 use crate::types::fence::KEPT_WRITES_MAX;
-use crate::types::ids::VolumeId;
-use crate::types::position::Index;
 use crate::util::tables::Map;
 
 /// The rest of what the log keeps is for replies that are on their way.
 const WINDOW: usize = KEPT_WRITES_MAX / 2;
 
-pub(super) type PathId = (VolumeId, Index);
-
 #[derive(Default)]
-pub(super) struct Windows {
+pub(in super::super) struct Windows {
     /// None is empty.
     paths: Map<PathId, Window>,
     /// The connections that have got a place after a wait, and have yet to use it.
@@ -36,7 +33,7 @@ struct Window {
 
 impl Windows {
     /// Whether the connection's announced write has a place. If not, it waits for one.
-    pub(super) fn ask(&mut self, path: PathId, id: ConnectionId) -> bool {
+    pub(in super::super) fn ask(&mut self, path: PathId, id: ConnectionId) -> bool {
         let Window { sent, placed, waiting } = self.paths.entry(path).or_default();
         if placed.contains(&id) {
             return true;
@@ -51,7 +48,7 @@ impl Windows {
     }
 
     /// The announced request has been sent as that `write`, or needs no place any more.
-    pub(super) fn leave(&mut self, path: PathId, id: ConnectionId, write: Option<Tag>) {
+    pub(in super::super) fn leave(&mut self, path: PathId, id: ConnectionId, write: Option<Tag>) {
         self.change(path, |window| match window.placed.iter().position(|it| *it == id) {
             Some(place) => {
                 window.placed.swap_remove(place);
@@ -62,7 +59,7 @@ impl Windows {
     }
 
     /// No write waits any more for that one of the connection, or for any if none is named.
-    pub(super) fn end(&mut self, path: PathId, id: ConnectionId, write: Option<Tag>) {
+    pub(in super::super) fn end(&mut self, path: PathId, id: ConnectionId, write: Option<Tag>) {
         self.change(path, |window| {
             for sent in &mut window.sent {
                 sent.take_if(|(by, tag)| *by == id && write.is_none_or(|it| it == *tag));
@@ -70,7 +67,7 @@ impl Windows {
         });
     }
 
-    pub(super) fn pop_woken(&mut self) -> Option<ConnectionId> {
+    pub(in super::super) fn pop_woken(&mut self) -> Option<ConnectionId> {
         self.woken.pop_front()
     }
 

@@ -1,8 +1,5 @@
-//! Keeps a write that a host sends again, by a new path, from landing on another host's.
-//!
-//! NBD gives a write no identity. So when a path has ended with replies unaccounted for, the same
-//! bytes for the same sectors may be a repeat, which must not be applied, or a new write, which must.
-//! That matters only if another writer has since written there, and an error is then right for both.
+//! What a log keeps against repeats until it has reached version 20: a grant's last 128 requests, within
+//! bounds beyond which it forgets. Every member must forget alike, so this never changes.
 
 pub(super) mod edits;
 
@@ -10,8 +7,8 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
+use super::Kept;
 use crate::log::Write;
-use crate::types::extent::Extent;
 use crate::types::fence::{Authority, KEPT_WRITES_MAX};
 use crate::types::position::Index;
 use crate::types::validate::{Validate, Validity, at_most, in_range};
@@ -23,24 +20,9 @@ const GRANTS_MAX: usize = 256;
 /// The grant that has most gives way, so each can keep 16.
 const PARTS_MAX: usize = 16 * GRANTS_MAX;
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-struct Kept {
-    path: Index,
-    extent: Extent,
-    digest: u32,
-    is_overwritten: bool,
-    /// Whether it is the first part of its request.
-    is_first: bool,
-}
-
 /// The last writes of each grant on a shared volume. The newest grant and write come last.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct LastWrites(Vec<(Index, VecDeque<Kept>)>);
-
-fn digest(write: &Write) -> u32 {
-    let sums = write.piece.blocks(write.piece.extent()).map(|block| block.sum as u32);
-    sums.fold(0, |digest: u32, sum| digest.wrapping_mul(0x9e37_79b1).wrapping_add(sum))
-}
+pub(in crate::log::fence) struct LastWrites(pub(super) Vec<(Index, VecDeque<Kept>)>);
 
 impl LastWrites {
     /// Whether `write` is the same as one by an earlier path that another writer has overwritten.
@@ -48,9 +30,8 @@ impl LastWrites {
     pub(super) fn refuse_once(&mut self, write: &Write) -> bool {
         let Authority::Granted { grant, path, .. } = write.token.authority else { return false };
         let Some((_, own)) = self.0.iter_mut().find(|it| it.0 == grant) else { return false };
-        let extent = write.piece.extent();
-        let is_same =
-            |it: &Kept| it.is_overwritten && it.extent == extent && it.digest == digest(write);
+        let Kept { extent, digest, .. } = Kept::of(write, path, true);
+        let is_same = |it: &Kept| it.is_overwritten && it.extent == extent && it.digest == digest;
         let at = own.iter().take_while(|it| it.path < path).position(is_same);
         let Some(kept) = at.and_then(|at| own.remove(at)) else { return false };
         own.insert(own.partition_point(|it| it.path <= path), Kept { path, ..kept });
@@ -79,10 +60,7 @@ impl LastWrites {
             while kept.pop_front().is_some_and(|it| !it.is_first) {}
         }
         let at = kept.partition_point(|it| it.path <= path);
-        kept.insert(
-            at,
-            Kept { path, extent, digest: digest(write), is_overwritten, is_first: write.first },
-        );
+        kept.insert(at, Kept::of(write, path, is_overwritten));
         if self.0.len() >= GRANTS_MAX {
             self.0.remove(0);
         }

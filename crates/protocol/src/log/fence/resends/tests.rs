@@ -1,0 +1,148 @@
+use super::*;
+use crate::log::Entry;
+use crate::log::fence::tests::{Shard, VOLUME, leave, local};
+use crate::types::extent::{Content, Piece, SECTOR};
+use crate::types::fence::{Access, FenceChange, GrantId};
+
+const IN_DOUBT: Result<(), Failure> = Err(Failure::InDoubt);
+
+impl Shard {
+    fn resends(&self) -> &Resends {
+        &self.log.fences()[&VOLUME].resends
+    }
+
+    fn reopen(&mut self, grant: GrantId) -> FencingToken {
+        self.open(&local(), grant, true).unwrap()
+    }
+
+    fn overwrite(&mut self, sector: u64) {
+        self.write(self.anonymous(&local()), sector, 99).unwrap();
+    }
+
+    fn read_all(&mut self, token: FencingToken, has_resent: bool) {
+        let step = RepliesStep::Read { up_to: self.now(), has_resent };
+        self.change(FenceChange::Replies { token, step }).unwrap();
+    }
+}
+
+/// The first of more writes than there is room for is overwritten, and its host comes back.
+fn behind_too_many() -> (Shard, FencingToken) {
+    let mut shard = Shard::new(Access::Shared);
+    let (grant, token) = shard.start(&local());
+    (0..2 * ITEMS_MAX as u64).for_each(|nth| shard.write(token, 2 * nth, 1).unwrap());
+    shard.overwrite(0);
+    shard.resends().validate().unwrap();
+    let token = shard.reopen(grant);
+    (shard, token)
+}
+
+#[test]
+fn what_there_is_no_room_for_is_refused_once_and_only_where_another_has_written() {
+    let (mut shard, token) = behind_too_many();
+    assert_eq!(
+        [1, 2, 1, 3].map(|it| shard.write(token, 0, it)),
+        [IN_DOUBT, IN_DOUBT, Ok(()), Ok(())]
+    );
+    assert_eq!(shard.write(token, 2, 1), Ok(()));
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn without_an_outline_such_a_repeat_lands() {
+    mutants::plant(Some(Mutant::ForgetOutline));
+    let (mut shard, token) = behind_too_many();
+    assert_eq!(shard.write(token, 0, 1), Ok(()));
+}
+
+#[test]
+fn a_doubt_ends_only_once_its_host_has_sent_its_repeats() {
+    for (has_resent, expected) in [(false, IN_DOUBT), (true, Ok(()))] {
+        let (mut shard, token) = behind_too_many();
+        shard.read_all(token, has_resent);
+        assert_eq!(shard.write(token, 0, 1), expected);
+        assert_eq!(shard.resends().writers.values().all(|it| it.outlines.is_empty()), has_resent);
+    }
+}
+
+#[test]
+fn a_repeat_is_refused_however_many_grants_have_written_since() {
+    for others in [300, WRITERS_MAX + 1] {
+        let mut shard = Shard::new(Access::Shared);
+        let (grant, token) = shard.start(&local());
+        shard.write(token, 0, 1).unwrap();
+        for _ in 0..others {
+            let (_, other) = shard.start(&local());
+            assert_eq!(shard.write(other, 0, 2), Ok(()));
+        }
+        shard.resends().validate().unwrap();
+        let token = shard.reopen(grant);
+        assert_eq!([(); 2].map(|()| shard.write(token, 0, 1)), [IN_DOUBT, Ok(())]);
+    }
+}
+
+#[test]
+fn a_write_from_before_the_volume_was_shared_is_in_doubt_unless_it_was_answered() {
+    for (was_answered, expected) in [(false, IN_DOUBT), (true, Ok(()))] {
+        let mut shard = Shard::new(Access::Auto);
+        let (grant, token) = shard.start(&local());
+        shard.take(token).unwrap();
+        (0..2).for_each(|sector| shard.write(token, sector, 1).unwrap());
+        shard.change(leave(token, token, was_answered)).unwrap();
+        shard.set_access(Access::Shared);
+        shard.overwrite(0);
+        let token = shard.reopen(grant);
+        assert_eq!([0, 1].map(|sector| shard.write(token, sector, 1)), [expected, Ok(())]);
+    }
+}
+
+#[test]
+fn each_of_two_unanswered_writes_of_one_sector_is_refused() {
+    let mut shard = Shard::new(Access::Shared);
+    let (grant, token) = shard.start(&local());
+    (1..=2).for_each(|value| shard.write(token, 0, value).unwrap());
+    shard.overwrite(0);
+    let token = shard.reopen(grant);
+    assert_eq!([1, 2, 3].map(|value| shard.write(token, 0, value)), [IN_DOUBT, IN_DOUBT, Ok(())]);
+}
+
+#[test]
+fn a_long_trim_is_found_from_any_of_its_sectors() {
+    let mut shard = Shard::new(Access::Shared);
+    let trim = |shard: &mut Shard, token| {
+        let piece = Piece { offset: 0, content: Content::Zero(1000 * SECTOR) }.into();
+        let write = Write { piece, ..shard.request(token, 0, 0) };
+        shard.commit(Entry::Write(write.into())).map(drop)
+    };
+    for (sector, expected) in [(1000, Ok(())), (999, IN_DOUBT)] {
+        let (grant, token) = shard.start(&local());
+        trim(&mut shard, token).unwrap();
+        shard.overwrite(sector);
+        let token = shard.reopen(grant);
+        assert_eq!(trim(&mut shard, token), expected);
+    }
+}
+
+#[test]
+fn a_host_that_reads_its_replies_leaves_only_its_last_requests() {
+    let mut shard = Shard::new(Access::Shared);
+    let (_, token) = shard.start(&local());
+    (0..1000).for_each(|sector| shard.write(token, sector, 1).unwrap());
+    shard.read_all(token, false);
+    assert!(shard.resends().writers.values().map(Writer::items).eq([KEPT_WRITES_MAX]));
+}
+
+#[test]
+fn what_version_19_has_kept_outlasts_the_upgrade_and_a_restart() {
+    let mut shard = Shard::without_fences();
+    shard.commit(Entry::Version(Version::SAFEGUARDS)).unwrap();
+    shard.set_access(Access::Shared);
+    let (grant, token) = shard.start(&local());
+    (0..3).for_each(|sector| shard.write(token, sector, 1).unwrap());
+    shard.overwrite(0);
+    assert!(*shard.resends() == Resends::default());
+    shard.commit(Entry::Version(Version::TAGGED)).unwrap();
+    shard.log.fences.values_mut().for_each(|it| it.resends.lookup = None);
+    shard.overwrite(1);
+    let token = shard.reopen(grant);
+    assert_eq!([0, 1, 2].map(|sector| shard.write(token, sector, 1)), [IN_DOUBT, IN_DOUBT, Ok(())]);
+}
