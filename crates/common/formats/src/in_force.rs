@@ -1,6 +1,6 @@
 //! What a process knows of the version that is in force, and the **mark** by which its folder says so.
 //!
-//! A mark is an empty file, such as `version-18`. So it cannot be torn, and needs no free block.
+//! A mark is an empty file, such as `version-19`. So it cannot be torn, and needs no free block.
 
 use std::fs::{self, File};
 use std::io;
@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use tokio::sync::SetOnce;
-use twinsite_protocol::types::version::{Version, Versions};
+use twinsite_protocol::types::version::{ROUTE, Version, Versions};
 
 pub const MARK_PREFIX: &str = "version-";
 
@@ -23,13 +23,14 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 /// The reason for which a process must stop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error(
-    "the deployment has been upgraded to version {in_force}, and this build knows no version after \
-     {newest}; install the release that the other processes run"
-)]
-pub struct Outdated {
-    in_force: Version,
-    newest: Version,
+pub enum Outdated {
+    #[error(
+        "the deployment has been upgraded to version {in_force}, and this build knows no version \
+         after {newest}; install the release that the other processes run"
+    )]
+    Build { in_force: Version, newest: Version },
+    #[error("the deployment still runs at version {0}, and {ROUTE}")]
+    Deployment(Version),
 }
 
 /// Clones share their state, and no method blocks.
@@ -60,7 +61,7 @@ impl InForce {
         let newest = match std::env::var(HOLD_BACK) {
             Err(_) => Version::NEWEST,
             Ok(text) => (text.parse().ok().map(Version))
-                .filter(|it| (Version::FIRST..=Version::NEWEST).contains(it))
+                .filter(|it| (Version::OLDEST..=Version::NEWEST).contains(it))
                 .ok_or_else(|| {
                     io::Error::other(format!("{HOLD_BACK} is no version of this build"))
                 })?,
@@ -73,7 +74,7 @@ impl InForce {
     fn read_as(folder: &Path, newest: Version) -> io::Result<InForce> {
         match read_mark(folder)? {
             Some(in_force) if in_force > newest => {
-                Err(io::Error::other(Outdated { in_force, newest }))
+                Err(io::Error::other(Outdated::Build { in_force, newest }))
             }
             marked => Ok(InForce::new(Some(folder.into()), newest, marked)),
         }
@@ -85,15 +86,16 @@ impl InForce {
     }
 
     fn new(folder: Option<PathBuf>, newest: Version, marked: Option<Version>) -> InForce {
-        let [known, marked] = [marked.map_or(0, |it| it.0); 2].map(AtomicU16::new);
+        let known = marked.filter(|it| *it >= Version::OLDEST);
+        let [known, marked] = [known, marked].map(|it| AtomicU16::new(it.map_or(0, |it| it.0)));
         InForce(Arc::new(Shared { folder, newest, known, marked, outdated: SetOnce::new() }))
     }
 
     pub fn get(&self) -> Version {
-        self.known().unwrap_or_default()
+        self.known().unwrap_or(Version::OLDEST)
     }
 
-    /// `None` in a new deployment.
+    /// `None` in a new deployment, and in one that has yet to reach [`Version::OLDEST`].
     pub fn known(&self) -> Option<Version> {
         load(&self.0.known)
     }
@@ -111,14 +113,28 @@ impl InForce {
     pub fn learn(&self, version: Version) {
         let Shared { newest, known, outdated, .. } = &*self.0;
         if version > *newest {
-            _ = outdated.set(Outdated { in_force: version, newest: *newest });
-        } else if version >= Version::FIRST && known.fetch_max(version.0, SeqCst) < version.0 {
+            _ = outdated.set(Outdated::Build { in_force: version, newest: *newest });
+        } else if version >= Version::OLDEST && known.fetch_max(version.0, SeqCst) < version.0 {
             tracing::info!("version {version} is in force");
             self.mark_in_background(version);
         }
     }
 
-    /// Fails once a version has been learnt that this build does not know.
+    /// Like [`InForce::learn`], for what a manager has said. One that runs at a version before this
+    /// build's oldest is right, unless this process knows better.
+    pub fn hear(&self, version: Version) {
+        if version < Version::OLDEST && self.known().is_none() {
+            _ = self.0.outdated.set(Outdated::Deployment(version));
+        }
+        self.learn(version);
+    }
+
+    /// Whether the folder was last used before [`Version::OLDEST`] was in force, and still may be.
+    pub fn is_behind(&self) -> bool {
+        self.known().is_none() && self.marked().is_some()
+    }
+
+    /// Fails once a version has been learnt at which this build cannot run.
     pub fn check(&self) -> Result<(), Outdated> {
         self.0.outdated.get().map_or(Ok(()), |it| Err(*it))
     }
@@ -172,7 +188,7 @@ fn write_mark(folder: &Path, version: Version) -> io::Result<()> {
 mod tests {
     use super::*;
 
-    const OLD: Version = Version::FIRST;
+    const OLD: Version = Version::OLDEST;
     const NEW: Version = Version(OLD.0 + 1);
 
     fn await_mark(in_force: &InForce, version: Version) {
@@ -192,7 +208,7 @@ mod tests {
         new.learn(NEW);
         new.learn(OLD);
         await_mark(&new, NEW);
-        assert!(start(OLD).unwrap_err().to_string().contains("upgraded to version 18"));
+        assert!(start(OLD).unwrap_err().to_string().contains("upgraded to version 20"));
         assert_eq!([new.versions(), start(NEW).unwrap().versions()], [Versions::only(NEW); 2]);
     }
 
@@ -201,8 +217,24 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let old = InForce::read_as(folder.path(), OLD).unwrap();
         old.learn(NEW);
-        assert_eq!(old.check(), Err(Outdated { in_force: NEW, newest: OLD }));
+        assert_eq!(old.check(), Err(Outdated::Build { in_force: NEW, newest: OLD }));
         assert_eq!((old.known(), folder.path().read_dir().unwrap().count()), (None, 0));
+    }
+
+    #[test]
+    fn a_folder_of_0_4_0_stays_as_it_is_unless_the_manager_has_gone_on() {
+        let folder = tempfile::tempdir().unwrap();
+        write_mark(folder.path(), Version::SNAPSHOTS).unwrap();
+        let start = || InForce::read_as(folder.path(), NEW).unwrap();
+        let rolling = start();
+        rolling.hear(Version::SNAPSHOTS);
+        assert!(rolling.check().unwrap_err().to_string().contains("goes through 0.4.1"));
+        let stopped = start();
+        assert!(stopped.is_behind());
+        stopped.hear(OLD);
+        stopped.hear(Version::SNAPSHOTS);
+        await_mark(&stopped, OLD);
+        assert!(stopped.check().is_ok() && !start().is_behind());
     }
 
     #[test]

@@ -155,7 +155,7 @@ impl<P: Payload> Network<P> {
             connections: BTreeMap::new(),
             revoked,
             next_trust_check: Instant::now(),
-            oldest: Version::FIRST,
+            oldest: Version::OLDEST,
             unchecked: Vec::new(),
             ready: Ready::default(),
             woken: Vec::new(),

@@ -584,24 +584,23 @@ async fn answer_to(address: &str, bytes: &[u8]) -> Vec<u8> {
 }
 
 #[tokio::test]
-async fn the_short_hello_of_0_3_is_answered_with_a_version_that_it_can_log() {
+async fn a_peer_of_0_4_0_is_told_the_versions_and_refused() {
     let (_acceptor, address) = End::acceptor(None).await;
-    let said = answer_to(&address, &[&b"twinsite\x10\0"[..], &[0; 24]].concat()).await;
-    assert_eq!(said[..10], [&b"twinsite"[..], &Version::NEWEST.0.to_le_bytes()].concat());
-    assert!(said.len() >= 34);
+    let hello = Hello { versions: Versions::only(Version::SNAPSHOTS), ..hello(DIALLER, ACCEPTOR) };
+    assert_eq!(answer_to(&address, &hello.encode()).await, hello.answer(Versions::ALL).encode());
 }
 
 #[tokio::test]
 async fn an_older_peer_is_welcome_until_a_later_version_is_in_force() {
     let (mut acceptor, address) = End::acceptor(None).await;
-    let mut older = End::dialler_with(&address, InForce::without_folder(Version::FIRST));
+    let mut older = End::dialler_with(&address, InForce::without_folder(Version::OLDEST));
     assert_eq!(older.next().await, Arrival::Connected(ACCEPTOR));
     assert_eq!(acceptor.next().await, Arrival::Connected(DIALLER));
     older.network.stop_dialling(ACCEPTOR);
 
     acceptor.in_force.learn(Version::NEWEST);
     assert_eq!(acceptor.next().await, Arrival::Disconnected(DIALLER));
-    let hello = Hello { versions: Versions::only(Version::FIRST), ..hello(DIALLER, ACCEPTOR) };
+    let hello = Hello { versions: Versions::only(Version::OLDEST), ..hello(DIALLER, ACCEPTOR) };
     let refusal = hello.answer(Versions::only(Version::NEWEST));
     assert_eq!(answer_to(&address, &hello.encode()).await, refusal.encode());
 }
@@ -609,7 +608,7 @@ async fn an_older_peer_is_welcome_until_a_later_version_is_in_force() {
 #[tokio::test]
 async fn a_build_that_is_held_back_takes_no_message_of_a_later_version() {
     let (mut acceptor, address) = End::acceptor(None).await;
-    let mut older = End::dialler_with(&address, InForce::without_folder(Version::FIRST));
+    let mut older = End::dialler_with(&address, InForce::without_folder(Version::OLDEST));
     assert_eq!(older.next().await, Arrival::Connected(ACCEPTOR));
     assert_eq!(acceptor.next().await, Arrival::Connected(DIALLER));
     acceptor.network.send(DIALLER, &Toy::Of(Version::NEWEST));

@@ -252,7 +252,8 @@ impl Tail {
 
     /// Whether it is longer than the members' windows let it become, so that it could not be sent.
     pub(crate) fn is_overlong(&self) -> bool {
-        codec::len(self) > RECORD_LEN_MAX || self.entries.len() > TAIL_ENTRIES_MAX
+        codec::len(self) > RECORD_LEN_MAX && codec::to_vec(self).len() > RECORD_LEN_MAX
+            || self.entries.len() > TAIL_ENTRIES_MAX
     }
 
     /// Whether the log passes through `position`. Committed entries are the same everywhere.

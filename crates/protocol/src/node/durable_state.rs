@@ -284,7 +284,9 @@ impl DurableState {
         let additions = Vec::from_iter(
             restored.map(|(group, it)| (*group, ReplicaAddition::Restores(it.restores.clone()))),
         );
-        let mut encoded = codec::to_vec(&rest);
+        // The folder has been marked with the version of any log.
+        let version = self.replicas.values().map(|it| it.log.version()).max().unwrap_or_default();
+        let mut encoded = version.codec().encode(&rest);
         if !additions.is_empty() {
             codec::append(&additions, &mut encoded);
         }
@@ -758,7 +760,7 @@ mod tests {
     fn a_checkpoint_has_what_was_written_to_a_clone_but_only_from_version_19() {
         let mark = SnapshotMark { order: SnapshotOrder(8), id: SnapshotId(8) };
         let (volume, clone) = (VolumeId(1), VolumeId(2));
-        for version in [Version::SNAPSHOTS, Version::SAFEGUARDS] {
+        for version in [Version::SNAPSHOTS, Version::SAFEGUARDS, Version::TAGGED] {
             let mut state = DurableState::default();
             state.apply(&Record::Layout(ME, Box::new(layout())), &mut Vec::new());
             let durable = state.replica_mut(GROUP).unwrap();
@@ -775,7 +777,8 @@ mod tests {
             let sector = Piece { offset: 0, content: Content::Zero(512) };
             durable.note_applied(Applied::Grown(clone, sector.into()), &mut Vec::new());
 
-            let (encoded, is_new) = (state.encode(), version == Version::SAFEGUARDS);
+            let (encoded, is_new) = (state.encode(), version >= Version::SAFEGUARDS);
+            assert_eq!(codec::Codec::of(&encoded.rest), version.codec());
             let more = codec::take::<DurableState>(&encoded.rest).unwrap().1;
             assert_eq!(!more.is_empty(), is_new);
             let state = DurableState::decode(encoded).unwrap();

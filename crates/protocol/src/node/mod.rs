@@ -139,11 +139,6 @@ impl Node {
         ))
     }
 
-    /// The bytes that the resyncs under way have yet to stage here.
-    pub fn reserved_for_staging(&self, now: Instant) -> u64 {
-        self.shared.space.staging.reserved(now)
-    }
-
     /// After [`NodeInput::Shutdown`]: whether every group that can go on without this node does.
     /// The driver waits for that only briefly, since the other nodes may be shutting down too.
     pub fn has_handed_over(&self) -> bool {
@@ -329,7 +324,7 @@ impl Node {
             self.wake(now, group);
         }
         let Shared { resync, space, touched, .. } = &mut self.shared;
-        for group in resync.tick(now).into_iter().chain(space.room.tick(now, space.staging.free)) {
+        for group in resync.tick(now).into_iter().chain(space.room.tick(now, space.free())) {
             touched.push(group);
         }
         if let Some(shutdown) = &mut self.shutdown {
@@ -360,7 +355,6 @@ impl Node {
             NodeInput::InForce(version) => {
                 if version > self.shared.in_force {
                     self.shared.in_force = version;
-                    self.shared.resync.note_in_force(version);
                     self.follow_layouts_again(now);
                 }
             }
@@ -400,7 +394,7 @@ impl Node {
             NodeInput::Probe(nodes) => self.probe(now, nodes),
             NodeInput::OtherLanes(lanes) => self.hear_other_lanes(now, &lanes),
             NodeInput::Shutdown => self.shutdown = Some(Shutdown::of(self.durable_state.groups())),
-            NodeInput::FreeSpace(bytes) => self.shared.space.staging.free = bytes,
+            NodeInput::FreeSpace(bytes) => self.shared.space.free = Some(bytes),
             NodeInput::NearlyFull(is) => {
                 if std::mem::replace(&mut self.shared.space.nearly_full, is) != is {
                     let replicas = || {

@@ -98,6 +98,10 @@ impl PeerReplica {
         Peer::Node(self.placement.node)
     }
 
+    fn is_absent_from(&self, membership: Option<&Config>) -> bool {
+        membership.is_some_and(|config| !config.has(self.placement.node))
+    }
+
     /// The peer's member state, if its active configuration is `config`.
     pub(super) fn member_state(&self, config: &Config) -> Option<MemberState> {
         let peer_status = self.peer_status.as_ref()?;
@@ -380,22 +384,25 @@ impl PeerReplicas {
         down.map(|peer| peer.placement.node).collect()
     }
 
-    /// The absent copies that are connected, or are too new to be missed. Unless this copy `serves`,
-    /// every other that is connected too, since a promotion may depend on them.
+    /// The absent copies that are connected, or are too new to be missed.
     pub(super) fn within_reach(
         &self,
         now: Instant,
         shared: &Shared,
         membership: Option<&Config>,
-        serves: bool,
     ) -> Vec<NodeId> {
         let reached = self.all.iter().filter(|peer| {
-            let is_absent = membership.is_some_and(|config| !config.has(peer.placement.node));
             let is_new = peer.met.is_none() && now < peer.known_since + FIRST_CONTACT;
-            let is_up = || shared.connections.is_up(peer.id());
-            if is_absent { is_new || is_up() } else { !serves && is_up() }
+            peer.is_absent_from(membership) && (is_new || shared.connections.is_up(peer.id()))
         });
         reached.map(|peer| peer.placement.node).collect()
+    }
+
+    /// The connected copies that are not known to be absent.
+    pub(super) fn connected(&self, shared: &Shared, membership: Option<&Config>) -> Vec<NodeId> {
+        let present = self.all.iter().filter(|peer| !peer.is_absent_from(membership));
+        let connected = present.filter(|peer| shared.connections.is_up(peer.id()));
+        connected.map(|peer| peer.placement.node).collect()
     }
 
     /// Has the replica woken when a new copy that has yet to connect begins to be missed.

@@ -12,6 +12,7 @@ use crate::types::snapshot::{Locks, SnapshotMark};
 use crate::types::store::KeptId;
 use crate::types::time::WallTime;
 use crate::types::version::Version;
+use crate::util::since_20;
 
 /// How a set of statuses, one for each group, has changed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,9 +67,12 @@ pub struct ReplicaStatus {
     pub scrub: Option<ScrubStatus>,
     /// What is too slow for the copy to stay a member, or to become one.
     pub slowness: Option<Slowness>,
-    /// The absent copies that this member is connected to, or has had too little time to reach. A copy
-    /// that does not serve also lists every other copy of its shard that it is connected to.
+    /// The absent copies that this member is connected to, or has had too little time to reach.
     pub within_reach: Vec<NodeId>,
+    /// The other copies of its shard that it is connected to, on which a promotion may depend. A copy
+    /// that serves lists none.
+    #[serde(default, with = "since_20")]
+    pub connected_peers: Vec<NodeId>,
     /// Whether the copy went on alone after a restart, with no watermark at the witness to check
     /// its disk against. If that disk was old, writes have been lost. It is also set when a gateway has
     /// shown that a promoted disk was old.
@@ -251,17 +255,6 @@ pub enum ImageAge {
     Unknown,
     /// Like `Unknown`, and the other site's image has a longer log.
     Shorter,
-}
-
-impl GroupStatus {
-    /// Leaves out what may not be sent while `version` is in force.
-    pub fn restrict_to(&mut self, version: Version) {
-        for image in self.promoted_images.iter_mut().flatten() {
-            if image.age == ImageAge::Shorter && version < Version::SAFEGUARDS {
-                image.age = ImageAge::Unknown;
-            }
-        }
-    }
 }
 
 /// An image that lacks writes from while its site was in sync.

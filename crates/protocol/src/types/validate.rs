@@ -102,13 +102,14 @@ pub fn volume_size(size: u64) -> Validity {
 
 /// Requires that a value fits in a message and in a journal record, and that a peer can decode it.
 pub(crate) fn encodable<T: Serialize + DeserializeOwned>(value: &T) -> Validity {
-    let len = codec::len(value);
-    let is_decodable =
-        || codec::take_within::<T>(&codec::to_vec(value), MESSAGE_MEMORY_MAX - (1 << 20)).is_ok();
-    require(
-        len <= UNMETERED_LEN_MAX || len <= ENCODED_LEN_MAX && is_decodable(),
-        "a log is too long",
-    )
+    let is_short =
+        postcard::experimental::serialized_size(value).is_ok_and(|it| it <= UNMETERED_LEN_MAX);
+    let is_decodable = || {
+        let bytes = codec::to_vec(value);
+        bytes.len() <= ENCODED_LEN_MAX
+            && codec::take_within::<T>(&bytes, MESSAGE_MEMORY_MAX - (1 << 20)).is_ok()
+    };
+    require(is_short || is_decodable(), "a log is too long")
 }
 
 /// Requires ascending extents that do not overlap, and that cover at most `bytes_max` in all.

@@ -2,8 +2,12 @@
 //!
 //! The **compact** one is postcard, which writes fields by position. It has no place for a field
 //! that is marked [`since_20`](super::since_20). The **tagged** one is MessagePack, which names every field and
-//! variant. It begins with a mark, so a reader need not be told which it has.
+//! variant. It begins with a mark, so a reader need not be told which it has. Names would make a long
+//! value several times longer, so that is compressed with LZ4.
 
+use std::borrow::Cow;
+
+use lz4_flex::block::{compress_into, decompress_into, get_maximum_output_size};
 use postcard::Error::{
     DeserializeBadEncoding, DeserializeUnexpectedEnd, SerializeSeqLengthUnknown,
 };
@@ -15,8 +19,16 @@ use super::encode::encode;
 
 pub type Error = postcard::Error;
 
-/// No compact value begins so, since no number of 64 bits is as long. The length of the rest follows.
+/// No compact value begins so, since no number of 64 bits is as long.
 const MARK: [u8; 10] = [0xff; 10];
+
+/// The mark is followed by the length of the body, and by its length before it was compressed, or zero.
+const HEADER_LEN: usize = MARK.len() + 2 * size_of::<u32>();
+
+const UNCOMPRESSED_MAX: usize = 512;
+
+/// LZ4 shrinks nothing further than this.
+const RATIO_MAX: usize = 255;
 
 const ENCODABLE: &str = "whatever is sent or stored can be encoded";
 
@@ -88,19 +100,33 @@ pub fn to_vec(value: &impl Serialize) -> Vec<u8> {
     bytes
 }
 
-/// The length of [`to_vec`].
+/// The length of [`to_vec`], if that were never compressed.
 pub fn len(value: &impl Serialize) -> usize {
-    postcard::experimental::serialized_size(value).unwrap_or_else(|_| tagged(value).len())
+    postcard::experimental::serialized_size(value)
+        .unwrap_or_else(|_| HEADER_LEN + named(value).len())
+}
+
+fn named(value: &impl Serialize) -> Vec<u8> {
+    rmp_serde::to_vec_named(value).expect(ENCODABLE)
 }
 
 #[inline(never)]
 fn tagged(value: &impl Serialize) -> Vec<u8> {
-    let mut bytes = [&MARK[..], &[0; 4]].concat();
-    let start = bytes.len();
-    rmp_serde::encode::write_named(&mut bytes, value).expect(ENCODABLE);
-    let len = u32::try_from(bytes.len() - start).expect(ENCODABLE);
-    bytes[MARK.len()..start].copy_from_slice(&len.to_le_bytes());
-    bytes
+    let plain = named(value);
+    match plain.len() {
+        ..=UNCOMPRESSED_MAX => framed(&plain, 0),
+        len => {
+            let mut body = vec![0; get_maximum_output_size(len)];
+            let end = compress_into(&plain, &mut body).expect("there is room for any block");
+            framed(&body[..end], len)
+        }
+    }
+}
+
+fn framed(body: &[u8], plain_len: usize) -> Vec<u8> {
+    let lengths =
+        [body.len(), plain_len].map(|it| u32::try_from(it).expect(ENCODABLE).to_le_bytes());
+    [&MARK[..], lengths.as_flattened(), body].concat()
 }
 
 /// Decodes the value at the start of `bytes`, and returns the bytes that follow it. It fails if the
@@ -142,12 +168,27 @@ pub fn from_bytes<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
 
 #[inline(never)]
 fn take_tagged<T: DeserializeOwned>(bytes: &[u8], budget: usize) -> Result<(T, &[u8]), Error> {
-    let (body, rest) = (bytes[MARK.len()..].split_first_chunk())
-        .and_then(|(len, rest)| rest.split_at_checked(u32::from_le_bytes(*len) as usize))
-        .ok_or(DeserializeUnexpectedEnd)?;
-    let mut decoder = rmp_serde::Deserializer::from_read_ref(body);
+    let (body, rest) = unframed(bytes, budget)?;
+    let mut decoder = rmp_serde::Deserializer::from_read_ref(&*body);
     let value = budget::decode(&mut decoder, budget, Codec::Tagged);
     Ok((value.map_err(|_| DeserializeBadEncoding)?, rest))
+}
+
+/// The MessagePack of a tagged value, and the bytes that follow. With its names it may take twice the budget.
+fn unframed(bytes: &[u8], budget: usize) -> Result<(Cow<'_, [u8]>, &[u8]), Error> {
+    let (header, rest) = bytes.split_at_checked(HEADER_LEN).ok_or(DeserializeUnexpectedEnd)?;
+    let lengths = header[MARK.len()..].as_chunks().0;
+    let [len, plain_len] = [0, 1].map(|at| u32::from_le_bytes(lengths[at]) as usize);
+    let (body, rest) = rest.split_at_checked(len).ok_or(DeserializeUnexpectedEnd)?;
+    if plain_len == 0 {
+        return Ok((body.into(), rest));
+    }
+    let is_bounded = plain_len <= len * RATIO_MAX && plain_len / 2 <= budget.max(UNMETERED_LEN_MAX);
+    let mut plain = is_bounded.then(|| vec![0; plain_len]).ok_or(DeserializeBadEncoding)?;
+    match decompress_into(body, &mut plain) {
+        Ok(len) if len == plain_len => Ok((plain.into(), rest)),
+        _ => Err(DeserializeBadEncoding),
+    }
 }
 
 #[cfg(test)]
@@ -229,7 +270,15 @@ mod tests {
     #[test]
     fn deep_nesting_is_refused_at_its_first_level() {
         let body = [&b"\x81\xa4Seat\x81\xa1x"[..], &[0x91; 1 << 20]].concat();
-        let bytes = [&MARK[..], &(body.len() as u32).to_le_bytes(), &body].concat();
-        assert!(from_bytes::<New>(&bytes).is_err());
+        assert!(from_bytes::<New>(&framed(&body, 0)).is_err());
+    }
+
+    #[test]
+    fn a_long_value_is_compressed_but_may_not_swell_past_its_budget() {
+        let bytes = tagged(&"x".repeat(4 << 20));
+        assert!(bytes.len() < 32 << 10);
+        assert!(take_within::<String>(&bytes, 3 << 20).is_ok());
+        assert!(take_within::<String>(&bytes, 1 << 20).is_err());
+        assert!(unframed(&framed(&[0x10, 0], 1 << 20), usize::MAX).is_err());
     }
 }

@@ -36,6 +36,7 @@ use crate::types::store::{Digests, LostSum};
 use crate::types::time::Instant;
 use crate::types::validate::RECORD_LEN_MAX;
 use crate::types::version::Version;
+use crate::util::since_20;
 use crate::util::tables::SmallVec;
 use crate::wire::heartbeat::Heartbeat;
 use crate::wire::named::Named;
@@ -534,8 +535,9 @@ pub enum ViewMessage {
     Deleted(VolumeId),
     /// Asks the sequencer, which may not hear the manager, to log a volume's fence policy.
     Fence(VolumeId, Box<FencePolicy>),
-    /// A member's answer to the [`Entry::Compare`] at this index.
-    Digests(Index, Digests),
+    /// A member's answer to the [`Entry::Compare`] at this index, and whether it has lost a file. If so,
+    /// the pass goes on with its repairs, but does not count that copy as compared.
+    Digests(Index, Digests, #[serde(default, with = "since_20")] bool),
     /// Asks the sequencer to log an [`Entry::Rescrub`] for the sender.
     Rescrub,
     /// The bytes of writes that the receiver may admit while they outpace a resync that the sender
@@ -611,7 +613,7 @@ pub enum ResyncMessage {
         volume: VolumeId,
         from: u64,
     },
-    /// `needs` is the room that the rest will take.
+    /// `needs` is the room that the rest will take. The joiner goes by `Reserve` instead.
     Chunk {
         id: ChunkId,
         volume: VolumeId,

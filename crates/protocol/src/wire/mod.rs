@@ -4,3 +4,4 @@ pub mod heartbeat;
 pub mod message;
 pub mod named;
 mod validate;
+pub(crate) mod version_19;

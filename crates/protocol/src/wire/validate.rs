@@ -220,7 +220,7 @@ impl Validate for ViewMessage {
             }
             ViewMessage::Fetched(_, fetched) => pieces(fetched, PART_MAX),
             ViewMessage::Fence(_, policy) => policy.validate(),
-            ViewMessage::Digests(index, digests) => index.validate().and(digests.validate()),
+            ViewMessage::Digests(index, digests, _) => index.validate().and(digests.validate()),
         }
     }
 }

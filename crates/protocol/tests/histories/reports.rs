@@ -1,8 +1,10 @@
 //! What a copy reports can be taken at its word.
 
+use twinsite_protocol::node::NodeInput;
 use twinsite_protocol::types::ids::Peer;
 use twinsite_protocol::types::snapshot::SnapshotOrder;
 use twinsite_protocol::types::status::ReplicaState;
+use twinsite_protocol::types::version::Version;
 
 use crate::cluster::{A, B, Cluster};
 
@@ -33,6 +35,9 @@ fn a_survivor_on_a_disk_from_before_the_split_says_whether_it_reaches_the_other_
     assert_eq!(cluster.status(A).unwrap().within_reach, []);
     cluster.heal_link();
     cluster.run_until("it reaches site b", |it| it.status(A).unwrap().within_reach == [B]);
+    cluster.tell(A, NodeInput::InForce(Version::TAGGED));
+    let status = cluster.status(A).unwrap();
+    assert_eq!((status.within_reach, status.connected_peers), (vec![], vec![B]));
     cluster.cut_link();
-    cluster.run_until("it misses site b", |it| it.status(A).unwrap().within_reach.is_empty());
+    cluster.run_until("it misses site b", |it| it.status(A).unwrap().connected_peers.is_empty());
 }

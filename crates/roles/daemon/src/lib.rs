@@ -15,6 +15,7 @@ mod joined;
 mod mailbox;
 mod monitor;
 pub mod node;
+mod one_stop;
 mod process;
 mod removals;
 pub mod witness;

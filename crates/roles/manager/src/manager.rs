@@ -80,6 +80,7 @@ impl Manager {
         in_force.check().map_err(|outdated| CatalogError(outdated.into()))?;
         state.record_cut_off_commands();
         state.versions.in_force = in_force;
+        state.versions.had_groups = state.wanted.groups().next().is_some();
         state.versions.own_name = credential.identity().name().to_owned();
         let shared = Arc::new(Shared {
             started: Instant::now(),

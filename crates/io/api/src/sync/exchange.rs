@@ -5,7 +5,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use twinsite_formats::InForce;
+use twinsite_formats::{InForce, Outdated};
 use twinsite_identity::Credential;
 use twinsite_protocol::types::version::Version;
 use twinsite_protocol::util::codec::{self, Codec};
@@ -57,8 +57,8 @@ pub(super) enum CallError {
     Http(#[from] ureq::Error),
     #[error("it answered {0}: {1}")]
     Refused(StatusCode, String),
-    #[error("it runs twinsite 0.3, which cannot work with a later release; upgrade the manager")]
-    Of0_3,
+    #[error(transparent)]
+    Outdated(#[from] Outdated),
     #[error("its reply makes no sense: {0}")]
     InvalidResponse(#[from] codec::Error),
 }
@@ -68,8 +68,7 @@ impl CallError {
     fn refusal(&self) -> Option<StatusCode> {
         match self {
             CallError::Refused(status, _) => Some(*status),
-            CallError::Of0_3 => Some(StatusCode::UPGRADE_REQUIRED),
-            CallError::Http(_) | CallError::InvalidResponse(_) => None,
+            CallError::Http(_) | CallError::Outdated(_) | CallError::InvalidResponse(_) => None,
         }
     }
 }
@@ -158,7 +157,7 @@ impl<R: Role> Exchange<R> {
             certificate_expires: self.credential.expires(),
             removals: self.removals.durable().enforced.clone(),
         };
-        let mut body = codec::to_vec(&call);
+        let mut body = self.in_force.get().codec().encode(&call);
         if let Some(signed) = &self.removals.durable().signed {
             codec::append(signed, &mut body);
         }
@@ -215,16 +214,13 @@ pub(super) fn post<Answer: DeserializeOwned>(
     // This comes before the orders, which may rely on it.
     let said = response.headers().get(IN_FORCE_HEADER);
     if let Some(version) = said.and_then(|it| it.to_str().ok()?.parse().ok()) {
-        in_force.learn(Version(version));
+        in_force.hear(Version(version));
     }
+    in_force.check()?;
     let body = crate::read_body(&mut response)?;
     if !response.status().is_success() {
         let reason = String::from_utf8_lossy(&body).into_owned();
-        return Err(match response.status() {
-            // It knows none of these paths, and takes the call for an operator's.
-            StatusCode::NOT_FOUND if body.is_empty() => CallError::Of0_3,
-            status => CallError::Refused(status, reason),
-        });
+        return Err(CallError::Refused(response.status(), reason));
     }
     if let Some((introducer, _)) = introducer {
         introducer.is_returning.get_or_init(|| response.headers().contains_key(RETURNING_HEADER));

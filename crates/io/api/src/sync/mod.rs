@@ -43,7 +43,7 @@ pub use metrics::{Connectivity, MetricsCell, ProcessMetrics, Requests};
 pub use removals::{KnownRemovals, Removal, Removals, SavedRemovals, SignedRemovals};
 pub use roles::{LaneStatus, NodeStatus, WitnessSync, gateway, node, witness};
 pub use tracker::Update;
-pub use versions::{BUILD_HEADER, Build, DATE_HEADER, IN_FORCE_HEADER};
+pub use versions::{BUILD_HEADER, Build, DATE_HEADER, IN_FORCE_HEADER, VersionInquiry};
 pub use vouchers::Vouchers;
 pub use wire::GatewayStatus;
 pub use wire::{CopyUsage, DiskUse, NodeOrder, WitnessOrder};

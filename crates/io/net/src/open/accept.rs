@@ -84,16 +84,7 @@ async fn answer(
     if endpoint.revocations.contains(proven.peer) {
         return Err(Error::Revoked(proven.peer));
     }
-    let hello = read_hello(&mut socket).await;
-    let versions = endpoint.in_force.versions();
-    if let Err(Error::Hello(HelloError::Versions(_))) = hello {
-        // Release 0.3 reads no further than the version, which it then logs.
-        let (from, to, connection) = (endpoint.me, proven.peer, ConnectionId(0));
-        let ours =
-            Hello { versions, from, to, channel: Channel::Data, connection, compress: false };
-        _ = socket.send(&ours.encode()).await;
-    }
-    let hello = hello?;
+    let (hello, versions) = (read_hello(&mut socket).await?, endpoint.in_force.versions());
     check(&hello, proven.peer, endpoint.me)?;
     let lane = lane_for(&hello, lanes).filter(|it| lanes[*it].runs.load(Relaxed));
     let lane = lane.ok_or(Error::NoSuchLane(hello.to))?;

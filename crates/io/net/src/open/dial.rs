@@ -124,12 +124,7 @@ async fn greet(
         return Err(Error::Misdirected { expected: hello.to, found: proven.peer });
     }
     socket.send(&hello.encode()).await?;
-    let answer = read_hello(&mut socket).await.map_err(|error| match error {
-        Error::Closed if !socket.answers_every_version => {
-            HelloError::before_first(Version::OF_0_3).into()
-        }
-        other => other,
-    })?;
+    let answer = read_hello(&mut socket).await?;
     if answer != hello.answer(answer.versions) {
         return Err(Error::Handshake);
     }

@@ -74,10 +74,7 @@ impl Opened {
 }
 
 async fn read_hello(socket: &mut Socket) -> Result<Hello, Error> {
-    let start: [u8; Hello::START_LEN] = socket.receive().await?;
-    Hello::check_start(&start)?;
-    let rest: [u8; Hello::LEN - Hello::START_LEN] = socket.receive().await?;
-    Ok(Hello::decode(&[&start[..], &rest].concat().try_into().expect("the lengths add up"))?)
+    Ok(Hello::decode(&socket.receive().await?)?)
 }
 
 /// Keeps a failure that recurs with every attempt from flooding the log.

@@ -17,8 +17,7 @@ use crate::Error;
 /// The most bytes that a peer may send in a handshake, and that one step of ours can.
 const HANDSHAKE_MAX: usize = 64 << 10;
 
-/// Release 0.3 names no protocol in TLS. Nothing else tells it from a peer that has just died, since
-/// it closes the connection on a hello of another version.
+/// Release 0.4.1 takes a peer that names no protocol in TLS for one of 0.3.
 const PROTOCOL: &[u8] = b"twinsite";
 
 /// A process's settings for both ends of a connection.
@@ -80,9 +79,8 @@ impl Configs {
         }
         let identity = Identity::of_peer(end.state())?;
         let certificate = self.credential.peer_certificate(end.state());
-        let answers_every_version = end.state().alpn_protocol().is_some();
         let socket = Socket::new(tcp, end.into_keys()?, certificate, received.split_off(offered));
-        Ok((Socket { answers_every_version, ..socket }, identity))
+        Ok((socket, identity))
     }
 }
 

@@ -37,8 +37,6 @@ pub(crate) struct Socket {
     tcp: TcpStream,
     keys: Box<Keys>,
     pub(crate) certificate: PeerCertificate,
-    /// Whether the peer is of a release after 0.3.
-    pub(crate) answers_every_version: bool,
     /// It holds the `opened` data that has not been consumed, and after that the `unopened` records.
     incoming: Vec<u8>,
     opened: Range<usize>,
@@ -57,7 +55,6 @@ impl Socket {
             tcp,
             keys: Box::new(keys),
             certificate,
-            answers_every_version: false,
             opened: 0..0,
             unopened: 0..unopened.len(),
             incoming: unopened,

@@ -39,16 +39,8 @@ pub enum HelloError {
     Damaged,
 }
 
-impl HelloError {
-    pub(crate) fn before_first(version: Version) -> HelloError {
-        Disagreement { ours: Versions::ALL, theirs: Versions::only(version) }.into()
-    }
-}
-
 impl Hello {
     pub const LEN: usize = 44;
-    /// The bytes that the shorter hello of 0.3 begins with too.
-    pub(crate) const START_LEN: usize = MAGIC.len() + size_of::<u16>();
     const CHECKED_LEN: usize = Hello::LEN - size_of::<u32>();
 
     pub fn encode(&self) -> [u8; Hello::LEN] {
@@ -67,14 +59,10 @@ impl Hello {
         bytes
     }
 
-    /// Fails unless a whole hello can follow.
-    pub(crate) fn check_start(bytes: &[u8]) -> Result<(), HelloError> {
-        let newest = Version(bytes.strip_prefix(&MAGIC).ok_or(HelloError::Foreign)?.get_u16_le());
-        if newest < Version::FIRST { Err(HelloError::before_first(newest)) } else { Ok(()) }
-    }
-
     pub fn decode(bytes: &[u8; Hello::LEN]) -> Result<Hello, HelloError> {
-        Hello::check_start(bytes)?;
+        if !bytes.starts_with(&MAGIC) {
+            return Err(HelloError::Foreign);
+        }
         let (checked, mut checksum) = bytes.split_at(Hello::CHECKED_LEN);
         if checksum.get_u32_le() != crc32c(checked) {
             return Err(HelloError::Damaged);

@@ -15,6 +15,7 @@ use crate::types::status::{ReplicaState, ReplicaStatus, ScrubStatus, Wait};
 use crate::types::time::Instant;
 use crate::util::tables::SmallVec;
 use crate::wire::message::{Absence, CutOffIn, MemberState, Preference, QuorumState, Route};
+use crate::wire::version_19;
 
 /// How long a copy that reaches neither its peers nor a witness keeps hosts waiting before it
 /// closes its route.
@@ -190,7 +191,7 @@ impl Replica {
         let scrub = (sequencer == Some(shared.id)).then(|| durable.log.scrub());
         let state = self.state(now, durable, shared);
         let serves = state == ReplicaState::Serving;
-        ReplicaStatus {
+        let status = ReplicaStatus {
             group: durable.layout.group,
             key: durable.layout.key,
             placement: durable.placement,
@@ -220,12 +221,11 @@ impl Replica {
                 last_pass: scrub.last_pass,
             }),
             slowness: self.slowness(durable, shared),
-            within_reach: self.peers.within_reach(
-                now,
-                shared,
-                durable.acceptor.membership(),
-                serves,
-            ),
+            within_reach: self.peers.within_reach(now, shared, durable.acceptor.membership()),
+            connected_peers: match serves {
+                true => Vec::new(),
+                false => self.peers.connected(shared, durable.acceptor.membership()),
+            },
             unvouched: self.self_vouched || now < self.reports_loss_until,
             repaired_bytes: self.repaired_bytes,
             completeness: self.reported_completeness(durable, shared),
@@ -235,7 +235,8 @@ impl Replica {
             snapshots: durable.log.settled_snapshots().collect(),
             is_rolling_back: durable.log.is_rolling_back(),
             locks: durable.log.reported_locks(),
-        }
+        };
+        version_19::status(shared.in_force, status)
     }
 
     fn state(&self, now: Instant, durable: &DurableReplica, shared: &Shared) -> ReplicaState {

@@ -26,8 +26,6 @@ pub(super) struct CapUse {
 pub(super) struct Cap {
     own: CapUse,
     others: CapUse,
-    /// An older manager gives each lane that sends a share of its own, which must not be pooled.
-    pub(super) is_pooled: bool,
     /// The bytes in the bucket, and when it was last filled.
     tokens: (i64, Instant),
     last_held: Option<Instant>,
@@ -36,7 +34,7 @@ pub(super) struct Cap {
 impl Cap {
     pub(super) fn new(now: Instant, rate: Option<u64>) -> Cap {
         let (own, others) = (CapUse { rate, spent: 0.0 }, CapUse::default());
-        Cap { own, others, is_pooled: false, tokens: (0, now), last_held: None }
+        Cap { own, others, tokens: (0, now), last_held: None }
     }
 
     pub(super) fn set_own_rate(&mut self, rate: Option<u64>) {
@@ -49,8 +47,7 @@ impl Cap {
 
     /// The rate at which the bucket fills, in bytes a second.
     pub(super) fn rate(&self) -> Option<u64> {
-        let pooled = self.others.rate.filter(|_| self.is_pooled);
-        Some(self.own.rate?.saturating_add(pooled.unwrap_or(0)).max(1))
+        Some(self.own.rate?.saturating_add(self.others.rate.unwrap_or(0)).max(1))
     }
 
     pub(super) fn hear_other_lanes(&mut self, now: Instant, lanes: impl Iterator<Item = CapUse>) {
@@ -59,7 +56,7 @@ impl Cap {
             spent: sum.spent + lane.spent,
         });
         let spent = others.spent - std::mem::replace(&mut self.others, others).spent;
-        self.fill(now, if self.is_pooled { spent } else { 0.0 });
+        self.fill(now, spent);
     }
 
     /// Adds the time that has passed, less the seconds that other lanes have `spent` in it.

@@ -25,7 +25,6 @@ use crate::types::scrub::LostSectors;
 use crate::types::status::Unsaved;
 use crate::types::store::{Answer, KeptId, LostSum};
 use crate::types::time::Instant;
-use crate::types::version::Version;
 use crate::window::cost;
 use crate::wire::message::{GroupMessage, ResyncMessage};
 
@@ -47,7 +46,6 @@ struct Chunk {
     pieces: Vec<Piece>,
     /// The checksums that have yet to be looked for.
     sums: Vec<LostSum>,
-    needs: u64,
 }
 
 impl Chunk {
@@ -335,7 +333,7 @@ impl Joiner {
         };
         let (step, answer) = match message {
             ResyncMessage::AskRoom => {
-                let room = cx.shared.space.staging.available_to(cx.now, from);
+                let room = cx.shared.space.free();
                 return send(cx, from, attempt, ResyncMessage::Room(room));
             }
             ResyncMessage::Reserve(wanted) => {
@@ -362,14 +360,14 @@ impl Joiner {
                 self.surveys += 1;
                 return cx.query(digest_compare::query(volume, from), Purpose::Survey(attempt));
             }
-            ResyncMessage::Chunk { id, volume: image, mut pieces, mut sums, needs } => {
+            ResyncMessage::Chunk { id, volume: image, mut pieces, mut sums, needs: _ } => {
                 let Some(Staging { snapshots, .. }) = &cx.durable.staging else { return };
                 // This copy may have committed more than the dirty map counts on.
                 if snapshots.shared.contains(&image) {
                     (pieces, sums) = Default::default();
                 }
                 let volume = snapshots.followed.volume_of(image);
-                let chunk = Chunk { id, image, volume, pieces, sums, needs };
+                let chunk = Chunk { id, image, volume, pieces, sums };
                 current.unstaged_bytes += chunk.bytes();
                 current.unstaged.push_back(chunk);
                 return current.stage_chunks(cx);
@@ -475,7 +473,7 @@ impl CurrentAttempt {
         }
         let Some(wanted) = self.wanted else { return };
         let claim = (wanted, Importance::of(cx.durable));
-        let verdict = space.room.claim(cx.now, cx.group, claim, space.staging.free);
+        let verdict = space.room.claim(cx.now, cx.group, claim, space.free());
         if self.verdict.replace(verdict) != Some(verdict) {
             send(cx, self.source, self.attempt, ResyncMessage::Reserved(verdict));
         }
@@ -494,14 +492,11 @@ impl CurrentAttempt {
             }
             self.staged_salvage = Salvage::default();
             self.unstaged_bytes -= chunk.bytes();
-            let Chunk { id, image, volume, pieces, needs, .. } =
+            let Chunk { id, image, volume, pieces, .. } =
                 self.unstaged.pop_front().expect("it was just seen");
             let (source, at) = (self.source, ResumePoint { attempt: self.attempt, chunk: id });
             self.diverged_export.add(cx, id, volume, &pieces);
-            if cx.shared.in_force < Version::SAFEGUARDS {
-                cx.shared.space.staging.reserve(cx.now, source, needs);
-            }
-            let room = cx.shared.space.staging.available_to(cx.now, source);
+            let room = cx.shared.space.free();
             let step = Step::Staging(StagingStep::Chunk { source, at, volume: image, pieces });
             self.answers.push_back((cx.record_and_wait(step), ResyncMessage::Staged { id, room }));
         }
@@ -560,7 +555,7 @@ impl CurrentAttempt {
             }
             (None, None) => return None,
         };
-        let room = cx.shared.space.staging.available_to(cx.now, source);
+        let room = cx.shared.space.free();
         let mut lsn = cx.record_and_wait(step);
         if cx.durable.staging.as_ref()?.snapshots.followed != *snapshots {
             lsn = cx.record_and_wait(Step::Staging(StagingStep::Follow(snapshots.clone())));

@@ -21,7 +21,6 @@ use crate::node::durable_state::DurableReplica;
 use crate::types::ids::{GroupId, NodeId, Peer, Site};
 use crate::types::layout::ResyncLimit;
 use crate::types::time::Instant;
-use crate::types::version::Version;
 use crate::window::Window;
 
 /// After a pause the lanes only bid for this long, since they hear of its end one after another.
@@ -149,10 +148,6 @@ impl Scheduler {
 
     pub(in crate::node) fn is_idle(&self) -> bool {
         self.queue.is_empty() && self.window.in_flight() == 0 && self.quiesce_limiter.is_idle()
-    }
-
-    pub(in crate::node) fn note_in_force(&mut self, version: Version) {
-        self.cap.is_pooled = version >= Version::SAFEGUARDS;
     }
 
     pub(in crate::node) fn news(&self) -> SchedulerNews {

@@ -30,7 +30,6 @@ use crate::types::status::ResyncState;
 use crate::types::store::{Answer, LostSum, Query};
 use crate::types::time::Instant;
 use crate::types::validate::{ITEMS_MAX, PART_MAX, SUMS_MAX};
-use crate::types::version::Version;
 use crate::window::cost;
 use crate::wire::message::{GroupMessage, ResyncMessage, ViewNonce};
 
@@ -400,9 +399,7 @@ impl Source {
         let is_due = is_complete || !self.map_transfer.has_begun;
         if is_due && self.auto_converge.is_converged() && self.map_transfer.is_idle() {
             self.map_transfer.plan(cx.durable, self.joiner);
-            if cx.shared.in_force >= Version::SAFEGUARDS {
-                self.map_transfer.plan_last_writes(&cx.durable.log);
-            }
+            self.map_transfer.plan_last_writes(&cx.durable.log);
         }
         if let Some(part) = self.map_transfer.next_part() {
             self.send(cx, part);
@@ -457,7 +454,7 @@ impl Source {
             let step = if is_exact { 0 } else { PART_MAX.max(told.bytes / 64) };
             told.gives_way != gives_way || told.bytes.abs_diff(wanted.bytes) > step
         };
-        if cx.shared.in_force >= Version::SAFEGUARDS && self.claim.is_none_or(is_news) {
+        if self.claim.is_none_or(is_news) {
             self.claim = Some((wanted, self.claim.map_or(RoomVerdict::Queued, |(_, it)| it)));
             self.send(cx, ResyncMessage::Reserve(Some(wanted)));
         }

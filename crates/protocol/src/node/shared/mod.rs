@@ -17,7 +17,7 @@ pub(super) use self::requests::Written;
 use self::requests::{DivergedSaves, Queries};
 use super::durable_state::{DurableReplica, Record, Step};
 use super::replica::Purpose;
-use super::resync::{Diverged, Room, Scheduler, SpaceReservations};
+use super::resync::{Diverged, Room, Scheduler};
 use super::{NodeOptions, NodeOutput};
 use crate::connections::Connections;
 use crate::pace::{DiskVerdict, Pauses};
@@ -86,10 +86,16 @@ pub(super) struct DiskSpace {
     /// Until then a nearly full node has writes wait, since the manager is about to make room.
     pub(super) room_expected_by: Instant,
     pub(super) full: bool,
-    /// The space that resyncs may use for staging.
-    pub(super) staging: SpaceReservations,
+    /// The bytes that resyncs may use for staging, once the driver has said.
+    pub(super) free: Option<u64>,
     /// Which groups may use it.
     pub(super) room: Room,
+}
+
+impl DiskSpace {
+    pub(super) fn free(&self) -> u64 {
+        self.free.unwrap_or(u64::MAX)
+    }
 }
 
 impl Shared {

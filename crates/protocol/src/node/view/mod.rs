@@ -291,7 +291,9 @@ impl OpenView {
             }
             ViewMessage::Version(version) if sequencing => self.log_version(cx, version),
             ViewMessage::Rescrub if sequencing => self.rescrub(cx, from),
-            ViewMessage::Digests(index, digests) => self.handle_digests(from, index, digests),
+            ViewMessage::Digests(index, digests, has_lost_file) => {
+                self.handle_digests(from, index, digests, has_lost_file)
+            }
             _ => return Err(OutOfStep),
         }
         Ok(())

@@ -25,6 +25,7 @@ use crate::types::scrub::ScrubState;
 use crate::types::store::{Digests, Query};
 use crate::types::time::{Instant, LEASE};
 use crate::wire::message::ViewMessage;
+use crate::wire::version_19;
 
 /// The most blocks of data that a step reads. They are few enough not to delay hosts' reads for long.
 const STEP_BLOCKS: u32 = 256;
@@ -33,10 +34,6 @@ const STEP_BLOCKS: u32 = 256;
 /// checkpoints wait for them. After damage, all of a node's groups take steps at once.
 const QUEUED_BLOCKS: u32 = 4 * STEP_BLOCKS;
 const STEP_BLOCKS_MIN: u32 = 8;
-
-/// No step has this index. A member that has lost a file answers it just before each step, so that the
-/// pass goes on with its repairs, but does not count that copy as compared. Version 18 ignores that answer.
-const DISCLAIMER: Index = Index(0);
 
 /// Members may read different amounts, since a step counts only as far as all have read.
 pub(super) fn digest_query(
@@ -166,18 +163,30 @@ impl Verifier {
 
 impl OpenView {
     /// Records a member's answer to a step.
-    pub(super) fn handle_digests(&mut self, from: NodeId, index: Index, digests: Digests) {
-        match &mut self.verifier.comparison {
-            Some(step) if index == DISCLAIMER => _ = step.uncounted.insert(from),
-            Some(step) if index == step.index => _ = step.digests.insert(from, digests),
-            _ => {}
+    pub(super) fn handle_digests(
+        &mut self,
+        from: NodeId,
+        index: Index,
+        digests: Digests,
+        has_lost_file: bool,
+    ) {
+        let Some(step) = &mut self.verifier.comparison else { return };
+        if index == step.index && has_lost_file || version_19::tells_of_lost_file(index) {
+            step.uncounted.insert(from);
+        }
+        if index == step.index {
+            step.digests.insert(from, digests);
         }
     }
 
     fn answer_step(&mut self, cx: &mut Cx, index: Index, digests: Digests) {
-        match self.sequencer == cx.shared.id {
-            true => self.handle_digests(cx.shared.id, index, digests),
-            false => self.send(cx, self.sequencer, ViewMessage::Digests(index, digests)),
+        let has_lost_file = cx.shared.has_lost_file;
+        if self.sequencer == cx.shared.id {
+            return self.handle_digests(cx.shared.id, index, digests, has_lost_file);
+        }
+        let answer = ViewMessage::Digests(index, digests, has_lost_file);
+        for message in version_19::digests(cx.shared.in_force, answer) {
+            self.send(cx, self.sequencer, message);
         }
     }
 
@@ -186,9 +195,6 @@ impl OpenView {
     pub(in crate::node) fn verify(&mut self, cx: &mut Cx, may_serve: bool, in_lap: bool) {
         let repairing = self.has_background_repair();
         if let Some((index, digests)) = self.unsent_digests.take_if(|_| !repairing) {
-            if cx.shared.has_lost_file {
-                self.answer_step(cx, DISCLAIMER, Digests { blocks: Vec::new(), next: 0 });
-            }
             self.answer_step(cx, index, digests);
         }
         if self.sequencer != cx.shared.id {

@@ -10,6 +10,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::types::validate::{Validate, Validity, require};
+use crate::util::codec::Codec;
 
 /// Every variant that a version after the first has added, by the names that serde gives it and its
 /// enum. A new field is marked [`since_20`](crate::util::since_20) instead.
@@ -49,6 +50,10 @@ pub const ADDITIONS: &[Addition] = &[
     (Version::TAGGED, "FenceChange", "Replies"),
 ];
 
+/// What to tell an operator who tries to run this build beside one from before [`Version::OLDEST`].
+pub const ROUTE: &str = "a rolling upgrade from 0.4.0 goes through 0.4.1, which must be finalised; \
+                         to upgrade directly, stop every process first";
+
 pub type Addition = (Version, &'static str, &'static str);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -56,13 +61,19 @@ pub type Addition = (Version, &'static str, &'static str);
 pub struct Version(pub u16);
 
 impl Version {
-    /// What release 0.3 says in its hello. It runs beside no other version.
-    pub const OF_0_3: Version = Version(16);
+    /// That of a log which has never been raised, and of a value that any release can read.
     pub const FIRST: Version = Version(17);
     pub const SNAPSHOTS: Version = Version(18);
     pub const SAFEGUARDS: Version = Version(19);
     pub const TAGGED: Version = Version(20);
+    /// No process runs at an earlier version. Those live on only as the rules of old logs.
+    pub const OLDEST: Version = Version::SAFEGUARDS;
     pub const NEWEST: Version = Version(20);
+
+    /// How whatever is off the path of I/O is encoded while this version is in force.
+    pub fn codec(self) -> Codec {
+        if self < Version::TAGGED { Codec::Compact } else { Codec::Tagged }
+    }
 
     /// The version that a build must know in order to read `value`: the latest of the [`ADDITIONS`],
     /// the new fields and the versions that occur in it.
@@ -99,7 +110,7 @@ pub struct Versions {
 }
 
 impl Versions {
-    pub const ALL: Versions = Versions { oldest: Version::FIRST, newest: Version::NEWEST };
+    pub const ALL: Versions = Versions { oldest: Version::OLDEST, newest: Version::NEWEST };
 
     pub const fn only(version: Version) -> Versions {
         Versions { oldest: version, newest: version }
@@ -127,10 +138,9 @@ impl Disagreement {
         let mut both = [(us, self.ours), (them, self.theirs)];
         both.sort_by_key(|(_, versions)| versions.newest);
         match both {
-            [(older, Versions { newest: Version::OF_0_3, .. }), (newer, _)] => format!(
-                "{older} runs twinsite 0.3 and {newer} a later release, which cannot work \
-                 together; upgrade {older}"
-            ),
+            [(older, Versions { newest, .. }), _] if newest < Version::OLDEST => {
+                format!("{older} runs twinsite 0.4.0 or earlier, and {ROUTE}")
+            }
             [(older, Versions { newest, .. }), (newer, Versions { oldest, .. })] => format!(
                 "{older} knows no version after {newest}, and version {oldest} is in force at \
                  {newer}; upgrade {older}"
@@ -149,8 +159,8 @@ mod tests {
         assert_eq!(range(17, 19).agree(range(17, 18)), Ok(Version(18)));
         assert_eq!(range(17, 18).agree(range(18, 20)), Ok(Version(18)));
         let refusal = |ours: Versions, theirs| ours.agree(theirs).unwrap_err().to_string();
-        assert!(refusal(range(18, 18), range(17, 17)).ends_with("upgrade the peer"));
-        assert!(refusal(range(17, 17), range(18, 19)).ends_with("upgrade this process"));
-        assert!(refusal(range(17, 18), range(16, 16)).starts_with("the peer runs twinsite 0.3"));
+        assert!(refusal(range(20, 20), range(17, 19)).ends_with("upgrade the peer"));
+        assert!(refusal(range(19, 19), range(20, 21)).ends_with("upgrade this process"));
+        assert!(refusal(Versions::ALL, range(18, 18)).contains("from 0.4.0 goes through 0.4.1"));
     }
 }

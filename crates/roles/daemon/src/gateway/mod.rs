@@ -83,6 +83,7 @@ async fn serve(
     let credential = Credential::load_as(&settings.credential, role)?;
     let folder_past = FolderPast::of(&settings.dir, &in_force);
     let own_folder = OwnFolder::check(&settings.dir, &credential.deployment())?;
+    crate::one_stop::await_manager(&settings.manager, &credential, &in_force).await?;
     let _folder = Folder::claim(&settings.dir, Owner::Gateway(settings.id))?;
     own_folder.mark();
     // Every file is read before any is written, in case one has an unknown format.

@@ -92,6 +92,7 @@ async fn serve(
     let site = settings.site().expect("settings are checked as they are loaded");
     let credential = Credential::load_as(&settings.credential, Role::Node(site, settings.id))?;
     let own_folder = OwnFolder::check(&settings.dir, &credential.deployment())?;
+    crate::one_stop::await_manager(&settings.manager, &credential, &in_force).await?;
     // The monitor starts first so that it answers during recovery. Its error is reported later,
     // because "the folder is in use" explains a second process better than "the port is in use".
     let monitor = Monitor::start(credential.identity().role(), &settings.nodes, settings.metrics);
@@ -245,7 +246,6 @@ impl Environment<Node> for NodeEnvironment {
     fn begin_turn(&mut self, now: Instant, node: &Node, network: &mut Network<Message>) {
         self.monitor.begin_turn(now, node, network);
         self.monitor.synced(self.synced);
-        self.written.reserve(node.reserved_for_staging(now));
     }
 
     fn output(&mut self, output: NodeOutput) {

@@ -4,7 +4,6 @@
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, mpsc};
 use std::thread::Thread;
 use std::time::{Duration, Instant};
@@ -62,15 +61,13 @@ impl SpaceWatcher {
         report: impl Fn(NodeInput) + Send + 'static,
         set_short: impl Fn(bool) + Send + 'static,
     ) -> SpaceUse {
-        let reserved = Arc::<AtomicU64>::default();
-        let listener = Listener::new(report, set_short, reserved.clone());
+        let listener = Listener::new(report, set_short);
         self.join.send(listener).expect("the thread never ends");
         self.thread.unpark();
         SpaceUse {
             watcher: self.thread.clone(),
             bytes: 0,
             limit: self.limit,
-            reserved,
             has_written: false,
             faults: self.space.faults.clone(),
             last_faults: DiskFaults::default(),
@@ -83,18 +80,12 @@ pub(super) struct SpaceUse {
     watcher: Thread,
     bytes: u64,
     limit: u64,
-    reserved: Arc<AtomicU64>,
     has_written: bool,
     faults: FaultFile<DiskFaults>,
     last_faults: DiskFaults,
 }
 
 impl SpaceUse {
-    /// Notes what the lane's resyncs have yet to stage.
-    pub(super) fn reserve(&self, bytes: u64) {
-        self.reserved.store(bytes, Relaxed);
-    }
-
     /// Ends the node's idleness if the lane has written since the last tick, or a test has changed the faults.
     pub(super) fn tick(&mut self) {
         self.has_written = self.has_written && !twinsite_busy_poll::note_work();
@@ -220,7 +211,6 @@ impl Space {
 /// What the lanes were last told.
 #[derive(Default)]
 struct Told {
-    /// In the order in which they began to reserve room.
     lanes: Vec<Listener>,
     nearly_full: bool,
     full: bool,
@@ -228,8 +218,6 @@ struct Told {
 
 struct Listener {
     report: Box<dyn Fn(NodeInput) + Send>,
-    /// What the lane's resyncs have yet to stage.
-    reserved: Arc<AtomicU64>,
     room: Option<u64>,
     set_short: Box<dyn Fn(bool) + Send>,
     is_short: Option<bool>,
@@ -239,10 +227,9 @@ impl Listener {
     fn new(
         report: impl Fn(NodeInput) + Send + 'static,
         set_short: impl Fn(bool) + Send + 'static,
-        reserved: Arc<AtomicU64>,
     ) -> Listener {
         let (report, set_short) = (Box::new(report), Box::new(set_short));
-        Listener { report, reserved, room: None, set_short, is_short: None }
+        Listener { report, room: None, set_short, is_short: None }
     }
 }
 
@@ -253,11 +240,8 @@ impl Told {
         self.lanes.push(lane);
     }
 
-    /// Lanes that were each offered all the free space could fill it between them, and all stop half
-    /// way. So what an earlier one still needs is not offered to a later one.
     fn update(&mut self, disk: DiskUse, full: bool) {
-        self.lanes.sort_by_cached_key(|lane| lane.reserved.load(Relaxed) == 0);
-        let (mut free, nearly_full) = (disk.free_bytes, disk.refuses_writes);
+        let (free, nearly_full) = (disk.free_bytes, disk.refuses_writes);
         let is_short = free == 0;
         for lane in &mut self.lanes {
             if lane.is_short.replace(is_short) != Some(is_short) {
@@ -266,7 +250,6 @@ impl Told {
             if lane.room.replace(free) != Some(free) {
                 (lane.report)(NodeInput::FreeSpace(free));
             }
-            free = free.saturating_sub(lane.reserved.load(Relaxed));
         }
         if std::mem::replace(&mut self.nearly_full, nearly_full) != nearly_full {
             match nearly_full {
@@ -288,26 +271,6 @@ impl Told {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_lane_is_offered_what_those_that_began_before_it_will_leave() {
-        let (mut told, [reserved, rooms]): (Told, [[Arc<AtomicU64>; 2]; 2]) = Default::default();
-        for (reserved, room) in reserved.clone().into_iter().zip(rooms.clone()) {
-            let report = move |input| {
-                if let NodeInput::FreeSpace(free) = input {
-                    room.store(free, Relaxed);
-                }
-            };
-            told.add(Listener::new(report, drop, reserved));
-        }
-        let rooms_after = |(lane, bytes): (usize, u64)| {
-            reserved[lane].store(bytes, Relaxed);
-            told.update(DiskUse { free_bytes: 110, ..DiskUse::default() }, false);
-            rooms.each_ref().map(|room| room.load(Relaxed))
-        };
-        let steps = [(0, 0), (1, 100), (0, 100), (1, 0)];
-        assert_eq!(steps.map(rooms_after), [[110, 110], [10, 110], [10, 110], [110, 10]]);
-    }
 
     #[test]
     fn room_is_measured_when_it_is_asked_for() {

@@ -21,7 +21,8 @@ impl LaneVersion {
 
     /// Puts a new version before the `inputs`, since the manager's orders among them may rely on it.
     pub(super) fn poll(&mut self, inputs: &mut Vec<NodeInput>) {
-        let version = self.in_force.get();
+        // In a new deployment a log must not mark the folder before the manager has chosen a version.
+        let version = self.in_force.known().unwrap_or_default();
         if std::mem::replace(&mut self.told, version) < version {
             inputs.insert(0, NodeInput::InForce(version));
         }
@@ -32,7 +33,7 @@ impl LaneVersion {
     pub(super) fn note(&mut self, record: &Record) {
         if self.needed < Version::NEWEST {
             let version = Version::needed_by(record);
-            if version > self.needed {
+            if version > self.needed && version >= Version::OLDEST {
                 self.needed = version;
                 self.in_force.learn(version);
             }

@@ -47,6 +47,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 async fn serve(settings: WitnessSettings, in_force: InForce) -> anyhow::Result<Infallible> {
     let credential = Credential::load_as(&settings.credential, Role::Witness(settings.id))?;
     let own_folder = OwnFolder::check(&settings.dir, &credential.deployment())?;
+    crate::one_stop::await_manager(&settings.manager, &credential, &in_force).await?;
     let _folder = Folder::claim(&settings.dir, Owner::Witness(settings.id))?;
     own_folder.mark();
     let monitor = Monitor::start(Role::Witness(settings.id), &[], settings.metrics)?;
@@ -114,12 +115,11 @@ fn follow_manager(
     senders: Vec<MailboxSender<WitnessInput, Changes<GroupStatus>>>,
     asked: Vec<mpsc::Sender<OrderId>>,
 ) -> WitnessSync {
-    let (askers, in_force) = (senders.clone(), manager.in_force.clone());
+    let askers = senders.clone();
     let status = move || {
         let mut all = Changes::default();
         for answer in Vec::from_iter(askers.iter().map(MailboxSender::ask_status)) {
-            let Changes { mut changed, gone } = answer?.blocking_recv().ok()?;
-            changed.iter_mut().for_each(|status| status.restrict_to(in_force.get()));
+            let Changes { changed, gone } = answer?.blocking_recv().ok()?;
             all.changed.extend(changed);
             all.gone.extend(gone);
         }

@@ -16,13 +16,9 @@ pub(crate) struct Roster {
     /// The nodes that have counted as lost, and have not been heard since.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub lost_nodes: BTreeSet<NodeId>,
-    /// How far the managers have counted. It has no record of its own, since version 18 could not load one.
+    /// How far the managers have counted.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub counted: Option<Counted>,
-    /// The highest revision of a group when the count was saved. A higher one shows that a manager of
-    /// version 18, which does not count, has run since.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub counted_in: Option<u64>,
     /// When a group last changed, or a lock ended. A restore takes up each lock as it stood then.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub changed: Option<Reading>,

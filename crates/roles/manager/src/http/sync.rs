@@ -16,7 +16,7 @@ use twinsite_api::sync::wire::{self, Call, Cursor, LONG_POLL_MAX, Reply, Stamp};
 use twinsite_api::sync::{DATE_HEADER, Removals, SignedRemovals, Upload};
 use twinsite_protocol::types::time::WallTime;
 use twinsite_protocol::types::validate::Validate;
-use twinsite_protocol::util::codec;
+use twinsite_protocol::util::codec::{self, Codec};
 
 use super::{Caller, versions};
 use crate::error::Error;
@@ -49,7 +49,6 @@ pub(super) fn routes(manager: &Manager) -> Router<Manager> {
         .route(wire::EXPORT_CHUNK_PATH, post(receive_upload))
         .route(wire::VOUCHER_PATH, post(vouch))
         .route_layer(from_fn_with_state(manager.clone(), versions::agree))
-        .route(versions::PATH_OF_0_3, post(versions::refuse_0_3))
 }
 
 async fn vouch(
@@ -58,7 +57,7 @@ async fn vouch(
     body: Body,
 ) -> Result<Vec<u8>, Error> {
     caller.must_be_a_gateway()?;
-    let (address, _) = read(&manager, &caller, body).await?;
+    let (address, ..) = read(&manager, &caller, body).await?;
     let voucher = crate::rules::vouchers::vouch(&manager.state(), address);
     Ok(codec::to_vec(&voucher))
 }
@@ -69,19 +68,19 @@ async fn receive_upload(
     body: Body,
 ) -> Result<(), Error> {
     caller.must_be_a_node()?;
-    let (mut upload, _) = read::<Upload>(&manager, &caller, body).await?;
+    let (mut upload, ..) = read::<Upload>(&manager, &caller, body).await?;
     upload.1.as_mut().err().into_iter().for_each(make_printable);
     manager.state().orders.receive_upload(upload);
     Ok(())
 }
 
 /// Reads and decodes a body, unless the caller is a removed node. Each caller has only a few bodies
-/// in memory at a time, however many connections it opens.
+/// in memory at a time, however many connections it opens. It also gives the codec for the reply.
 async fn read<T: DeserializeOwned>(
     manager: &Manager,
     caller: &Caller,
     body: Body,
-) -> Result<(T, Option<SignedRemovals>), Error> {
+) -> Result<(T, Option<SignedRemovals>, Codec), Error> {
     if let Ok(node) = caller.must_be_a_node() {
         manager.state().check_not_removed(node)?;
     }
@@ -90,7 +89,7 @@ async fn read<T: DeserializeOwned>(
     let body = body.map_err(nonsense)?.map_err(nonsense)?;
     let (value, rest) = codec::take_within(&body, DECODED_BYTES_MAX).map_err(nonsense)?;
     let signed = (!rest.is_empty()).then(|| codec::take_within(rest, SIGNED_BYTES_MAX));
-    Ok((value, signed.transpose().map_err(nonsense)?.map(|(signed, _)| signed)))
+    Ok((value, signed.transpose().map_err(nonsense)?.map(|(signed, _)| signed), Codec::of(&body)))
 }
 
 fn nonsense(error: impl Display) -> Error {
@@ -107,7 +106,7 @@ async fn exchange<R: Role>(
     if let Some((node, date)) = caller.must_be_a_node().ok().zip(date) {
         manager.state().hear_date(node, WallTime(date));
     }
-    let (mut call, signed) = read::<Call<R::Id, R::Body>>(&manager, &caller, body).await?;
+    let (mut call, signed, codec) = read::<Call<R::Id, R::Body>>(&manager, &caller, body).await?;
     call.validate().and(signed.validate()).map_err(nonsense)?;
     caller.must_be(R::PEER(call.id))?;
     let proven = proven_removals(&manager, signed.as_ref());
@@ -147,7 +146,7 @@ async fn exchange<R: Role>(
         let mut reply = reply::<R>(&manager, id, applied, heard.wants_full);
         if is_greeting || reply.wants_full || !reply.orders.is_empty() || Instant::now() >= due {
             reply.removals = removals_for(&manager, &enforced, signed.as_ref(), proven);
-            return Ok(codec::to_vec(&reply));
+            return Ok(codec.encode(&reply));
         }
         // Both a timeout and a wake-up mean that the reply must be built again.
         let _ = timeout_at(due, fast_report_requests.changed()).await;

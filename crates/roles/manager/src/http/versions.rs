@@ -11,14 +11,12 @@ use twinsite_api::sync::{
     BUILD_HEADER, Build, IN_FORCE_HEADER, INTRODUCTION_HEADER, RETURNING_HEADER,
 };
 use twinsite_protocol::types::ids::Peer;
+use twinsite_protocol::types::version::ROUTE;
 
 use super::Caller;
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::state::VersionCall;
-
-/// Release 0.3 has a number in each of its paths.
-pub(super) const PATH_OF_0_3: &str = "/sync/{number}/{role}";
 
 /// A caller that is refused has no stamp, so its next calls carry no report and are shorter than this.
 const GREETING_LEN_MAX: usize = 64 << 10;
@@ -47,21 +45,18 @@ pub(super) async fn agree(
     response
 }
 
-pub(super) async fn refuse_0_3(
-    State(manager): State<Manager>,
-    ConnectInfo(caller): ConnectInfo<Caller>,
-    request: Request,
-) -> Response {
-    let why = hear(&manager, &caller, Build::of_0_3()).expect_err("no version runs beside 0.3");
-    refuse(request, why).await
-}
-
 /// Notes what the caller runs, and says why it cannot be served if it cannot.
 fn hear(manager: &Manager, caller: &Caller, build: Build) -> Result<(), String> {
     let peer = caller.identity.role().peer().expect("only peers get this far");
     let (mut state, name) = (manager.state(), caller.identity.name());
     let agreed = state.versions.in_force.versions().agree(build.versions);
     let agreed = agreed.map(drop).map_err(|it| it.between("the manager", name));
+    let agreed = agreed.and(match build.is_behind() && state.versions.in_force.known().is_none() {
+        true => {
+            Err(format!("{name} runs an earlier release that has not been finalised, and {ROUTE}"))
+        }
+        false => Ok(()),
+    });
     if state.versions.calls.get(&peer).is_none_or(|last| last.build != build) {
         manager.reconcile_soon();
         _ = agreed.as_ref().inspect_err(|why| tracing::warn!("refused a call: {why}"));

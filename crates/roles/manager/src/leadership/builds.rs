@@ -3,7 +3,6 @@
 use twinsite_api::sync::Build;
 use twinsite_etcd::{Client, Error, LeaseId, Op};
 use twinsite_formats::InForce;
-use twinsite_protocol::types::version::Version;
 
 use crate::catalog::Etcd;
 
@@ -20,9 +19,7 @@ pub(super) struct Builds {
 impl Builds {
     /// Fails if this manager is too old for the catalog, so that it must write nothing.
     pub(super) fn follow_catalog(&self, etcd: &Client) -> anyhow::Result<()> {
-        // A catalog that has no version yet needs the first too.
-        let version = Some(Etcd::version(etcd)?).filter(|it| *it > Version::FIRST);
-        version.into_iter().for_each(|it| self.in_force.learn(it));
+        self.in_force.learn(Etcd::version(etcd)?);
         Ok(self.in_force.check()?)
     }
 

@@ -2,7 +2,6 @@
 
 use twinsite_api::Name;
 use twinsite_api::admin::{DeleteVolume, DeletedVolume, Erase, UndeleteVolume, VolumeView};
-use twinsite_protocol::types::version::Version;
 
 use super::volumes::{await_commit, await_unused, change, check_new};
 use super::{housekeeping, inspect, record};
@@ -38,7 +37,6 @@ pub(crate) async fn delete(
             if purge || volume.is_being_deleted() {
                 order_purge(state, group, volume)?;
             } else {
-                state.versions.require(Version::SNAPSHOTS, "a deletion without --purge")?;
                 volume.order_deletion();
             }
             Ok(())
@@ -89,7 +87,6 @@ pub(crate) async fn undelete(
 
 /// To the log and the gateways, this is an undeletion that follows no deletion.
 pub(crate) async fn rename(manager: Manager, old: Name, new: Name) -> Result<VolumeView, Error> {
-    manager.state().versions.require(Version::SNAPSHOTS, "renames")?;
     let (group, id) =
         manager.state().wanted.volume(&old).map(|(group, it)| (group.name.clone(), it.spec.id))?;
     await_gateway_statuses(&manager, &old).await;

@@ -10,7 +10,6 @@ use twinsite_protocol::types::fence::Access;
 use twinsite_protocol::types::ids::GroupId;
 use twinsite_protocol::types::restores::Made;
 use twinsite_protocol::types::snapshot::{RollbackOrder, SnapshotMark, SnapshotOrder};
-use twinsite_protocol::types::version::Version;
 
 use super::snapshots::{add_order, check_new, find};
 use super::{await_service, inspect, reason, record, volumes};
@@ -45,7 +44,6 @@ pub(crate) async fn roll_back(
     group: Name,
     request: RollBack,
 ) -> Result<RolledBack, Error> {
-    manager.state().versions.require(Version::SNAPSHOTS, "rollbacks")?;
     check(&manager.state(), &group, &request)?;
     let _fast_reports = manager.request_fast_reports();
     await_service(&manager, &group).await?;
@@ -194,7 +192,6 @@ pub(crate) async fn clone(
     of: Name,
     request: CloneVolume,
 ) -> Result<VolumeView, Error> {
-    manager.state().versions.require(Version::SNAPSHOTS, "clones")?;
     let CloneVolume { snapshot, name, access } = request;
     let (event, planned) = (format!("volume {name} cloned from {of}@{snapshot}"), name.clone());
     let plan = move |state: &State| {

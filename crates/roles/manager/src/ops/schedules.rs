@@ -6,7 +6,6 @@ use twinsite_api::Name;
 use twinsite_api::admin::{Bulk, Outcomes, ScheduleView, SetSchedule};
 use twinsite_api::words::some_of;
 use twinsite_protocol::types::snapshot::SNAPSHOTS_MAX;
-use twinsite_protocol::types::version::Version;
 
 use super::{bulk, record};
 use crate::catalog::{Edit, Schedule, check_rule};
@@ -26,7 +25,6 @@ pub(crate) fn list(state: &State, group: Option<&Name>) -> Result<Vec<ScheduleVi
 /// Changes all the groups or none. They need not serve. But only its nodes can reveal a catalog that has
 /// lost the end of a rule, so that is confirmed only once a node has a new revision.
 pub(crate) async fn set(manager: Manager, bulk: Bulk<SetSchedule>) -> Result<Outcomes, Error> {
-    manager.state().versions.require(Version::SNAPSHOTS, "snapshots")?;
     let SetSchedule { name, rule } = bulk.request;
     rule.map_or(Ok(()), check_rule).map_err(|why| Error::Malformed(why.to_owned()))?;
     if schedules::snapshot_name(&name, clock::wall_time()).is_err() {

@@ -7,7 +7,6 @@ use twinsite_api::admin::{CreateSnapshot, SnapshotView};
 use twinsite_protocol::types::ids::GroupId;
 use twinsite_protocol::types::snapshot::SnapshotOrder;
 use twinsite_protocol::types::time::WallTime;
-use twinsite_protocol::types::version::Version;
 
 use super::volumes::await_gateways;
 use super::{await_service, reason, record};
@@ -33,7 +32,6 @@ pub(crate) async fn create(
     CreateSnapshot { name, locked_until }: CreateSnapshot,
 ) -> Result<SnapshotView, Error> {
     let lock = locked_until.as_deref().map(parse_lock).transpose()?;
-    manager.state().versions.require(Version::SNAPSHOTS, "snapshots")?;
     check_new(manager.state().wanted.founded_group(&group)?, &name)?;
     let _fast_reports = manager.request_fast_reports();
     await_service(&manager, &group).await?;

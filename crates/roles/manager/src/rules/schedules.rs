@@ -10,7 +10,7 @@ use twinsite_protocol::types::time::WallTime;
 
 use super::{erasure, snapshots};
 use crate::catalog::{Group, Schedule, Snapshot};
-use crate::clock::{self, Counted};
+use crate::clock::{self};
 use crate::state::State;
 
 /// A schedule needs one place for its next snapshot, and `backup update` two.
@@ -113,7 +113,7 @@ fn outdated(state: &State, group: &Group) -> Vec<SnapshotOrder> {
             if wanted > 0 {
                 wanted -= usize::from(!snapshots::is_given_up(state, group, snapshot));
             } else if !snapshot.is_spared
-                && schedule.keeps_until(group, snapshot) <= count_for(state, snapshot)
+                && schedule.keeps_until(group, snapshot) <= state.time().counted
                 && erasure::may_delete_unasked(state, group, snapshot)
             {
                 surplus.push(snapshot.order);
@@ -121,12 +121,6 @@ fn outdated(state: &State, group: &Group) -> Vec<SnapshotOrder> {
         }
     }
     surplus
-}
-
-/// The count against which a snapshot's age is measured. Version 18 recorded no turn, and would itself have
-/// deleted the snapshot whatever the time. So its dates are good enough for this, though not to end a lock.
-fn count_for(state: &State, snapshot: &Snapshot) -> Counted {
-    if snapshot.turn.is_some() { state.time().counted } else { state.count_once_caught_up() }
 }
 
 pub(crate) fn views(group: &Group) -> impl Iterator<Item = ScheduleView> {
@@ -196,10 +190,10 @@ fn what_is_kept_for_an_absent_site_leaves_a_place_for_the_next_snapshot() {
     assert_eq!([55, 58].map(deleted_beside), [vec![], vec![SnapshotOrder(0)]]);
 }
 
-/// A manager that hears no node's date, after version 18 has run for 100 hours and left 42 hourly snapshots
-/// of a schedule that keeps 40. The last was taken `ahead` hours after that version's last change.
+/// A manager whose count is 100 hours behind the dates of 42 hourly snapshots, each locked for an hour.
+/// Their schedule keeps 40.
 #[cfg(test)]
-fn after_a_step_back(lock_hours: u64, ahead: u64) -> (State, Group) {
+fn after_100_uncounted_hours() -> (State, Group) {
     use twinsite_api::admin::ScheduleRule;
     use twinsite_protocol::types::ids::{NodeId, ShardIndex, Site};
     use twinsite_protocol::types::layout::Placement;
@@ -214,18 +208,17 @@ fn after_a_step_back(lock_hours: u64, ahead: u64) -> (State, Group) {
     let mut group =
         Group::new(name("g"), Site::A, Default::default(), Site::BOTH.map(place).into());
     (group.founded, group.revision) = (true, now.0);
-    let (counted, counted_in) = (Some(Counted(hour(0).0)), Some(hour(0).0));
-    let roster = Roster { counted, counted_in, ..Roster::default() };
+    let roster = Roster { counted: Some(clock::Counted(hour(0).0)), ..Roster::default() };
     let state = State::new(Vec::new(), vec![Record::Roster(roster), Record::Group(group.clone())]);
 
-    let lock_seconds = lock_hours * 3600;
+    let lock_seconds = 3600;
     let rule = ScheduleRule { every_seconds: 3600, offset_seconds: 0, keep: 40, lock_seconds };
     group.schedules.insert(name("x"), Schedule { rule, served_at: WallTime(0) });
-    group.snapshots.extend((0..42).zip(59 + ahead..).map(|(number, at)| Snapshot {
+    group.snapshots.extend((0..42).zip(59..).map(|(number, at)| Snapshot {
         schedule: Some(name("x")),
         is_mirrored: true,
         ordered_at: hour(at),
-        locked_until: (lock_hours > 0).then(|| hour(at + lock_hours)),
+        locked_until: Some(hour(at + 1)),
         phase: Phase::Taken(SnapshotId(number)),
         ..Snapshot::new(name("s"), SnapshotOrder(number), 1, Default::default())
     }));
@@ -233,17 +226,8 @@ fn after_a_step_back(lock_hours: u64, ahead: u64) -> (State, Group) {
 }
 
 #[test]
-fn after_a_step_back_a_schedule_prunes_as_far_as_version_18_had_come() {
-    let deleted = [0, 1, 2].map(|ahead| {
-        let (state, group) = after_a_step_back(0, ahead);
-        surplus(&state, &group).len()
-    });
-    assert_eq!(deleted, [2, 1, 0]);
-}
-
-#[test]
 fn locks_that_outlast_their_date_stay_but_leave_the_last_places_free() {
-    let (state, mut group) = after_a_step_back(1, 0);
+    let (state, mut group) = after_100_uncounted_hours();
     assert_eq!(surplus(&state, &group), []);
     let by_hand = Snapshot { schedule: None, ..group.snapshots[0].clone() };
     let is_due = [60, 61].map(|taken| {
@@ -251,12 +235,4 @@ fn locks_that_outlast_their_date_stay_but_leave_the_last_places_free() {
         due(&state, &group).is_some()
     });
     assert_eq!(is_due, [true, false]);
-}
-
-#[test]
-#[should_panic = "the lock has outlasted its date"]
-fn known_issue_after_a_step_back_a_lock_waits_for_the_dates_of_both_sites() {
-    let (state, group) = after_a_step_back(1, 0);
-    let lock = group.snapshots[0].lock(&group, state.time());
-    assert_eq!(lock, None, "the lock has outlasted its date");
 }

@@ -7,7 +7,7 @@ use twinsite_api::admin::{ProcessBuild, UpgradeStatus};
 use twinsite_api::sync::{AnonymousWrites, Build};
 use twinsite_api::words::some_of;
 use twinsite_protocol::types::ids::{Peer, Site};
-use twinsite_protocol::types::version::Version;
+use twinsite_protocol::types::version::{ROUTE, Version};
 
 use super::gateways;
 use crate::catalog::{Edit, Node, Record, Roster};
@@ -19,7 +19,9 @@ const WAIT_FOR_BOTH_SITES: Duration = Duration::from_secs(6);
 
 /// Only calls since `since` count as recent.
 pub(crate) fn status(state: &State, since: Moment) -> UpgradeStatus {
-    let (in_force, processes) = (state.versions.in_force.get(), processes(state, since));
+    let KnownVersions { in_force, recorded, .. } = &state.versions;
+    let in_force = in_force.known().or(*recorded).unwrap_or(Version::OLDEST);
+    let processes = processes(state, since);
     let newest = known_to(&processes).max().unwrap_or_default();
     let behind = state.wanted.groups().filter(|group| {
         let mut copies = state.reports.serving_copies(group.id);
@@ -95,14 +97,20 @@ fn newest_of(process: &ProcessBuild) -> Option<Version> {
     Some(process.build.as_ref().filter(|_| process.reachable)?.versions.newest)
 }
 
+fn runs_behind(process: &ProcessBuild) -> bool {
+    process.reachable && process.build.as_ref().is_some_and(Build::is_behind)
+}
+
 /// Why `version` cannot be put in force, if it cannot.
 fn obstacle(processes: &[ProcessBuild], version: Version) -> Option<String> {
     let names = |pick: &dyn Fn(Option<Version>) -> bool| {
         let picked = processes.iter().filter(|it| pick(newest_of(it)));
         Some(some_of(picked.map(|it| &*it.name))).filter(|names| !names.is_empty())
     };
+    let route =
+        if processes.iter().any(runs_behind) { format!(" ({ROUTE})") } else { String::new() };
     let older = names(&|newest| newest.is_some_and(|it| it < version))
-        .map(|names| format!("an older build still runs on {names}"));
+        .map(|names| format!("an older build still runs on {names}{route}"));
     let unheard =
         names(&|newest| newest.is_none()).map(|names| format!("nothing is heard from {names}"));
     [older, unheard].into_iter().flatten().reduce(|one, other| format!("{one}, and {other}"))
@@ -157,7 +165,7 @@ pub(crate) fn finalize(
 
 /// A backup proves that its version has been in force, whatever the catalog now says.
 pub(crate) fn restore(state: &State, version: Version) -> Result<Option<Edit>, Error> {
-    if state.versions.recorded >= Some(version) {
+    if state.versions.recorded >= Some(version) || version < Version::OLDEST {
         return Ok(None);
     }
     let mut heard = processes(state, Moment::ZERO);
@@ -180,28 +188,42 @@ pub(crate) fn edits(state: &State) -> impl Iterator<Item = Edit> {
 /// The version that is in force with no word from the operator.
 ///
 /// That is the latest with which two nodes or witnesses have marked their folders, so that one stolen
-/// credential changes nothing. If no folder has a mark, the deployment is new or comes from 0.3, and
-/// there is nothing to go back to. A lone mark counts only where there is no other evidence.
+/// credential changes nothing. If neither a folder nor the catalog has a past, the deployment is new.
+/// A lone mark counts only where there is no other evidence.
 fn evident(state: &State) -> Option<Version> {
-    let KnownVersions { in_force, recorded, calls, .. } = &state.versions;
+    let KnownVersions { in_force, recorded, had_groups, calls, .. } = &state.versions;
     if *recorded == Some(in_force.versions().newest) {
         return None;
     }
     let keepers = calls.iter().filter(|(peer, _)| !matches!(peer, Peer::Gateway(_)));
     let mut marks = Vec::from_iter(keepers.filter_map(|(_, call)| call.build.marked));
     marks.sort();
+    let has_past = recorded.is_some() || *had_groups || in_force.is_behind() || !marks.is_empty();
+    if has_past && in_force.known().is_none() && marks.iter().all(|it| *it < Version::OLDEST) {
+        return has_been_stopped(state).then_some(Version::OLDEST);
+    }
     if marks.len() < 2 && !has_heard_enough_nodes(state) {
         return in_force.known();
     }
     let common =
-        known_to(&processes(state, Moment::ZERO)).filter(|it| *it >= Version::FIRST).min()?;
+        known_to(&processes(state, Moment::ZERO)).filter(|it| *it >= Version::OLDEST).min()?;
     let marked = match marks[..] {
         [] if in_force.known().is_none() => common,
         [only] if in_force.known().is_none() => only,
         [.., second, _] => second,
-        _ => Version::FIRST,
+        _ => Version::OLDEST,
     };
     Some(marked.min(common).max(in_force.get()))
+}
+
+/// Whether a deployment from before [`Version::OLDEST`] has been stopped and started on this release,
+/// so that no way back need be kept. If only the manager has, the old nodes are still calling.
+fn has_been_stopped(state: &State) -> bool {
+    let calls = state.fleet.present().filter_map(|it| state.versions.calls.get(&Peer::Node(it.id)));
+    let (old, new): (Vec<_>, Vec<_>) = calls.partition(|it| it.build.is_behind());
+    let is_quiet = old.iter().all(|it| state.now >= it.at + WAIT_FOR_BOTH_SITES);
+    2 * new.len() > state.fleet.present().count()
+        || !new.is_empty() && is_quiet && state.now >= WAIT_FOR_BOTH_SITES
 }
 
 /// Whether most nodes have called, or else all those of one site.

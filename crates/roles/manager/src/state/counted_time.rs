@@ -35,7 +35,6 @@ impl State {
     pub(crate) fn hear_date(&mut self, node: NodeId, date: WallTime) {
         let latest = WallTime(date.0.saturating_sub(self.now.as_millis() as u64));
         self.reports.starts.entry(node).or_insert(Start { first: latest, latest }).latest = latest;
-        self.catch_up();
     }
 
     /// The median of the clocks of this manager and the two sites, so that one wrong clock changes no lock's length.
@@ -84,7 +83,7 @@ impl State {
     /// Sets where a catalog that has just been loaded goes on from. One that has no count yet begins at its
     /// last change, or else with its first group.
     pub(super) fn resume_count(&mut self) {
-        let Roster { counted, counted_in, .. } = self.versions.roster;
+        let counted = self.versions.roster.counted;
         let changed = self.last_revision().map(|revision| {
             let changed = self.time_as_of(revision).wall;
             let event = self.history.events().next_back();
@@ -92,25 +91,6 @@ impl State {
             event.map(clock::wall_time_of).unwrap_or_default().max(changed)
         });
         self.count_at_start = counted.or(changed.map(|it| Counted(it.0)));
-        self.uncounted_change =
-            changed.filter(|_| counted_in.is_some() && counted_in < self.last_revision());
-    }
-
-    /// One clock has dated a change by version 18, so the count follows it only as far as the sites agree.
-    fn catch_up(&mut self) {
-        let Some(changed) = self.uncounted_change else { return };
-        let heard = || self.fleet.present().filter(|it| self.reports.starts.contains_key(&it.id));
-        if Site::BOTH.iter().all(|site| heard().any(|it| it.site == *site)) {
-            let start = self.agreed_date().0.saturating_sub(self.now.as_millis() as u64);
-            self.count_at_start = self.count_at_start.max(Some(Counted(start.min(changed.0))));
-            self.uncounted_change = None;
-        }
-    }
-
-    /// The count as it will be if the sites agree with all the dates of version 18.
-    pub(crate) fn count_once_caught_up(&self) -> Counted {
-        let caught_up = self.uncounted_change.map(|it| Counted(it.0).after(self.now));
-        self.time().counted.max(caught_up.unwrap_or_default())
     }
 
     fn last_revision(&self) -> Option<u64> {
@@ -125,12 +105,8 @@ impl State {
 
     /// Adds the count to a commit that has a group, whose record may refer to it.
     pub(crate) fn save_count_with(&self, edits: &mut Vec<Edit>) {
-        let revisions = edits.iter().filter_map(|edit| match edit {
-            Edit::Put(Record::Group(group)) => Some(group.revision),
-            _ => None,
-        });
-        if let revision @ Some(_) = revisions.max() {
-            edits.push(self.with_count(self.roster_after(edits), true, revision));
+        if edits.iter().any(|edit| matches!(edit, Edit::Put(Record::Group(_)))) {
+            edits.push(self.with_count(self.roster_after(edits), true));
         }
     }
 
@@ -152,20 +128,13 @@ impl State {
             ends.any(|end| saved < end.counted && end.counted <= self.time().counted)
         };
         (has_passed(IDLE_SAVE_PERIOD) || has_passed(SAVE_PERIOD) && is_awaited())
-            .then(|| self.with_count(&self.versions.roster, has_lock_ended(), None))
+            .then(|| self.with_count(&self.versions.roster, has_lock_ended()))
     }
 
-    fn with_count(&self, roster: &Roster, is_change: bool, revision: Option<u64>) -> Edit {
-        let latest = revision.max(self.last_revision()).filter(|_| self.uncounted_change.is_none());
-        let counted_in = roster.counted_in.max(latest);
+    fn with_count(&self, roster: &Roster, is_change: bool) -> Edit {
         let now = self.steady_time();
         let changed = if is_change { Some(now) } else { roster.changed };
-        Edit::Put(Record::Roster(Roster {
-            counted: Some(now.counted),
-            counted_in,
-            changed,
-            ..roster.clone()
-        }))
+        Edit::Put(Record::Roster(Roster { counted: Some(now.counted), changed, ..roster.clone() }))
     }
 }
 
@@ -205,24 +174,6 @@ fn the_clocks_of_one_site_never_decide_the_date() {
         state.hear_date(NodeId(id), date);
         assert!(state.agreed_date().min(state.steady_time().wall) >= began);
     }
-}
-
-#[test]
-fn the_count_catches_up_only_with_changes_by_a_manager_that_does_not_count() {
-    let hours_ago = |hours: u64| clock::wall_time().0 - hours * 3_600_000;
-    let hours_behind = |has_gone_back: bool, nodes_behind: u64| {
-        let mut group = Group::new("g".parse().unwrap(), Site::A, Default::default(), Vec::new());
-        let mut state = with_four_nodes();
-        (state.count_at_start, group.revision) = (Some(Counted(hours_ago(9))), hours_ago(5));
-        let mut edits = vec![group.clone().into()];
-        state.save_count_with(&mut edits);
-        edits.extend(has_gone_back.then(|| Group { revision: hours_ago(2), ..group }.into()));
-        edits.into_iter().for_each(|edit| state.apply(edit));
-        state.resume_count();
-        (0..4).for_each(|id| state.hear_date(NodeId(id), WallTime(hours_ago(nodes_behind))));
-        (hours_ago(0) - state.time().counted.0) / 3_600_000
-    };
-    assert_eq!([hours_behind(false, 0), hours_behind(true, 0), hours_behind(true, 7)], [9, 2, 7]);
 }
 
 #[test]

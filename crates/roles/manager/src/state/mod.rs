@@ -65,8 +65,6 @@ pub(crate) struct State {
     pub now: Moment,
     /// The count of time when `now` was zero. A new catalog has none until it saves a group.
     count_at_start: Option<clock::Counted>,
-    /// The date of the last change by a manager that does not count, until the count has caught up.
-    uncounted_change: Option<WallTime>,
     /// What the wall clock said then.
     started_at: WallTime,
     pub catalog_health: catalog_health::CatalogHealth,
@@ -121,7 +119,6 @@ impl State {
             run: RunId(rand::random()),
             now: Duration::ZERO,
             count_at_start: None,
-            uncounted_change: None,
             started_at: clock::wall_time(),
             catalog_health: Default::default(),
             own_certificate_ends: None,

@@ -4,10 +4,9 @@ use std::collections::BTreeMap;
 
 use twinsite_api::admin::ResyncControl;
 use twinsite_api::sync::NodeOrder;
-use twinsite_protocol::types::ids::{GroupId, Lane, NodeId, Site};
+use twinsite_protocol::types::ids::{GroupId, Lane, Site};
 use twinsite_protocol::types::layout::ResyncLimit;
 use twinsite_protocol::types::status::{ResyncState, ResyncStatus};
-use twinsite_protocol::types::version::Version;
 
 use super::State;
 use super::cap_shares::{self, Stream};
@@ -43,7 +42,7 @@ impl State {
             self.meters.swap_remove(&id);
             return;
         }
-        let senders = Vec::from_iter(fresh.iter().map(|it| self.sender_of(it.placement.node)));
+        let senders = Vec::from_iter(fresh.iter().map(|it| it.placement.node.disk()));
         let meter = self.meters.entry(id).or_default();
         meter.note(self.now, reading(resyncs()));
         let mut before = std::mem::take(&mut meter.by_sender);
@@ -59,11 +58,6 @@ impl State {
         }
     }
 
-    /// The lanes of a node pool their parts of the cap from version 19 on. Until then each sends by itself.
-    fn sender_of(&self, lane: NodeId) -> NodeId {
-        if self.versions.in_force.get() >= Version::SAFEGUARDS { lane.disk() } else { lane }
-    }
-
     /// Sends each lane its part of the cap. Those that send [share](super::cap_shares) their site's cap.
     /// Every other lane gets the part that it would have if all were sending, so that it can start a
     /// resync while the manager is down.
@@ -75,7 +69,7 @@ impl State {
             let lanes = Vec::from_iter(nodes.flat_map(|node| {
                 (0..self.reports.lanes(node.id)).map(|lane| node.id.with_lane(Lane(lane)))
             }));
-            let lanes = Vec::from_iter(lanes.into_iter().map(|it| (self.sender_of(it), it)));
+            let lanes = Vec::from_iter(lanes.into_iter().map(|it| (it.disk(), it)));
             for pool in lanes.chunk_by(|one, other| one.0 == other.0) {
                 let share = shares.as_ref().and_then(|shares| shares.get(&pool[0].0));
                 let part = share.map(|share| share / pool.len() as u64);
@@ -95,7 +89,7 @@ impl State {
         for (&group, meter) in &self.meters {
             let copies = self.wanted.get(group).into_iter().flat_map(|it| self.reports.copies(it));
             for copy in copies.map(|it| it.status).filter(|it| it.placement.site == site) {
-                let sender = self.sender_of(copy.placement.node);
+                let sender = copy.placement.node.disk();
                 for resync in copy.resyncs.iter().filter(|resync| is_moving(resync)) {
                     let stream = streams.entry((group, sender)).or_insert_with(|| {
                         let rate =

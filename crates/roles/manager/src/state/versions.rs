@@ -17,6 +17,8 @@ pub(crate) struct KnownVersions {
     pub own_name: String,
     /// The catalog's [`Record::Version`](crate::catalog::Record::Version).
     pub recorded: Option<Version>,
+    /// Whether the catalog had groups when it was loaded. If it has no version, 0.3 wrote it.
+    pub had_groups: bool,
     pub roster: Roster,
     /// The last call of each process, even if it was refused.
     pub calls: BTreeMap<Peer, VersionCall>,
@@ -37,7 +39,8 @@ impl KnownVersions {
         self.in_force.learn(version);
     }
 
-    /// The gate of every command that needs a version after the first.
+    /// The gate of every command that needs a version after the oldest.
+    #[allow(dead_code, reason = "a version may add no command")]
     pub(crate) fn require(&self, needed: Version, feature: &str) -> Result<(), Error> {
         let in_force = self.in_force.get();
         if in_force >= needed {

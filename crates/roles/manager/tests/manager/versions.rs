@@ -8,7 +8,7 @@ use twinsite_protocol::types::version::Version;
 
 use crate::deployment::*;
 
-const OLD: Version = Version::FIRST;
+const OLD: Version = Version::OLDEST;
 const NEW: Version = Version::NEWEST;
 const WITNESS: Peer = Peer::Witness(WitnessId(0));
 
@@ -62,27 +62,6 @@ fn finalising_waits_for_every_process_that_any_manager_has_heard() {
 }
 
 #[test]
-fn no_volume_is_renamed_before_the_upgrade_is_finalised() {
-    let mut lab = Deployment::in_mid_upgrade();
-    lab.create_group("g", Default::default()).unwrap();
-    lab.create_volume("v", 1 << 20).unwrap();
-    assert_refused(lab.client.rename_volume(&name("v"), name("w")), "18 is needed for renames");
-    lab.upgrade_the_last();
-    lab.finalize(&[]).unwrap();
-    lab.client.rename_volume(&name("v"), name("w")).unwrap();
-}
-
-#[test]
-fn a_volume_that_cannot_be_kept_is_erased_only_by_a_purge() {
-    let lab = Deployment::in_mid_upgrade();
-    lab.create_group("g", Default::default()).unwrap();
-    lab.create_volume("v", 1 << 20).unwrap();
-    assert_refused(lab.client.delete_volume(&name("v")), "a deletion without --purge");
-    assert_eq!(lab.world().only_group().volumes.len(), 1);
-    lab.purge_volume("v").unwrap();
-}
-
-#[test]
 fn one_site_is_enough_to_learn_the_version_with_marks_or_without() {
     let mut lab = Deployment::in_mid_upgrade();
     lab.upgrade_the_last();
@@ -91,7 +70,7 @@ fn one_site_is_enough_to_learn_the_version_with_marks_or_without() {
     lab.lose_catalog(COMMAND_TIMEOUT);
     eventually(NEW, || lab.in_force());
 
-    // Folders of 0.3 have no marks.
+    // Nothing shows that these folders have a past.
     lab.manager = None;
     lab.builds.clear();
     lab.start_node(A0);

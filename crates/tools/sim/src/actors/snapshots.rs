@@ -3,7 +3,6 @@
 use twinsite_protocol::types::ids::{GroupId, NodeId};
 use twinsite_protocol::types::snapshot::{SnapshotMark, SnapshotOrder};
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
-use twinsite_protocol::types::version::Version;
 
 use super::restores;
 use crate::agenda::ms;
@@ -15,9 +14,6 @@ const KEPT: usize = 5;
 
 /// Orders a snapshot or deletes one, and returns the group whose layout has changed.
 pub(super) fn chore(world: &mut World, evidence: &mut Evidence) -> Option<GroupId> {
-    if world.in_force() < Version::SNAPSHOTS {
-        return None;
-    }
     let layout = world.rng.pick(evidence.layouts.iter_mut().filter(|it| it.founded))?;
     let (group, orders, all) =
         (layout.group, &mut layout.snapshots, &mut evidence.snapshots.ordered);

@@ -39,8 +39,7 @@ impl World {
     /// The operator tries to finalise from some time before `latest`.
     pub(crate) fn begin_upgrade(&mut self, latest: Time) {
         let deaf = self.rng.chance(0.5).then(|| self.rng.one_of(&Site::BOTH));
-        let in_force = self.rng.one_of(&[Version::FIRST, Version(NEW.0 - 1)]);
-        self.upgrade = Some(Upgrade { in_force, builds: BTreeMap::new(), deaf });
+        self.upgrade = Some(Upgrade { in_force: Version::OLDEST, builds: BTreeMap::new(), deaf });
         let delay = self.rng.within(Time::ZERO..=latest);
         self.after(delay, Happening::Upgrade(UpgradeStep::Finalize));
     }
@@ -65,9 +64,13 @@ impl World {
         trace!(self, "process", "{} knows version {build}", Name(peer));
     }
 
-    /// The delay stands for a manager that is out of reach, and for a mark that a disk has lost.
+    /// The delay stands for a manager that is out of reach, and for a mark that a disk has lost. Until a
+    /// node is first told, its logs have the rules of 0.4.0, as they do after an upgrade with one stop.
     pub(super) fn tell_version_soon(&mut self, node: NodeId) {
-        if self.upgrade.as_ref().is_some_and(|it| it.deaf != site_of(Peer::Node(node))) {
+        let Some(upgrade) = &self.upgrade else {
+            return self.tell(Peer::Node(node), Input::Node(NodeInput::InForce(NEW)));
+        };
+        if upgrade.deaf != site_of(Peer::Node(node)) {
             let delay = self.rng.spread(ms(1)..=ms(3000));
             self.after(delay, Happening::Upgrade(UpgradeStep::Tell(node)));
         }

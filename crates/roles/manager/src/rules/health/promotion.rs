@@ -73,7 +73,7 @@ impl GroupHealth<'_> {
     fn is_in_touch_with(&self, site: Site) -> bool {
         let images = self.images(site).unwrap_or_default();
         let others = self.copies.iter().filter(|it| it.placement.site != site);
-        let mut reached = others.flat_map(|it| &it.within_reach);
+        let mut reached = others.flat_map(|it| it.within_reach.iter().chain(&it.connected_peers));
         reached.any(|node| images.iter().any(|it| it.placement.node.disk() == node.disk()))
     }
 

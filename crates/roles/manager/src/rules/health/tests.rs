@@ -74,6 +74,7 @@ pub(in crate::rules) fn copy(
         scrub: None,
         slowness: None,
         within_reach: Vec::new(),
+        connected_peers: Vec::new(),
         locks: Default::default(),
         snapshots: Vec::new(),
         is_rolling_back: false,
