@@ -88,6 +88,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [one-disk-path](one-disk-path.md): one way to queue I/O, which the fault tests reach; whose folder it is; scrubbing the maps.
 - [formats](formats.md): pinning the formats, and opening what 0.3 stored.
 - [rolling-upgrades](rolling-upgrades.md): one version for everything, and a test that needs no old build.
+- [records-gain-fields](records-gain-fields.md): a tagged encoding beside postcard, and version 19 as the floor.
 - [an-aged-store](an-aged-store.md): **An attempt that did not ship.** The store's design, chosen again on an aged store.
 
 ## Membership and scale

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Upgrades a loaded lab one process at a time. Usage: rolling.py NEW_BINARY OLD_BINARY calm|faults"""
+"""Upgrades a loaded lab one process at a time. Usage: rolling.py NEW_BINARY OLD_BINARY calm|faults|direct"""
 
 import hashlib
 import json
@@ -20,9 +20,8 @@ NEW, OLD = BIN, os.path.abspath(sys.argv[2])
 BLOCK, BLOCKS = 4096, 1024
 # Seconds. It only turns a hang into a failure.
 PATIENCE = 120
-# The version that switches them on.
-SNAPSHOTS = 18
 OUTDATED = "the deployment has been upgraded to version"
+ROUTE = "a rolling upgrade from 0.4.0 goes through 0.4.1"
 
 
 class Guest(Qemu):
@@ -118,8 +117,8 @@ class Deployment(Lab):
         assert until(lambda: not self.versions()["obstacle"], PATIENCE), self.versions()
         assert self.versions()["newest"] > self.versions()["in_force"] == self.old_version, self.versions()
 
-    def expect_folder_refused(self, name: str) -> None:
-        """The old build must stop at once on the folder of this process, and change nothing in it."""
+    def expect_folder_refused(self, name: str, binary: str = OLD, words: str = OUTDATED) -> None:
+        """The build must stop at once on the folder of this process, and change nothing in it."""
 
         def contents() -> dict[Path, tuple[int, bytes]]:
             files = [it for it in Path(self.proc(name)["dir"]).rglob("*") if it.is_file()]
@@ -127,9 +126,9 @@ class Deployment(Lab):
 
         self.lab("stop", name)
         before = contents()
-        refusal = self.lab("start", name, "--binary", OLD, check=False)
-        assert OUTDATED in refusal.stderr, f"the old build of {name} said: {refusal.stderr}"
-        assert contents() == before, f"the old build changed the folder of {name}"
+        refusal = self.lab("start", name, "--binary", binary, check=False)
+        assert words in refusal.stderr, f"{name} said: {refusal.stderr}"
+        assert contents() == before, f"{binary} changed the folder of {name}"
 
     def finish(self) -> str:
         self.settle()
@@ -164,11 +163,8 @@ def calm() -> str:
     lab.restart(lab.names(), OLD)
     lab.restart(lab.names()[::-1], NEW)
     lab.await_readiness()
-    snapshot = ("snapshot", "create", "first", "--group", "a")
-    if lab.old_version < SNAPSHOTS:
-        assert f"version {SNAPSHOTS} is needed" in lab.ts(*snapshot, check=False).stderr, "a snapshot was not refused"
     lab.ts("upgrade", "finalize")
-    lab.ts(*snapshot)
+    lab.ts("snapshot", "create", "first", "--group", "a")
     return lab.finish()
 
 
@@ -213,9 +209,38 @@ def faults() -> str:
     return lab.finish()
 
 
+def direct() -> str:
+    """From a release before the last. No role can be upgraded by itself, each can go back, and one stop does it."""
+    lab = Deployment(copies=1)
+    for name in ["a-node-0", "b-gateway-0", *lab.names("witness")]:
+        lab.expect_folder_refused(name, NEW, ROUTE)
+        lab.restart([name], OLD)
+    for manager in lab.names("manager"):
+        lab.lab("stop", manager)
+        lab.lab("start", manager, "--binary", NEW)
+    assert until(lambda: ROUTE in (lab.versions()["obstacle"] or "") and ROUTE in lab.log("a-node-0"), PATIENCE), lab.versions()
+    # A manager gives the nodes six seconds to be heard.
+    until(lambda: lab.versions()["in_force"] != lab.old_version, 8)
+    lab.expect_refusal(ROUTE)
+    lab.expect_progress()
+    for manager in lab.names("manager"):
+        lab.lab("stop", manager)
+    for manager in lab.names("manager"):
+        lab.lab("start", manager, "--binary", OLD)
+    lab.settle()
+
+    for name in lab.names()[::-1]:
+        lab.lab("stop", name)
+    for name in lab.names():
+        lab.lab("start", name, "--binary", NEW)
+    lab.settle()
+    assert lab.old_version < lab.versions()["in_force"] < lab.versions()["newest"], lab.versions()
+    return lab.finish()
+
+
 def judge() -> tuple[bool, str]:
     try:
-        return False, {"calm": calm, "faults": faults}[sys.argv[3]]()
+        return False, {"calm": calm, "faults": faults, "direct": direct}[sys.argv[3]]()
     except AssertionError as error:
         return True, f"FAILED: {error}"
 

@@ -240,8 +240,7 @@ fn the_format_is_pinned() {
     assert_eq!(&bytes[..40], expected.concat());
     assert_eq!(bytes[40..], crc_fast::crc32_iscsi(&bytes[..40]).to_le_bytes());
     bytes[8] = 16;
-    let refusal: HelloError = Hello::decode(&bytes).unwrap_err();
-    assert!(refusal.to_string().starts_with("the peer runs twinsite 0.3"));
+    assert_eq!(Hello::decode(&bytes), Err(HelloError::Damaged));
 }
 
 fn frame_of(body: Vec<u8>) -> Vec<u8> {

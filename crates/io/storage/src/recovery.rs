@@ -86,7 +86,7 @@ pub trait Fold: Default + Serialize + DeserializeOwned {
 
     /// Every part comes from [`decode_part`](Fold::decode_part).
     fn decode(encoded: EncodedState) -> postcard::Result<Self> {
-        codec::from_bytes(&encoded.rest)
+        Ok(codec::take(&encoded.rest)?.0)
     }
 
     /// Whether the records that follow may hold writes that no other node has.

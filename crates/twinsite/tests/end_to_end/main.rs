@@ -53,6 +53,7 @@ mod tight_disks;
 mod try_script;
 mod uninvited;
 mod upgrade;
+mod upgrade_from_0_4;
 mod volumes;
 mod waiting;
 mod witness;

@@ -9,19 +9,19 @@ use socket2::Socket;
 use crate::harness::nbd::Connection;
 use crate::harness::{Expect, Host, Lab, MIB, SITES, Way, eventually};
 
-/// The lab is in `lab/`, and what 0.3 had acknowledged in `expected/`.
+/// The lab is in `lab/`, and what the release had acknowledged in `expected/`.
 pub(crate) fn unpacked(fixture: &str) -> Lab {
     let lab = Lab::unstarted();
-    let archive = format!("{}/../../fixtures/0.3/{fixture}.tar.xz", env!("CARGO_MANIFEST_DIR"));
+    let archive = format!("{}/../../fixtures/{fixture}.tar.xz", env!("CARGO_MANIFEST_DIR"));
     lab.run("tar", "xf").arg(archive).succeeds();
     lab
 }
 
-fn resume(lab: &Lab) {
+pub(crate) fn resume(lab: &Lab) {
     lab.control("up --detach").env_remove("TWINSITE_LAB_CATALOG").succeeds();
 }
 
-fn expected_image(lab: &Lab, volume: &str) -> Vec<u8> {
+pub(crate) fn expected_image(lab: &Lab, volume: &str) -> Vec<u8> {
     fs::read(lab.path(&format!("expected/{volume}.raw"))).unwrap()
 }
 
@@ -30,7 +30,7 @@ fn volumes(list: &Value) -> Vec<[Value; 5]> {
     list["volumes"].as_array().unwrap().iter().map(|it| fields.map(|key| it[key].clone())).collect()
 }
 
-fn expect_whole(lab: &Lab) {
+pub(crate) fn expect_whole(lab: &Lab) {
     lab.wait_in_sync();
     let listed = fs::read(lab.path("expected/volumes.json")).unwrap();
     let listed = volumes(&serde_json::from_slice(&listed).unwrap());
@@ -62,6 +62,8 @@ fn expect_whole(lab: &Lab) {
 /// The second start reads what the first has written.
 fn expect_whole_and_working(lab: &Lab) {
     expect_whole(lab);
+    assert_eq!(lab.report("upgrade status")["in_force"], 19);
+    lab.admin("upgrade finalize").succeeds();
     lab.control("down").succeeds();
     resume(lab);
     expect_whole(lab);
@@ -72,21 +74,21 @@ fn expect_whole_and_working(lab: &Lab) {
 
 #[test]
 fn a_stopped_lab_resumes_with_its_catalog_in_etcd() {
-    let lab = unpacked("stopped");
+    let lab = unpacked("0.3/stopped");
     resume(&lab);
     expect_whole_and_working(&lab);
 }
 
 #[test]
 fn a_lab_that_lost_power_resumes() {
-    let lab = unpacked("power-loss");
+    let lab = unpacked("0.3/power-loss");
     resume(&lab);
     expect_whole_and_working(&lab);
 }
 
 #[test]
 fn its_nodes_gain_lanes_that_a_new_group_uses() {
-    let lab = unpacked("power-loss");
+    let lab = unpacked("0.3/power-loss");
     assert_eq!(lab.lanes("a-node-0").len(), 1);
     lab.control("up --detach --lanes 4").env_remove("TWINSITE_LAB_CATALOG").succeeds();
     lab.wait_in_sync();
@@ -96,7 +98,7 @@ fn its_nodes_gain_lanes_that_a_new_group_uses() {
 
 #[test]
 fn doctor_warns_of_old_shared_volumes_until_their_access_is_set() {
-    let lab = unpacked("power-loss");
+    let lab = unpacked("0.3/power-loss");
     resume(&lab);
     lab.wait_in_sync();
     let finding = || {
@@ -116,7 +118,7 @@ fn doctor_warns_of_old_shared_volumes_until_their_access_is_set() {
 
 #[test]
 fn a_lab_in_mid_resync_finishes_it() {
-    let lab = unpacked("mid-resync");
+    let lab = unpacked("0.3/mid-resync");
     resume(&lab);
     lab.admin("resync cap none").succeeds();
     expect_whole_and_working(&lab);
@@ -124,7 +126,7 @@ fn a_lab_in_mid_resync_finishes_it() {
 
 #[test]
 fn a_backup_replaces_the_catalog() {
-    let lab = unpacked("power-loss");
+    let lab = unpacked("0.3/power-loss");
     fs::remove_dir_all(lab.path("lab/manager-0")).unwrap();
     resume(&lab);
     assert_eq!(lab.report("catalog restore backup.json"), json!({"groups": 2, "volumes": 6}));
@@ -136,7 +138,7 @@ fn a_backup_replaces_the_catalog() {
 /// at site a for the one that had been fenced, and at site b for its successor.
 #[test]
 fn a_client_that_0_3_had_fenced_stays_fenced_and_a_restarted_one_goes_on() {
-    let lab = unpacked("power-loss");
+    let lab = unpacked("0.3/power-loss");
     resume(&lab);
     lab.wait_in_sync();
     // The first fence is in a checkpoint, the second in a journal, and the catalog lacks the third.

@@ -235,3 +235,36 @@ fn has_heard_enough_nodes(state: &State) -> bool {
     heard.len() > unheard.len()
         || state.now >= WAIT_FOR_BOTH_SITES && Site::BOTH.into_iter().any(is_whole)
 }
+
+#[test]
+fn a_catalog_of_0_4_0_goes_to_version_19_only_once_its_nodes_have_left_that_release() {
+    use twinsite_protocol::types::ids::NodeId;
+    use twinsite_protocol::types::version::Versions;
+
+    let old = Versions::only(Version::SNAPSHOTS);
+    let unfinalised = Versions { newest: Version::OLDEST, ..old };
+    let version_after = |seconds, builds: &[Versions]| {
+        let node = |id| twinsite_settings::NodeEntry {
+            id: NodeId(id),
+            name: String::new(),
+            site: Site::BOTH[id as usize],
+            address: String::new(),
+            rack: None,
+            host: None,
+        };
+        let mut state = State::new((0..2).map(node).collect(), vec![Record::Version(old.newest)]);
+        state.now = Duration::from_secs(seconds);
+        for (id, versions) in (0..).zip(builds.iter().copied()) {
+            let build = Build { release: String::new(), versions, marked: Some(old.newest) };
+            let call = crate::state::VersionCall { at: state.now, name: String::new(), build };
+            state.versions.calls.insert(Peer::Node(NodeId(id)), call);
+        }
+        evident(&state)
+    };
+    for builds in [&[][..], &[old, old], &[Versions::ALL, old], &[unfinalised, unfinalised]] {
+        assert_eq!(version_after(60, builds), None, "{builds:?}");
+    }
+    assert_eq!(version_after(0, &[Versions::ALL]), None);
+    assert_eq!(version_after(60, &[Versions::ALL]), Some(Version::OLDEST));
+    assert_eq!(version_after(0, &[Versions::ALL; 2]), Some(Version::OLDEST));
+}
