@@ -38,6 +38,12 @@ impl Guest {
         guest
     }
 
+    pub(super) fn boot_without_volumes() -> Guest {
+        let mut guest = Guest::new(Qemu::start(BARE, []), Vec::new(), Way::Process);
+        guest.answer("booting");
+        guest
+    }
+
     /// One that systemd runs, with a root that it can write to, and a file as /dev/vdb.
     pub(super) fn boot_with_systemd(file: &Path) -> Guest {
         let disk = format!("file={},format=raw,if=none,id=file,readonly=on", file.display());

@@ -7,4 +7,5 @@ mod holders;
 mod image;
 mod libvirt;
 mod monitor;
+mod nvme;
 mod package;
