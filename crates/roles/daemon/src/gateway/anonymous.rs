@@ -7,7 +7,6 @@ use twinsite_formats::InForce;
 use twinsite_protocol::types::version::Version;
 use twinsite_settings::{GatewaySettings, NbdAddress};
 
-#[derive(Default)]
 pub(super) struct AnonymousRule {
     setting: Option<bool>,
     in_force: InForce,
@@ -24,6 +23,15 @@ impl AnonymousRule {
         let has_tcp = settings.nbd_addresses().iter().any(|it| matches!(it, NbdAddress::Tcp(_)));
         let setting = if has_tcp { settings.allows_anonymous_writes() } else { Some(false) };
         AnonymousRule { setting, in_force, permit: Permit::default() }
+    }
+
+    #[cfg(test)]
+    pub(super) fn allowing() -> Arc<AnonymousRule> {
+        Arc::new(AnonymousRule {
+            setting: Some(true),
+            in_force: InForce::default(),
+            permit: Permit::default(),
+        })
     }
 
     pub(super) fn permit(&self) -> Option<Permit> {

@@ -140,7 +140,7 @@ async fn with_scene(test: impl AsyncFnOnce(Scene)) {
         backend.add_front_end(Nbd::new(Limits::default().into()));
         let (owners, (inbox, orders)) = (Owners::new(Site::A, NonZeroU8::MIN).into(), Inbox::new());
         let reception = Rc::new(Reception {
-            anonymous: Default::default(),
+            anonymous: crate::gateway::anonymous::AnonymousRule::allowing(),
             volumes,
             acl,
             records: None,
