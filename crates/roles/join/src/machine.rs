@@ -1,7 +1,7 @@
 //! Where a machine keeps its files, and how its processes are started.
 
 use std::fs::{self, DirBuilder, Permissions};
-use std::net::Ipv6Addr;
+use std::net::{IpAddr, Ipv6Addr, ToSocketAddrs};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, lchown};
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -142,9 +142,35 @@ pub(crate) fn address(host: &str, port: u16) -> String {
 /// Where to listen in order to be reached at `host`. That may be translated on the way, unless it is
 /// on loopback.
 pub(crate) fn listener(host: &str, port: u16) -> String {
-    match host.parse::<std::net::IpAddr>() {
-        Ok(ip) if ip.is_loopback() => address(host, port),
-        Ok(ip) if ip.is_ipv6() => address("::", port),
-        _ => address("0.0.0.0", port),
+    if host.parse::<IpAddr>().is_ok_and(|ip| ip.is_loopback()) {
+        return address(host, port);
     }
+    let found = (host, port).to_socket_addrs().into_iter().flatten().map(|it| it.ip());
+    // The file is missing if the kernel has no IPv6.
+    let is_ipv6_only = fs::read_to_string("/proc/sys/net/ipv6/bindv6only");
+    address(wildcard(found, is_ipv6_only.is_ok_and(|it| it.trim() == "0")), port)
+}
+
+/// The wildcard that covers a host's `addresses`. That of IPv6 `covers_ipv4` too on most machines.
+fn wildcard(addresses: impl IntoIterator<Item = IpAddr>, covers_ipv4: bool) -> &'static str {
+    // A machine often finds its own name on loopback, where its peers do not.
+    let (ipv6, ipv4): (Vec<_>, Vec<_>) =
+        addresses.into_iter().filter(|it| !it.is_loopback()).partition(IpAddr::is_ipv6);
+    if !ipv6.is_empty() && (ipv4.is_empty() || covers_ipv4) { "::" } else { "0.0.0.0" }
+}
+
+#[test]
+fn a_host_is_listened_for_on_a_wildcard_that_covers_its_addresses() {
+    for (addresses, covers_ipv4, expected) in [
+        ("2001:db8::1", false, "::"),
+        ("127.0.1.1 2001:db8::1", false, "::"),
+        ("192.0.2.1 2001:db8::1", true, "::"),
+        ("192.0.2.1 2001:db8::1", false, "0.0.0.0"),
+        ("192.0.2.1 ::1", true, "0.0.0.0"),
+        ("", true, "0.0.0.0"),
+    ] {
+        let parsed = addresses.split_whitespace().map(|it| it.parse().unwrap());
+        assert_eq!(wildcard(parsed, covers_ipv4), expected, "{addresses}");
+    }
+    assert_eq!([listener("::1", 1), listener("2001:db8::1", 1)], ["[::1]:1", "[::]:1"]);
 }
