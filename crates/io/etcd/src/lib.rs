@@ -22,12 +22,20 @@ const REPLY_BYTES_MAX: u64 = 1 << 30;
 /// Why a call to etcd failed.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    #[error("no answer from etcd at {url}: {reason}")]
+    #[error("no answer from etcd at {url}: {reason}{}", advice(reason))]
     Unreachable { url: String, reason: ureq::Error },
     #[error("etcd at {url} says: {message}")]
     Refused { url: String, message: String },
     #[error("{url} did not answer as etcd does: {reason}")]
     InvalidResponse { url: String, reason: serde_json::Error },
+}
+
+fn advice(reason: &ureq::Error) -> &'static str {
+    // The alert's type is hidden inside an I/O error.
+    match reason.to_string().contains("ProtocolVersion") {
+        true => "; twinsite needs TLS 1.3, which etcd 3.5 has only from 3.5.8 on",
+        false => "",
+    }
 }
 
 impl Error {

@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::num::NonZero;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use rustix::fs::{Advice, FallocateFlags, FlockOperation, Mode, OFlags};
+use rustix::fs::{Advice, AtFlags, FallocateFlags, FlockOperation, Mode, OFlags, StatxFlags};
 use rustix::io::Errno;
 use twinsite_protocol::types::extent::BLOCK;
 
@@ -34,6 +34,20 @@ const JOURNAL_STEP: usize = 4 << 20;
 
 /// How many writes to the store are in flight at once.
 const WRITES_AT_ONCE: usize = 64;
+
+/// Every direct transfer would otherwise fail with a bare `EINVAL`. Kernels before 6.1 do not say.
+fn check_sectors(file: impl AsFd) -> io::Result<()> {
+    let status = rustix::fs::statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN);
+    match status.map_or(0, |it| it.stx_dio_offset_align as usize) {
+        ..=DIRECT_ALIGN => Ok(()),
+        sector => Err(io::Error::new(
+            io::ErrorKind::Unsupported,
+            format!(
+                "its disk has sectors of {sector} bytes, and twinsite supports at most {DIRECT_ALIGN}"
+            ),
+        )),
+    }
+}
 
 /// A folder on a real file system. Clones share their open files, so each thread may have its own.
 ///
@@ -123,6 +137,9 @@ impl FileDisk {
             _ if self.is_queued(id) => direct(OFlags::empty())?,
             _ => open(OFlags::empty())?,
         };
+        if rustix::fs::fcntl_getfl(&file)?.contains(OFlags::DIRECT) {
+            check_sectors(&file)?;
+        }
         if self.is_queued(id) {
             // See `await_earlier_writes`.
             rustix::fs::flock(&file, FlockOperation::LockShared)?;
