@@ -66,6 +66,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [connecting-during-an-outage](connecting-during-an-outage.md): the manager names the size, and a grant that is issued late keeps its age.
 - [knowing-local-processes](knowing-local-processes.md): how a gateway knows a process, and how a hypervisor claims.
 - [grants-for-operators](grants-for-operators.md): showing holders, and refusing to delete a volume that is in use.
+- [seats-know-their-owners](seats-know-their-owners.md): who may displace a writer, roll calls, and members that lose a split.
 - [sets-of-hosts](sets-of-hosts.md): attaching whole groups, and acts in bulk.
 - [used-space-and-maintenance](used-space-and-maintenance.md): measuring volumes off the write path, trying unused paths, and planned work.
 - [following-the-writers](following-the-writers.md): how `--prefer auto` knows which site writes.

@@ -21,14 +21,16 @@ _STARTED: list["Guest"] = []
 
 class Guest(Qemu):
     """One qemu-io, with the options of a guest's disk. On the socket it needs nothing more. Over TCP it claims a grant.
-    With GUESTS=anonymous it has none, and most scripts should fail."""
+    With GUESTS=anonymous it has none, and most scripts should fail. One that `replaces` a guest which is still connected makes a claim."""
 
-    def __init__(self, lab: Lab, site: str, seat: str = "", address: str = "") -> None:
+    def __init__(self, lab: Lab, site: str, seat: str = "", address: str = "", replaces: bool = False) -> None:
         gateway, export = lab.proc(f"{site}-gateway-0"), f"v/{seat}" if seat and KIND != "anonymous" else "v"
         host, port = (address or gateway["nbd"]).rsplit(":", 1)
         server = f"server.type=inet,server.host={host},server.port={port}"
         if KIND == "socket":
             server = f"server.type=unix,server.path={gateway['nbd_socket']}"
+            if replaces:
+                lab.run("claim", export, "--gateway", gateway["nbd_socket"])
         elif KIND == "tcp":
             export = lab.run("claim", export, "--gateway", gateway["nbd"]).stdout.strip()
         options = f"driver=nbd,{server},export={export},reconnect-delay=60"

@@ -10,6 +10,13 @@ import time
 from guests import NEW, OLD, Guest, Lab, run, until
 
 
+def write_and_end(lab: Lab, site: str) -> bool | None:
+    guest = Guest(lab, site)
+    answer = guest.write(NEW)
+    guest.kill()
+    return answer
+
+
 def stage():
     lab = Lab()
     lab.ts("group", "create", "g", "--prefer", "a")
@@ -33,8 +40,7 @@ def stage():
         client.close()
     time.sleep(2)
     lab.ts("volume", "set", "v", "--access", "exclusive")
-    assert Guest(lab, "b").write(NEW)
-    answers = [Guest(lab, "a").write(NEW) for _ in range(5)]
+    answers = [write_and_end(lab, site) for site in "baaaaa"]
     return not all(answers), f"the new guests' writes were acknowledged: {answers}"
 
 

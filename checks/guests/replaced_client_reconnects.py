@@ -9,7 +9,7 @@ def stage():
     lab.make()
     old = Guest(lab, "a")
     assert old.write(FIRST)
-    new = Guest(lab, "b")
+    new = Guest(lab, "b", replaces=True)
     assert new.write(NEW)
     lab.term("a-gateway-0")
     lab.lab("start", "a-gateway-0")

@@ -9,7 +9,7 @@ def stage():
     lab.make()
     old = Guest(lab, "a")
     assert old.write(FIRST)
-    new = Guest(lab, "a")
+    new = Guest(lab, "a", replaces=True)
     assert new.write(NEW)
     has_landed = bool(until(lambda: old.write(OLD), 30, 1)) or block(lab, "b") != NEW
     status = " ".join(lab.ts("status", check=False).stdout.split())

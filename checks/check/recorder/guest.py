@@ -24,7 +24,7 @@ while (order := socket.recv_fds(parent, 4096, 1))[0]:
 
 
 class Guest(Host):
-    """One that `starts_cold` first ends all older grants, as libvirt's hook does. Any other takes over by its first write."""
+    """One that `starts_cold` first ends all older grants, as libvirt's hook does. Any other takes over by its first write, once the holder or its gateway has gone."""
 
     def __init__(self, lab: Lab, recorder: Recorder, name: str, gateway: dict, volume: Volume, starts_cold: bool, seat: str | None) -> None:
         super().__init__(recorder, name, gateway, volume)

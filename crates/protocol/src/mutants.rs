@@ -63,6 +63,16 @@ pub enum Mutant {
     ForgetArrival,
     /// A claimed name that is shown again counts as connected only once it writes.
     LockOnlyByWriting,
+    /// An occupant counts as lost although its gateway has answered for it.
+    IgnorePresence,
+    /// A guest's start displaces any other guest.
+    IgnoreOwner,
+    /// A handover does not wait for its source to end.
+    HandOverEarly,
+    /// Saved memory is restored whoever has written since.
+    RestoreStaleMemory,
+    /// A shared volume's member goes on after it has lost a split.
+    IgnoreSplit,
     /// An anonymous client writes whoever holds the volume.
     AnonymousBypass,
     /// A grant works again once its host, which was detached, is attached again.
@@ -300,6 +310,7 @@ impl Mutant {
     pub const ALL: &[Mutant] = &[
         Mutant::AckBeforeSync,
         Mutant::LockOnlyByWriting,
+        Mutant::HandOverEarly,
         Mutant::CommitAlone,
         Mutant::SkipLeaseWait,
         Mutant::IgnoreLeases,

@@ -249,6 +249,7 @@ impl DirtyLog {
             Applied::Repeat(..)
             | Applied::Refused(_)
             | Applied::Described(_)
+            | Applied::RollCall(..)
             | Applied::Rescrub(_) => {}
         }
     }

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::{Tag, VolumeAddress};
 use crate::types::extent::{Extent, Piece, SECTOR};
 use crate::types::fence::{
-    Attachment, ClaimTerms, Grant, GrantId, GuestId, ProcessRecord, Profile, Role,
+    Attachment, ClaimTerms, Ending, Grant, GrantId, GuestId, ProcessRecord, Profile, Role,
 };
 use crate::types::ids::{VolumeId, newtype};
 use crate::types::outcome::{Failure, Outcome};
@@ -56,9 +56,9 @@ pub enum Identity {
     /// Asks for a grant that another connection will show, and sends no request. A caller that `is_remote` may die
     /// unnoticed, so after a wait it is answered `Held`, and has to ask again.
     Claim { seat: Option<String>, terms: ClaimTerms, is_remote: bool },
-    /// Stands for a process that has ended, and only ends all the paths of its grant. It `ends_handover`
-    /// if the process is known not to have migrated.
-    Ended { seat: Option<String>, grant: Grant, ends_handover: bool },
+    /// Stands for a process that has ended, and only ends all the paths of its grant. The `ending` is
+    /// given for a guest that is known not to have migrated.
+    Ended { seat: Option<String>, grant: Grant, ending: Option<Ending> },
     /// Stands for a living process that has not reconnected since the gateway started. It sends no request, and
     /// lets the gateway say that the process is still there.
     Idle { seat: Option<String>, grant: Grant, guest: Option<GuestId> },

@@ -136,7 +136,7 @@ impl Gateway {
     ) -> Gateway {
         let mut rng = Rng::new(seed);
         Gateway {
-            hosts: Hosts::new(rng.next_u64(), Admission::new(id.lane(), pool, buckets)),
+            hosts: Hosts::new(rng.next_u64(), site, Admission::new(id.lane(), pool, buckets)),
             router: Router::new(id, site, rng.next_u64(), now, saved).sharing(timelines),
             routed: Vec::new(),
         }
@@ -212,6 +212,10 @@ impl Gateway {
                 }
                 Effect::Local(RouterOutput::CheckCover(tag, cover)) => {
                     self.hosts.check_cover(tag, cover)
+                }
+                Effect::Local(RouterOutput::RollCall(grant)) => self.hosts.answer_roll_call(grant),
+                Effect::Local(RouterOutput::Lapse(group, shard)) => {
+                    self.hosts.note_lapse((group, shard))
                 }
                 Effect::Local(RouterOutput::TakeSeat(tag)) => self.hosts.hold(now, tag, Need::Seat),
             }

@@ -16,15 +16,17 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::log::fence::{Fences, Now};
+use crate::log::fence::{Fences, Now, Splits};
 use crate::log::history::{RequestHistories, Verdict};
 use crate::log::rollback::{RollbackStep, Rollbacks};
 use crate::log::snapshots::{Move, Snapshots};
 use crate::mutants::{self, Mutant};
 use crate::types::config::{TailLimit, Timeline};
 use crate::types::extent::{BLOCK, Content, Extent, Piece};
-use crate::types::fence::{Authority, FenceChange, FencePolicy, FencingToken};
-use crate::types::ids::{NodeId, VolumeId};
+use crate::types::fence::{
+    Authority, FenceChange, FencePolicy, FencingToken, Grant, SeatId, SiteRoll,
+};
+use crate::types::ids::{GatewayId, NodeId, VolumeId};
 use crate::types::outcome::{Description, Failure};
 use crate::types::position::{Index, Origin, Position, View};
 use crate::types::scrub::ScrubState;
@@ -34,6 +36,7 @@ use crate::types::time::WallTime;
 use crate::types::validate::{self, RECORD_LEN_MAX, VOLUMES_MAX, Validate, Validity, at_most};
 use crate::types::version::Version;
 use crate::util::codec;
+use crate::util::since_20;
 
 pub use self::version::LogVersion;
 
@@ -90,6 +93,8 @@ pub enum Entry {
         origin: VolumeId,
         size: u64,
     },
+    /// A site has dropped out, or has returned.
+    Sites(SiteRoll),
 }
 
 /// How many of a shard's members a view needs. See `node/replica/omission.rs`.
@@ -170,6 +175,7 @@ impl Entry {
             | Entry::Change(_)
             | Entry::Rescrub(_)
             | Entry::Quorum(_)
+            | Entry::Sites(_)
             | Entry::Version(_)
             | Entry::Scrubbed(_) => false,
         }
@@ -213,6 +219,9 @@ pub(crate) enum Applied {
     Described(Description),
     /// The scrub has been restarted for this member.
     Rescrub(NodeId),
+    /// These gateways are to be asked whether they still have these grants' clients. A contender for their
+    /// seat is to be given the error.
+    RollCall(Vec<(GatewayId, Grant)>, Option<Failure>),
 }
 
 impl Applied {
@@ -290,6 +299,8 @@ pub struct Log {
     version: LogVersion,
     snapshots: Snapshots,
     rollbacks: Rollbacks,
+    #[serde(default, with = "since_20")]
+    splits: Splits,
 }
 
 impl Log {
@@ -455,6 +466,34 @@ impl Log {
         &self.fences
     }
 
+    fn fences_of(&mut self, volume: VolumeId) -> &mut Fences {
+        Fences::of(&mut self.fences, volume, (self.version.number(), &self.splits))
+    }
+
+    fn raise_fences(&mut self) {
+        if self.version() >= Version::TAGGED {
+            self.fences.values_mut().for_each(|it| it.raise(self.splits));
+        }
+    }
+
+    fn roll_call(
+        &self,
+        volume: VolumeId,
+        seat: Option<SeatId>,
+    ) -> impl Iterator<Item = (GatewayId, Grant)> {
+        let connected = self.fences.get(&volume).into_iter().flat_map(move |it| it.connected(seat));
+        connected.map(move |(gateway, id)| (gateway, Grant { volume, id }))
+    }
+
+    /// What the log says of the sites once its tail has been applied.
+    pub(crate) fn site_roll(&self) -> Option<SiteRoll> {
+        let pending = self.unapplied().rev().find_map(|(_, entry)| match entry {
+            Entry::Sites(roll) => Some(*roll),
+            _ => None,
+        });
+        pending.or(self.splits.roll)
+    }
+
     pub(crate) fn is_deleted(&self, volume: VolumeId) -> bool {
         self.deleted.contains(&volume)
     }
@@ -605,9 +644,19 @@ impl Log {
                 }
                 applied
             }
-            Entry::Change(update) => self
-                .apply_change(view, &update)
-                .map_or_else(refused, |it| it.map(Applied::Described)),
+            Entry::Change(update) => match self.apply_change(view, &update) {
+                Err(failure @ Failure::Occupied(_)) => {
+                    let calls = self.roll_call(update.volume, Some(update.change.seat()));
+                    Some(Applied::RollCall(calls.collect(), Some(failure)))
+                }
+                verdict => verdict.map_or_else(refused, |it| it.map(Applied::Described)),
+            },
+            Entry::Sites(roll) => {
+                let is_lost = self.splits.follow(self.tail.base.index, roll);
+                self.raise_fences();
+                let calls = self.fences.keys().flat_map(|it| self.roll_call(*it, None));
+                is_lost.then(|| Applied::RollCall(calls.collect(), None))
+            }
             Entry::Resize { volume, .. }
             | Entry::Clone { volume, .. }
             | Entry::Fence { volume, .. }
@@ -617,7 +666,7 @@ impl Log {
             }
             Entry::Fence { volume, policy } => {
                 let (now, version) = (self.tail.base.index, self.version());
-                self.fences.entry(volume).or_default().follow(now, version, &policy);
+                self.fences_of(volume).follow(now, version, &policy);
                 None
             }
             Entry::Clone { volume, origin, size } if !self.volumes.contains_key(&volume) => {
@@ -693,7 +742,7 @@ impl Log {
             return Err(Failure::Unavailable);
         }
         let (fits, version) = (extent.fits(*size), self.version());
-        let fences = self.fences.entry(volume).or_default();
+        let fences = Fences::of(&mut self.fences, volume, (version, &self.splits));
         let is_seated = fences.check_writer(now, origin.gateway, token)?;
         let history = self.request_histories.of(origin);
         let new = match history.is_new(origin) {
@@ -734,7 +783,7 @@ impl Log {
         let size = *self.volumes.get(&volume).ok_or(Failure::OutOfRange)?;
         let now = Now { era: view.era, index: self.tail.base.index };
         let version = self.version();
-        let fences = self.fences.entry(volume).or_default();
+        let fences = Fences::of(&mut self.fences, volume, (version, &self.splits));
         let verdict = self.request_histories.of(origin).once(origin, || {
             fences.change(now, version, origin.gateway, change)?;
             let described =
@@ -769,6 +818,7 @@ impl Validate for Log {
             snapshots,
             version,
             rollbacks,
+            splits: _,
         } = self;
         version.validate()?;
         snapshots.validate()?;

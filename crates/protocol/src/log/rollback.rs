@@ -10,6 +10,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::{Applied, Entry, Log};
+use crate::log::fence::Fences;
 use crate::mutants::{self, Mutant};
 use crate::types::ids::{ShardIndex, VolumeId};
 use crate::types::layout::SHARDS_MAX;
@@ -177,7 +178,11 @@ impl Log {
                     self.volumes.keys().filter(|_| !mutants::active(Mutant::OutliveRollback))
                 {
                     // A deleted volume has no token left, and must keep the index of its deletion.
-                    let fences = self.fences.entry(*volume).or_default();
+                    let fences = Fences::of(
+                        &mut self.fences,
+                        *volume,
+                        (self.version.number(), &self.splits),
+                    );
                     if !(spares_deleted && fences.policy().presence.is_deleted()) {
                         fences.end_all(index);
                     }

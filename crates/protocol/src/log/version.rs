@@ -26,13 +26,19 @@ impl Validate for LogVersion {
     }
 }
 
-impl Log {
-    /// The committed version.
-    pub(crate) fn version(&self) -> Version {
-        match self.version {
+impl LogVersion {
+    pub(super) fn number(&self) -> Version {
+        match *self {
             LogVersion::First => Version::FIRST,
             LogVersion::Raised(version) | LogVersion::WithAuthors(version, _) => version,
         }
+    }
+}
+
+impl Log {
+    /// The committed version.
+    pub(crate) fn version(&self) -> Version {
+        self.version.number()
     }
 
     /// Applies the entry that has just been committed.
@@ -50,5 +56,6 @@ impl Log {
             _ if to < Version::SAFEGUARDS => LogVersion::Raised(to),
             _ => LogVersion::WithAuthors(to, Authors::after(self.committed().index)),
         };
+        self.raise_fences();
     }
 }

@@ -26,8 +26,8 @@ use crate::membership::{Acceptor, AcceptorStep, Image};
 use crate::types::claim::{Claim, Claims};
 use crate::types::config::{Config, ConfigId, TailLimit, Timeline};
 use crate::types::extent::{Content, Extent, Piece};
-use crate::types::fence::FencePolicy;
-use crate::types::ids::{GroupId, NodeId, VolumeId, WitnessId};
+use crate::types::fence::{FencePolicy, Grant};
+use crate::types::ids::{GatewayId, GroupId, NodeId, VolumeId, WitnessId};
 use crate::types::layout::{Layout, Placement, ResyncLimit};
 use crate::types::position::{Index, Position, View};
 use crate::types::resync::Basis;
@@ -389,6 +389,9 @@ pub(super) struct DurableReplica {
     /// The entries of the latest commit that have more to say than that, for the leader that answers them.
     #[serde(skip)]
     pub(super) verdicts: Vec<(Index, Verdict)>,
+    /// The roll calls of the last commit.
+    #[serde(skip)]
+    pub(super) roll_calls: Vec<(GatewayId, Grant)>,
 }
 
 impl DurableReplica {
@@ -419,6 +422,7 @@ impl DurableReplica {
             kept: Kept::default(),
             restores: Restores::default(),
             verdicts: Vec::new(),
+            roll_calls: Vec::new(),
             recorded_count: None,
             may_be_polled: layout.snapshots.rollback.is_some(),
         })
@@ -598,6 +602,10 @@ impl DurableReplica {
                 changes.push(Change::DropVolume { volume: self.image(volume) })
             }
             Applied::Refused(why) => self.verdicts.push((self.log.committed().index, Err(why))),
+            Applied::RollCall(calls, why) => {
+                self.verdicts.extend(why.map(|it| (self.log.committed().index, Err(it))));
+                self.roll_calls.extend(calls);
+            }
             Applied::Described(it) => {
                 self.verdicts.push((self.log.committed().index, Ok(Some(it))))
             }
@@ -631,6 +639,7 @@ impl DurableReplica {
 
     pub(super) fn commit(&mut self, index: Index, changes: &mut Vec<Change>) {
         self.verdicts.clear();
+        self.roll_calls.clear();
         let passes = self.log.scrub().passes;
         while self.log.committed().index < index {
             let Some(applied) = self.log.apply_next() else { continue };

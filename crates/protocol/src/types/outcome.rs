@@ -56,7 +56,7 @@ pub enum Failure {
     /// A host's write never fails so, because it is sent again to be logged whole.
     #[error("the write has left out sectors for another, which may not have taken effect")]
     Uncovered,
-    /// Only `FenceChange::Take` is answered so, and the gateway asks again.
+    /// Only a change of fences is answered so, and the gateway asks again.
     #[error("the volume's holder is still connected")]
     Held,
     #[error("the volume is shared, so only a named seat of it can be claimed")]
@@ -72,6 +72,9 @@ pub enum Failure {
     /// Only a gateway says so.
     #[error("the volume is larger than this connection was told during an outage")]
     Outgrown,
+    /// Only a contender for a seat is answered so, and its gateway asks again. It names the entry.
+    #[error("another writer is still connected")]
+    Occupied(Index),
 }
 
 impl Outcome {

@@ -18,7 +18,7 @@ use crate::membership::{Announcement, Report};
 use crate::types::claim::Claim;
 use crate::types::config::{Config, ConfigId, LogPoint, Seal, TailLimit, Term, Timeline};
 use crate::types::extent::{Extent, Piece};
-use crate::types::fence::{FencePolicy, FencingToken};
+use crate::types::fence::{FencePolicy, FencingToken, Grant};
 use crate::types::ids::{
     GroupId, GroupKey, Incarnation, NodeId, ShardIndex, Site, VolumeId, newtype,
 };
@@ -140,6 +140,9 @@ pub enum GroupMessage {
 
     // Between the sequencers of a group's shards.
     Snapshot(Timeline, SnapshotMark, SnapshotMessage),
+
+    /// A member asks a gateway to tell the log whether the client with this grant is still there.
+    RollCall(Grant),
 }
 
 impl GroupMessage {

@@ -89,6 +89,7 @@ impl GroupMessage {
             GroupMessage::Route(..)
             | GroupMessage::Reply(..)
             | GroupMessage::Ask(_, _)
+            | GroupMessage::RollCall(_)
             | GroupMessage::Active { .. }
             | GroupMessage::TailLimits(..)
             | GroupMessage::Withdraw
@@ -112,6 +113,7 @@ impl Validate for GroupMessage {
         match self {
             GroupMessage::Watch { site: _, cut_off_in: _ }
             | GroupMessage::Ask(_, _)
+            | GroupMessage::RollCall(_)
             | GroupMessage::Answer(_, _)
             | GroupMessage::Snapshot(_, _, _)
             | GroupMessage::Withdraw
@@ -316,7 +318,10 @@ impl Validate for Entry {
             }
             Entry::Format12(_, update) => update.validate(),
             Entry::Version(version) => version.validate(),
-            Entry::Delete { volume: _ } | Entry::Rescrub(_) | Entry::Quorum(_) => Ok(()),
+            Entry::Delete { volume: _ }
+            | Entry::Rescrub(_)
+            | Entry::Quorum(_)
+            | Entry::Sites(_) => Ok(()),
         }
     }
 }

@@ -9,7 +9,7 @@ use serde_json::json;
 use twinsite_api::Name;
 use twinsite_api::admin::{
     Bulk, Client, CloneVolume, CreateVolume, DeleteVolume, Holder, Import, Imported, ReleaseVolume,
-    SetVolume, VolumeView,
+    ResumeVolume, SetVolume, VolumeView,
 };
 use twinsite_protocol::types::fence::Access;
 
@@ -104,8 +104,18 @@ enum Command {
     /// Take a volume, or one seat of a shared volume, from its holder.
     ///
     /// The holder can never write again. Clients without a grant may then write an `auto` volume.
-    /// A new guest needs no release, since it takes over by itself.
+    /// A new guest needs no release once the old one has ended.
     Release {
+        #[arg(value_name = "VOLUME[/SEAT]", value_parser = parse_seat)]
+        target: (Name, Option<String>),
+        #[command(flatten)]
+        confirmation: Confirmation,
+    },
+    /// Let members of a shared volume write again after their site has lost a split.
+    ///
+    /// Such a member stays out once another has written. Restart it instead, unless you know that
+    /// its cluster has not taken it for dead: it would send the write that failed again.
+    Resume {
         #[arg(value_name = "VOLUME[/SEAT]", value_parser = parse_seat)]
         target: (Name, Option<String>),
         #[command(flatten)]
@@ -275,6 +285,17 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
             let volume = client.release(&name, &ReleaseVolume { seat })?;
             format.print(&volume, |_| format!("Released {what}."))
         }
+        Command::Resume { target: (name, seat), confirmation } => {
+            let what = match &seat {
+                Some(seat) => format!("seat {seat} of volume {name}"),
+                None => format!("every seat of volume {name}"),
+            };
+            confirmation.ask(&name, || {
+                Ok(format!("Old writes from {what} may land on what other members have written."))
+            })?;
+            let volume = client.resume_volume(&name, &ResumeVolume { seat })?;
+            format.print(&volume, |_| format!("Resumed {what}."))
+        }
         Command::Attach { name, host, unheard } => {
             let attach = if unheard { Client::attach_unheard } else { Client::attach };
             format.print(&attach(client, &name, &host)?, |_| {
@@ -361,10 +382,15 @@ fn list(volumes: &[VolumeView]) -> String {
 }
 
 pub(crate) fn access(VolumeView { access, holders, fenced, .. }: &VolumeView) -> String {
-    let held = holders.iter().map(|Holder { seat, gateway, host, connected }| {
+    let held = holders.iter().map(|Holder { seat, gateway, host, connected, guest, cut_off }| {
         let seat = seat.as_ref().map_or(String::new(), |seat| format!("seat {seat} "));
         let host = host.as_ref().map_or(String::new(), |host| format!(" by {host}"));
-        let left = if *connected { "" } else { " (disconnected)" };
+        let host = guest.as_ref().map_or(host, |guest| format!(" by guest {guest}"));
+        let left = match (connected, cut_off) {
+            (false, _) => " (disconnected)",
+            (true, true) => " (cut off)",
+            (true, false) => "",
+        };
         match gateway {
             Some(gateway) => format!(", {seat}held{host} at {gateway}{left}"),
             None => format!(", {seat}claimed"),

@@ -369,9 +369,10 @@ fn every_deliberate_bug_is_caught() {
             | Mutant::IgnoreVoidCover
             | Mutant::NoteOnlyLoggedWrites
             | Mutant::PassWaitingWrites => Family::HotBlocks,
-            Mutant::LockOnlyByWriting | Mutant::TakeAfterStaleRead | Mutant::ReviveAttachment => {
-                Family::Locks
-            }
+            Mutant::LockOnlyByWriting
+            | Mutant::HandOverEarly
+            | Mutant::TakeAfterStaleRead
+            | Mutant::ReviveAttachment => Family::Locks,
             Mutant::IgnoreStamp => Family::Failovers,
             Mutant::OutlivePromotion => Family::LostTakeovers,
             Mutant::IgnoreDeficit => Family::Slowness,

@@ -135,6 +135,13 @@ pub struct ReleaseVolume {
     pub seat: Option<String>,
 }
 
+/// A request to let members of a shared volume write again after a split that they lost.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
+pub struct ResumeVolume {
+    /// The one seat whose member may. Without it, all may.
+    pub seat: Option<String>,
+}
+
 /// A request to give a volume another name. It ends the volume's grants.
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct RenameVolume {

@@ -440,6 +440,12 @@ pub struct Holder {
     pub host: Option<String>,
     /// Whether it has yet to disconnect. This stays true if its gateway has crashed.
     pub connected: bool,
+    /// A hash of the uuid of its libvirt guest, which is the same at every start. Null for other clients.
+    #[serde(default)]
+    pub guest: Option<String>,
+    /// Whether it has been refused because its site lost a split. It stays so until `volume resume`.
+    #[serde(default)]
+    pub cut_off: bool,
 }
 
 /// The numbers of groups and volumes that an import created.

@@ -279,7 +279,11 @@ mod tests {
 
     fn renamed(id: u64, to: &str, epoch: u64) -> Listing {
         let mut listing = Listing { logged_name: Some(NameHash::of(to)), ..listing(id, 1) };
-        listing.revoked.add_renaming(AttachmentEpoch(epoch));
+        listing.revoked.add_renaming(
+            AttachmentEpoch(epoch),
+            false,
+            twinsite_protocol::types::version::Version::NEWEST,
+        );
         listing
     }
 

@@ -115,8 +115,15 @@ pub fn validate_fence(status: &FenceStatus) -> Validity {
         barred: _,
         barred_as_of: _,
         presence,
+        resumed,
     } = &status.policy;
-    validate::counters([revoked.bound().0, access.epoch.0, release.serial, presence.serial])?;
+    validate::counters([
+        revoked.bound().0,
+        access.epoch.0,
+        release.serial,
+        presence.serial,
+        resumed.serial,
+    ])?;
     status.validate()
 }
 

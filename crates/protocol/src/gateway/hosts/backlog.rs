@@ -14,7 +14,6 @@ use crate::gateway::router::Command;
 use crate::types::fence::{BacklogStep, ConnectionNonce, FenceChange, FencingToken, QUIET};
 use crate::types::outcome::Failure;
 use crate::types::time::Instant;
-use crate::types::version::Version;
 
 /// The interval between reports. Without a limit, a request must also have waited this long.
 const REPORT_AFTER: Duration = Duration::from_millis(300);
@@ -115,7 +114,7 @@ impl Backlog {
         (link, token): (Link, FencingToken),
         Work { next_since, is_held_back, is_running }: Work,
     ) {
-        if self.is_asking || shared.in_force < Version::SAFEGUARDS {
+        if self.is_asking {
             return;
         }
         let held_since = next_since.filter(|_| is_held_back && self.hurry.is_none());
@@ -171,18 +170,13 @@ pub(super) struct Wait {
 }
 
 impl Wait {
-    /// What to ask the shard, for as long as it answers `Held`. There is none before version 19.
-    pub(super) fn question(
-        &mut self,
-        now: Instant,
-        shared: &Shared,
-        token: FencingToken,
-    ) -> Option<Command> {
+    /// What to ask the shard, for as long as it answers `Held`.
+    pub(super) fn question(&mut self, now: Instant, token: FencingToken) -> Command {
         let is_first = self.began.is_none();
         let next = match now.since(*self.began.get_or_insert(now)) < WAIT_MAX {
             true => BacklogStep::Await { is_first },
             false => BacklogStep::GiveUp,
         };
-        (shared.in_force >= Version::SAFEGUARDS).then(|| step(token, next))
+        step(token, next)
     }
 }

@@ -26,6 +26,8 @@ pub(super) struct Call {
     pub(super) asker: Option<(ConnectionId, Question)>,
     /// The grant whose path the call opens or leaves.
     pub(super) turn_of: Option<Grant>,
+    /// The grant whose roll call it answers.
+    pub(super) answers_for: Option<Grant>,
 }
 
 #[derive(Default)]

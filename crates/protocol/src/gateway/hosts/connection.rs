@@ -7,6 +7,7 @@ use super::backlog::{Backlog, Work};
 use super::calls::Question;
 use super::checks::Checks;
 use super::grantee::{Grantee, Seat};
+use super::presence::Service;
 use super::repeats::{PathId, Replies, path_of};
 use super::shared::{Link, Shared};
 use super::stamps::Stamps;
@@ -14,11 +15,12 @@ use crate::gateway::Tag;
 use crate::gateway::admission::Permit;
 use crate::gateway::interface::{Accepted, CheckId, Demand, HostEffect, HostRequest};
 use crate::gateway::router::{Command, Cover, RouterInput};
-use crate::types::fence::{Authority, BacklogStep, FencingToken, Grant, SeatId};
+use crate::types::fence::{
+    Applicant, Authority, BacklogStep, FenceChange, FencingToken, Grant, GrantId, SeatId,
+};
 use crate::types::outcome::{Failure, Outcome};
 use crate::types::position::Index;
 use crate::types::time::Instant;
-use crate::types::version::Version;
 
 /// A first write that takes longer to get its date may have waited for another connection's queue.
 const PROMPT_DATE: Duration = Duration::from_millis(300);
@@ -81,6 +83,7 @@ pub(super) struct Connection {
     pub(super) replies: Replies,
     checks: Checks,
     backlog: Backlog,
+    service: Service,
 }
 
 impl Connection {
@@ -107,11 +110,33 @@ impl Connection {
             replies: Replies::default(),
             checks: Checks::default(),
             backlog: Backlog::default(),
+            service: Service::default(),
         }
     }
 
-    pub(super) fn bind(&mut self, stamps: Stamps, grantee: Option<Grantee>) {
+    pub(super) fn bind(&mut self, shared: &Shared, stamps: Stamps, grantee: Option<Grantee>) {
         (self.standing, self.stamps, self.grantee) = (Ok(true), stamps, grantee);
+        self.service = Service::new(shared, self.link);
+    }
+
+    /// Has it wait for another token. Returns who it was, and whether the log may have made a note of its path.
+    pub(super) fn unbind(&mut self, shared: &mut Shared) -> (Applicant, bool) {
+        self.standing = Ok(false);
+        self.stamps = Stamps::new(shared, FencingToken::default());
+        self.grantee.take().expect("only a process has a record").into_parts()
+    }
+
+    pub(super) fn has_other_grant_than(&self, grant: Grant) -> bool {
+        self.grantee.as_ref().is_some_and(|it| it.is_dating_another_than(grant))
+    }
+
+    /// What answers a roll call for `grant`, if this connection has that.
+    pub(super) fn presence(&self, shared: &Shared, grant: GrantId) -> Option<(Link, FenceChange)> {
+        let token = self.stamps.token();
+        let is_its = (token.era, token.authority.since()) == (grant.era, grant.number);
+        let guest = self.grantee.as_ref().filter(|_| is_its)?.profile().guest;
+        let reach = self.service.reach(shared, self.link, token.path());
+        Some((self.link, FenceChange::Present { token, guest, reach }))
     }
 
     /// Fails all its requests from now on.
@@ -321,9 +346,11 @@ impl Connection {
         } else if failure.is_some() {
             self.end_in_window(shared, tag);
         }
-        if failure.is_some()
-            || matches!(request, HostRequest::Flush) && shared.in_force < Version::SAFEGUARDS
-        {
+        let is_reader = || !self.has_written && self.grantee.iter().any(|it| it.may_only_read());
+        if failure.is_some() || matches!(request, HostRequest::Flush) && is_reader() {
+            if failure == Some(Failure::Unavailable) {
+                self.note_unserved(shared);
+            }
             shared.admission.release(now, permit, None);
             self.checks.note_reply(tag);
             let result = failure.map_or(Ok(Outcome::Written), Err);
@@ -377,8 +404,18 @@ impl Connection {
         }
     }
 
-    pub(super) fn note_landed(&mut self, now: Instant) {
+    pub(super) fn note_landed(&mut self, now: Instant, shared: &Shared) {
         self.last_landed = now;
+        self.service.note_landed(shared, self.link);
+    }
+
+    /// A member of a shared volume asks for its seat again, since it may have been taken for dead.
+    pub(super) fn note_unserved(&mut self, shared: &Shared) {
+        if self.service.note_unserved(shared, self.link)
+            && let Some(grantee) = self.grantee.as_mut().filter(|it| it.is_member())
+        {
+            grantee.revise(Seat::Unasked);
+        }
     }
 
     pub(super) fn note_done(&mut self, shared: &mut Shared, tag: Tag, writes: bool) {
@@ -466,7 +503,7 @@ impl Connection {
     /// Asks for the seat, if that is due.
     fn seat(&mut self, now: Instant, shared: &mut Shared) -> Seat {
         let Some(grantee) = &mut self.grantee else { return Seat::Shared };
-        grantee.ask_for_seat(now, shared, self.link, self.stamps.token());
+        grantee.ask_for_seat(now, shared, self.link, self.stamps.token(), self.service);
         grantee.seat
     }
 
@@ -524,6 +561,7 @@ impl Connection {
         if self
             .grantee
             .as_mut()
+            .filter(|it| writes || !it.profile().rereads)
             .is_some_and(|it| !it.prepare_use(now, shared, self.link, self.stamps.token()))
         {
             return false;

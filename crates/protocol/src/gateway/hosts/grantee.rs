@@ -4,22 +4,19 @@
 //! volume before that use. Before its first write, a connection asks for the grant's seat. The log
 //! decides all the rest, so the gateway remembers no refusal.
 
-use std::time::Duration;
-
 use super::backlog::Wait;
 use super::calls::Question;
+use super::presence::{ASK_AGAIN_AFTER, Patience, Service};
 use super::shared::{Link, Shared};
 use crate::gateway::interface::{Accepted, HostEffect};
 use crate::gateway::router::Command;
 use crate::types::fence::{
-    Applicant, FenceChange, FencingToken, ProcessRecord, QUIET, Role, Taker,
+    Applicant, FenceChange, FencingToken, Grant, Newcomer, ProcessRecord, Profile, QUIET, Role,
+    SeatRequest,
 };
 use crate::types::outcome::{Failure, Outcome};
 use crate::types::position::Index;
 use crate::types::time::Instant;
-
-/// How often a seat is asked for while its holder is connected. A migration's source soon leaves.
-const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 
 /// How far a connection has got with taking its grant's seat.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -52,7 +49,8 @@ pub(super) struct Grantee {
     record: Option<ProcessRecord>,
     recording: Recording,
     pub(super) seat: Seat,
-    /// When the seat was first found to be held.
+    patience: Patience,
+    /// When the seat was first answered `Held`.
     held_since: Option<Instant>,
     /// The wait for the holder's backlog, and whether one has ended since [`QUIET`] did.
     wait: Wait,
@@ -68,7 +66,14 @@ impl Grantee {
         accepted: Accepted,
     ) -> Grantee {
         let recording = Recording::Grant(accepted);
-        Grantee { recording, ..Grantee::returned(applicant, record, false) }
+        Grantee {
+            recording,
+            ..Grantee::returned(
+                applicant,
+                record,
+                record.is_some_and(|it| it.locking_guest().is_some()),
+            )
+        }
     }
 
     pub(super) fn returned(
@@ -77,8 +82,42 @@ impl Grantee {
         is_noted: bool,
     ) -> Grantee {
         let (recording, seat) = (Recording::Done, Seat::Unasked);
-        let (held_since, wait, has_waited) = Default::default();
-        Grantee { applicant, record, recording, seat, held_since, wait, has_waited, is_noted }
+        let (held_since, wait, has_waited, patience) = Default::default();
+        Grantee {
+            applicant,
+            record,
+            recording,
+            seat,
+            patience,
+            held_since,
+            wait,
+            has_waited,
+            is_noted,
+        }
+    }
+
+    pub(super) fn into_parts(self) -> (Applicant, bool) {
+        (self.applicant, self.is_noted)
+    }
+
+    pub(super) fn profile(&self) -> Profile {
+        self.record.map(|it| it.profile).unwrap_or_default()
+    }
+
+    /// Whether it is a guest that has made no claim, and may have been given the disk only to read it.
+    pub(super) fn may_only_read(&self) -> bool {
+        self.record.is_some_and(|it| it.profile.is_reader || it.role == Role::Guest)
+    }
+
+    /// Whether it names a seat of a shared volume.
+    pub(super) fn is_member(&self) -> bool {
+        self.applicant.seat.is_some()
+    }
+
+    /// Whether the first use of a grant other than this one is being recorded.
+    pub(super) fn is_dating_another_than(&self, grant: Grant) -> bool {
+        matches!(self.recording, Recording::FirstUse(_))
+            && self.record.is_some_and(|it| it.grant != grant)
     }
 
     /// The record that the end of the handshake waits for.
@@ -105,10 +144,10 @@ impl Grantee {
             || matches!(self.recording, Recording::Delayed(at) if now >= at);
         if !is_ready && is_due {
             let question = match std::mem::replace(&mut self.recording, Recording::Dating) {
-                Recording::Done => None,
-                _ => self.wait.question(now, shared, token),
+                Recording::Done => Command::Date,
+                _ => self.wait.question(now, token),
             };
-            shared.ask(link, Question::FirstUse, question.unwrap_or(Command::Date));
+            shared.ask(link, Question::FirstUse, question);
         }
         is_ready
     }
@@ -156,33 +195,38 @@ impl Grantee {
         shared: &mut Shared,
         link: Link,
         token: FencingToken,
+        service: Service,
     ) {
         if self.seat != Seat::Unasked && !matches!(self.seat, Seat::Waiting(at) if now >= at) {
             return;
         }
         let has_waited = self.held_since.is_some_and(|since| now.since(since) >= QUIET);
-        if has_waited
-            && !self.has_waited
-            && let Some(question) = self.wait.question(now, shared, token)
-        {
+        if has_waited && !self.has_waited {
             self.seat = Seat::Asking;
-            return shared.ask(link, Question::Seat, question);
+            return shared.ask(link, Question::Seat, self.wait.question(now, token));
         }
-        let taker = self.taker(has_waited);
+        let request = SeatRequest {
+            newcomer: self.newcomer(),
+            was_quiet: has_waited,
+            waited_since: self.patience.spent_since(now),
+            reach: Some(service.reach(shared, link, token.path())),
+        };
         (self.seat, self.is_noted) = (Seat::Asking, true);
-        shared.ask(link, Question::Seat, FenceChange::Take { token, taker }.into());
+        shared.ask(link, Question::Seat, shared.command(FenceChange::Occupy { token, request }));
     }
 
-    fn taker(&self, has_waited: bool) -> Taker {
-        let Some(record) = self.record else { return Taker::Claimed { has_waited } };
+    fn newcomer(&self) -> Option<Newcomer> {
+        let record = self.record.filter(|it| it.role != Role::Claimed)?;
         let Applicant { host, seat, .. } = self.applicant.clone();
-        let first_use = record.first_use.expect("a write is a use");
-        let (is_inherited, born) = (record.is_inherited, record.born.map(|it| it.number));
-        match record.role {
-            Role::Plain => Taker::Process { host, seat, first_use, has_waited, is_inherited, born },
-            Role::Guest => Taker::Guest { host, seat, first_use, has_waited, born },
-            Role::Claimed => Taker::Claimed { has_waited },
-        }
+        Some(Newcomer {
+            host,
+            seat,
+            guest: record.profile.guest,
+            locks: record.role == Role::Guest,
+            first_use: record.first_use.expect("a write is a use"),
+            born: record.born.map(|it| it.number),
+            is_inherited: record.is_inherited,
+        })
     }
 
     /// Takes the log's verdict on the seat. An error is that of the writes which wait.
@@ -203,8 +247,11 @@ impl Grantee {
             Ok(_) if self.has_waited => self.held_since = held_since,
             Ok(_) => self.seat = Seat::Taken,
             Err(Failure::Shared) => self.seat = Seat::Shared,
-            Err(Failure::Held) => {
-                self.held_since = held_since.or(Some(now));
+            Err(failure @ (Failure::Held | Failure::Occupied(_))) => {
+                match failure {
+                    Failure::Occupied(at) => self.patience.note_occupied(now, at),
+                    _ => self.held_since = held_since.or(Some(now)),
+                }
                 self.seat = Seat::Waiting(now + ASK_AGAIN_AFTER);
                 shared.wake_at(now + ASK_AGAIN_AFTER, link);
             }

@@ -3,14 +3,15 @@
 use super::calls::{Call, Question};
 use super::connection::Connection;
 use super::grantee::Grantee;
+use super::presence::Patience;
 use super::shared::{Link, Shared};
 use super::stamps::Stamps;
 use crate::gateway::Tag;
 use crate::gateway::interface::{Accepted, ConnectionId, Handshake, Identity, Voucher};
 use crate::gateway::router::Command;
 use crate::types::fence::{
-    Applicant, Authority, ClaimKind, FenceChange, FencingToken, Grant, GrantId, NameHash,
-    ProcessRecord, Source,
+    Applicant, Authority, FenceChange, FencingToken, Grant, GrantId, GuestId, NameHash,
+    ProcessRecord,
 };
 use crate::types::outcome::{Description, Failure, Outcome};
 use crate::types::position::Index;
@@ -25,6 +26,8 @@ pub(super) enum Attempt {
     Asking,
     /// A claim asks for its date.
     Dating,
+    /// A claim waits for the seat's occupant to leave, and asks again at this time.
+    Waiting(Instant),
     /// The driver is saving its process's record.
     Recording,
 }
@@ -37,8 +40,8 @@ pub(super) enum Fallback {
     Denied,
     /// It is to end the handshake, once the process has a record.
     Given(Voucher),
-    /// It has ended the handshake, and the connection waits for its token.
-    Used(Voucher),
+    /// The handshake has ended, by this voucher if any, and the connection waits for its token.
+    Used(Option<Voucher>),
 }
 
 /// A connection that has no token yet.
@@ -53,10 +56,18 @@ pub(super) struct Greeting {
     joined: Option<Index>,
     /// For a claim, an entry after which its caller was still there.
     date: Option<GrantId>,
+    pub(super) patience: Patience,
     pub(super) attempt: Attempt,
     pub(super) fallback: Fallback,
     /// Whether the host has gone while the shard was being asked.
     pub(super) has_gone: bool,
+}
+
+fn issue(applicant: Applicant, born: Option<GrantId>, locking: Option<GuestId>) -> FenceChange {
+    match locking {
+        Some(guest) => FenceChange::Join { applicant, born, guest },
+        None => FenceChange::Issue { applicant, born },
+    }
 }
 
 impl Greeting {
@@ -75,10 +86,26 @@ impl Greeting {
             identity,
             joined: None,
             date: None,
+            patience: Patience::default(),
             attempt: Attempt::Idle,
             fallback: if needs_log { Fallback::Denied } else { Fallback::Unasked },
             has_gone: false,
         }
+    }
+
+    /// For a connection that is open, and whose process has another `record` now.
+    pub(super) fn again(
+        began: Instant,
+        link: Link,
+        who: Applicant,
+        record: ProcessRecord,
+    ) -> Greeting {
+        let Applicant { attachment, host, seat } = who;
+        let (is_certified, identity) =
+            (link.certified_host.is_some(), Identity::Process { seat, record });
+        let handshake =
+            Handshake { address: link.address, host, is_certified, attachment, identity };
+        Greeting { fallback: Fallback::Used(None), ..Greeting::new(began, link.id, handshake) }
     }
 
     /// The grant that the host has already.
@@ -104,27 +131,20 @@ impl Greeting {
     }
 
     /// What to ask the shard. If there is a grant, this must be its turn.
-    pub(super) fn question(&mut self, shared: &mut Shared) -> (Call, Command) {
+    pub(super) fn question(&mut self, now: Instant, shared: &mut Shared) -> (Call, Command) {
         self.attempt = Attempt::Asking;
         let applicant = self.applicant.clone();
         let command = match self.identity {
             Identity::Anonymous | Identity::Ended { .. } | Identity::Idle { .. } => {
                 Command::Describe
             }
-            Identity::NewProcess { .. } => FenceChange::Issue { applicant, born: None }.into(),
+            Identity::NewProcess { role, profile, .. } => {
+                shared.command(issue(applicant, None, profile.locking_guest(role)))
+            }
             Identity::Claim { terms, .. } => match self.date.take() {
-                Some(_) if terms.is_trial => Command::Describe,
                 Some(since) => {
-                    let (is_handover, locks) = (terms.kind.is_handover(), terms.locks);
-                    let source = match terms.kind {
-                        ClaimKind::Handover { source: Some(grant) } => Some(Source::Named(grant)),
-                        _ => terms.guest.filter(|_| is_handover).map(|_| Source::Announced),
-                    };
-                    match source {
-                        Some(source) => FenceChange::Migration { applicant, locks, since, source },
-                        None => FenceChange::DatedClaim { applicant, is_handover, locks, since },
-                    }
-                    .into()
+                    let waited_since = self.patience.spent_since(now);
+                    shared.command(FenceChange::Acquire { applicant, terms, since, waited_since })
                 }
                 None => {
                     self.attempt = Attempt::Dating;
@@ -135,7 +155,7 @@ impl Greeting {
                 FenceChange::Show { applicant, grant: grant.id }.into()
             }
             Identity::Process { record, .. } if !record.has_grant() => {
-                FenceChange::Issue { applicant, born: record.born }.into()
+                shared.command(issue(applicant, record.born, record.locking_guest()))
             }
             Identity::Process { record, .. } => {
                 self.joined = shared.paths.join(record.grant);
@@ -145,7 +165,14 @@ impl Greeting {
                 }
             }
         };
-        (Call { asker: Some((self.link.id, Question::Handshake)), turn_of: self.grant() }, command)
+        (
+            Call {
+                asker: Some((self.link.id, Question::Handshake)),
+                turn_of: self.grant(),
+                answers_for: None,
+            },
+            command,
+        )
     }
 
     /// Whether this is a claim that has a further question after that answer: it has got its date, or
@@ -166,10 +193,9 @@ impl Greeting {
         Some(self.applicant.token(self.grant()?.id, self.joined.take()?, Default::default()))
     }
 
-    /// What ends every path that `grant` had opened by `now`.
-    pub(super) fn departure(&self, grant: Grant, now: Index) -> FenceChange {
-        let token = self.applicant.token(grant.id, now, Default::default());
-        FenceChange::Leave { token, was_answered: false, oldest: Index(0) }
+    /// That of a path of `grant` which was opened `now`.
+    pub(super) fn token(&self, grant: Grant, now: Index) -> FencingToken {
+        self.applicant.token(grant.id, now, Default::default())
     }
 
     /// The grant that the host has, or else that which the shard's answer issues.
@@ -189,7 +215,7 @@ impl Greeting {
             (self.grant_after(description), description);
         let Greeting { link, applicant, identity, joined, fallback, .. } = self;
         *shared.newest_stamp(link) = stamp;
-        let voucher = if let Fallback::Used(it) = fallback { Some(it) } else { None };
+        let voucher = if let Fallback::Used(it) = fallback { it } else { None };
         let accepted =
             Accepted { size, grant: Some(grant).filter(|_| identity != Identity::Anonymous) };
         let (token, grantee) = if identity == Identity::Anonymous {
@@ -225,7 +251,7 @@ impl Greeting {
             // The host may have left since its handshake.
             stamps.forget(shared);
         }
-        connection.bind(stamps, grantee);
+        connection.bind(shared, stamps, grantee);
         // A host that is told too small a size silently leaves data out. A later growth is no matter.
         if voucher.is_some_and(|it| !it.is_sure && it.size < size) {
             connection.refuse(Failure::Outgrown);

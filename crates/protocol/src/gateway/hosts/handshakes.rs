@@ -9,12 +9,16 @@ use super::calls::Call;
 use super::connection::Connection;
 use super::greeting::{Attempt, Fallback, Greeting};
 use super::paths::Turn;
+use super::presence::{ASK_AGAIN_AFTER, Service, StandIn};
 use super::{Hosts, description};
 use crate::gateway::interface::{Accepted, ConnectionId, Handshake, HostEffect, Identity, Voucher};
 use crate::gateway::router::Command;
-use crate::types::fence::{Grant, GrantId, ProcessRecord};
+use crate::types::deadlines::ADMISSION_DEADLINE;
+use crate::types::fence::{FenceChange, Fenced, Grant, GrantId, ProcessRecord};
 use crate::types::outcome::{Description, Failure, Outcome};
+use crate::types::position::Index;
 use crate::types::time::Instant;
+use crate::types::version::Version;
 
 /// How long an anonymous handshake waits for the shard before it asks the manager too. One with a grant
 /// waits until the shard has failed it, since a grant that is issued late has fewer rights.
@@ -49,6 +53,16 @@ impl Hosts {
         self.begin_attempt(now, id);
     }
 
+    /// Has an open connection go on under the grant that has been claimed for its process.
+    pub(super) fn reopen(&mut self, now: Instant, id: ConnectionId, record: ProcessRecord) {
+        let connection = &mut self.connections[&id];
+        let (link, token) = (connection.link, connection.token());
+        let (applicant, is_noted) = connection.unbind(&mut self.shared);
+        self.leave(now, link.address, (token, is_noted), true);
+        self.greetings.insert(id, Greeting::again(now, link, applicant, record));
+        self.begin_attempt(now, id);
+    }
+
     fn begin_attempt(&mut self, now: Instant, id: ConnectionId) {
         let Some(grant) = self.greetings[&id].grant() else { return self.ask_shard(now, id, now) };
         self.shared.paths.enqueue(now, grant, Turn::Open(id));
@@ -74,7 +88,7 @@ impl Hosts {
                 }
                 Turn::Open(_) => self.shared.paths.end_turn(grant),
                 Turn::Leave(address, change) => {
-                    let call = Call { asker: None, turn_of: Some(grant) };
+                    let call = Call { turn_of: Some(grant), ..Call::default() };
                     self.shared.call(call, address, Command::Change(change), now.since(since));
                 }
             }
@@ -92,7 +106,7 @@ impl Hosts {
         };
         writes.retain(|it| running.has(*it));
         if writes.is_empty() {
-            let (call, command) = greeting.question(&mut self.shared);
+            let (call, command) = greeting.question(now, &mut self.shared);
             self.shared.call(call, greeting.link.address, command, now.since(since));
         } else {
             greeting.attempt = Attempt::Draining(since, writes);
@@ -104,6 +118,9 @@ impl Hosts {
         match self.greetings.get(&id) {
             Some(&Greeting { attempt: Attempt::Draining(since, _), .. }) => {
                 self.ask_shard(now, id, since);
+            }
+            Some(&Greeting { attempt: Attempt::Waiting(at), began, .. }) if now >= at => {
+                self.ask_shard(now, id, began);
             }
             Some(Greeting { identity: Identity::Anonymous, .. }) => self.ask_manager(id),
             _ => {}
@@ -125,6 +142,14 @@ impl Hosts {
         answer: Result<Outcome, Failure>,
     ) {
         let greeting = &mut self.greetings[&id];
+        if let Err(Failure::Occupied(at)) = answer {
+            if greeting.has_gone || now.since(greeting.began) > ADMISSION_DEADLINE {
+                return self.refuse(now, id, Fenced::Locked.into());
+            }
+            greeting.patience.note_occupied(now, at);
+            greeting.attempt = Attempt::Waiting(now + ASK_AGAIN_AFTER);
+            return self.shared.wake_at(now + ASK_AGAIN_AFTER, greeting.link);
+        }
         if greeting.goes_on_claiming(&answer) {
             return match *greeting {
                 Greeting { has_gone: true, .. } => self.refuse(now, id, Failure::Unavailable),
@@ -200,7 +225,12 @@ impl Hosts {
             return self.shared.effects.push((id, HostEffect::Record(record)));
         }
         let greeting = self.remove_greeting(now, id);
-        if let Identity::Idle { .. } = greeting.identity {
+        if let Identity::Idle { grant, guest, .. } = greeting.identity {
+            let (link, token) = (greeting.link, greeting.token(grant, description.now));
+            if !greeting.has_gone {
+                let service = Service::new(&self.shared, link);
+                self.stand_ins.insert(id, StandIn { link, grant, token, guest, service });
+            }
             let accepted = Accepted { size: description.size, grant: None };
             return self.shared.effects.push((id, HostEffect::Greet(Ok(accepted))));
         }
@@ -209,9 +239,18 @@ impl Hosts {
                 Accepted { size: description.size, grant: Some(grant).filter(|_| !terms.is_trial) };
             return self.shared.effects.push((id, HostEffect::Greet(Ok(accepted))));
         }
-        if let Identity::Ended { grant, .. } = greeting.identity {
-            let change = Box::new(greeting.departure(grant, description.now));
-            self.shared.paths.enqueue(now, grant, Turn::Leave(greeting.link.address, change));
+        if let Identity::Ended { grant, ending, .. } = greeting.identity {
+            let token = greeting.token(grant, description.now);
+            let ending = ending.filter(|_| self.shared.in_force >= Version::TAGGED);
+            let departure = FenceChange::Leave { token, was_answered: false, oldest: Index(0) };
+            let abortion = ending.map(|ending| FenceChange::EndHandovers { token, ending });
+            for change in abortion.into_iter().chain([departure]) {
+                self.shared.paths.enqueue(
+                    now,
+                    grant,
+                    Turn::Leave(greeting.link.address, change.into()),
+                );
+            }
             self.take_turn(now, grant);
             let accepted = Accepted { size: description.size, grant: None };
             return self.shared.effects.push((id, HostEffect::Greet(Ok(accepted))));
@@ -263,7 +302,7 @@ impl Hosts {
 
     fn use_voucher(&mut self, id: ConnectionId, voucher: Voucher) {
         let greeting = &mut self.greetings[&id];
-        greeting.fallback = Fallback::Used(voucher);
+        greeting.fallback = Fallback::Used(Some(voucher));
         let accepted = Accepted { size: voucher.size, grant: greeting.grant() };
         let connection = Connection::new(&mut self.shared, greeting.link, greeting.shown());
         self.add(connection);

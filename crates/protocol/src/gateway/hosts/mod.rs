@@ -3,6 +3,7 @@
 //! - `handshakes` gets each connection its token by a `greeting`, and `paths` orders those of one grant.
 //! - `connection` takes its requests through admission.
 //! - `grantee` records a process's grant, and takes the seat before the first write.
+//! - `presence` waits for a seat's occupant to leave, and answers for the occupants that are here.
 //! - `backlog` sees to it that a write which waits here does not change who wins a seat.
 //! - `stamps` keeps out the late writes of hosts that have no seat.
 //! - `repeats` sees to it that the log would recognise a write which its host sends again.
@@ -17,6 +18,7 @@ mod grantee;
 mod greeting;
 mod handshakes;
 mod paths;
+mod presence;
 mod repeats;
 mod running;
 mod shared;
@@ -30,12 +32,14 @@ use self::calls::{Call, Question};
 use self::connection::Connection;
 use self::greeting::{Attempt, Greeting};
 use self::paths::Turn;
+use self::presence::StandIn;
 use self::shared::Shared;
 use super::admission::{Admission, Permit};
 use super::interface::{ConnectionId, Demand, HostEffect, HostEvent};
 use super::router::{Cover, RouterInput};
 use super::{Tag, VolumeAddress};
 use crate::types::fence::{Authority, FenceChange, FencingToken, Grant, GrantId, WriterStamp};
+use crate::types::ids::{GroupId, ShardIndex, Site};
 use crate::types::outcome::{Description, Failure, Outcome};
 use crate::types::position::Index;
 use crate::types::time::Instant;
@@ -56,6 +60,7 @@ pub(super) enum Need {
 pub(super) struct Hosts {
     greetings: Map<ConnectionId, Greeting>,
     connections: Map<ConnectionId, Connection>,
+    stand_ins: Map<ConnectionId, StandIn>,
     shared: Shared,
     /// It is empty between turns, and is kept for its capacity.
     permits: Vec<(ConnectionId, Permit)>,
@@ -69,9 +74,15 @@ fn description(outcome: Outcome) -> Description {
 }
 
 impl Hosts {
-    pub(super) fn new(seed: u64, admission: Admission) -> Hosts {
-        let (greetings, connections, permits) = Default::default();
-        Hosts { greetings, connections, shared: Shared::new(seed, admission), permits }
+    pub(super) fn new(seed: u64, site: Site, admission: Admission) -> Hosts {
+        let (greetings, connections, stand_ins, permits) = Default::default();
+        Hosts {
+            greetings,
+            connections,
+            stand_ins,
+            shared: Shared::new(seed, site, admission),
+            permits,
+        }
     }
 
     pub(super) fn handle(&mut self, now: Instant, id: ConnectionId, event: HostEvent) {
@@ -102,6 +113,14 @@ impl Hosts {
             }
             HostEvent::Recorded(kept) if self.greetings.contains_key(&id) => {
                 self.take_record(now, id, kept);
+            }
+            HostEvent::Recorded(Some(record))
+                if self
+                    .connections
+                    .get(&id)
+                    .is_some_and(|it| it.has_other_grant_than(record.grant)) =>
+            {
+                self.reopen(now, id, record);
             }
             HostEvent::Recorded(kept) => {
                 self.update(now, id, |it, shared| it.note_recorded(shared, kept.is_some()));
@@ -135,6 +154,7 @@ impl Hosts {
 
     fn disconnect(&mut self, now: Instant, id: ConnectionId, answered: bool) {
         self.shared.cancel_questions(id);
+        self.stand_ins.swap_remove(&id);
         match self.greetings.get_mut(&id) {
             Some(greeting)
                 if matches!(
@@ -221,7 +241,8 @@ impl Hosts {
         mut result: Result<Outcome, Failure>,
         peer_wait: Duration,
     ) {
-        if let Some(Call { asker, turn_of }) = self.shared.calls.finish(tag) {
+        if let Some(Call { asker, turn_of, answers_for }) = self.shared.calls.finish(tag) {
+            answers_for.iter().for_each(|grant| _ = self.shared.roll_calls.remove(grant));
             match asker {
                 Some((id, Question::Handshake)) => self.take_shards_answer(now, id, result),
                 Some((id, Question::Replies)) => self.end_round(now, id, result),
@@ -250,7 +271,10 @@ impl Hosts {
         let (id, mut is_round_due) = (finished.connection, false);
         self.update(now, id, |it, shared| {
             if finished.writes && result.is_ok() {
-                it.note_landed(now);
+                it.note_landed(now, shared);
+            }
+            if let Err(Failure::Unavailable) = result {
+                it.note_unserved(shared);
             }
             if finished.writes {
                 let was_judged = matches!(result, Ok(_) | Err(Failure::InDoubt));
@@ -318,6 +342,10 @@ impl Hosts {
             self.update(now, id, |it, _| it.take_permit(now, permit));
         }
         self.permits = permits;
+    }
+
+    pub(super) fn note_lapse(&mut self, shard: (GroupId, ShardIndex)) {
+        *self.shared.lapses.entry(shard).or_default() += 1;
     }
 
     pub(super) fn set_version(&mut self, in_force: Version) {

@@ -11,8 +11,8 @@ use crate::gateway::admission::Admission;
 use crate::gateway::interface::{CheckId, ConnectionId, HostEffect, Proof};
 use crate::gateway::router::{Command, RouterInput};
 use crate::gateway::{Tag, VolumeAddress};
-use crate::types::fence::{GrantId, NameHash, WriterStamp};
-use crate::types::ids::{GroupId, ShardIndex, VolumeId};
+use crate::types::fence::{FenceChange, Grant, GrantId, NameHash, WriterStamp};
+use crate::types::ids::{GroupId, ShardIndex, Site, VolumeId};
 use crate::types::outcome::Failure;
 use crate::types::time::Instant;
 use crate::types::version::Version;
@@ -44,6 +44,7 @@ pub(super) struct OpenVolume {
 
 pub(super) struct Shared {
     pub(super) rng: Rng,
+    pub(super) site: Site,
     pub(super) volumes: Map<VolumeId, OpenVolume>,
     pub(super) admission: Admission,
     pub(super) running: Running,
@@ -53,6 +54,10 @@ pub(super) struct Shared {
     pub(super) losses: Losses,
     /// The newest entry that each shard has named in a handshake.
     pub(super) last_heard: Map<(GroupId, ShardIndex), GrantId>,
+    /// How often the path to each shard has broken or opened.
+    pub(super) lapses: Map<(GroupId, ShardIndex), u64>,
+    /// The grants for which a roll call is being answered.
+    pub(super) roll_calls: BTreeSet<Grant>,
     pub(super) in_force: Version,
     /// Whether requests are now neither begun nor answered. Their hosts will send them again.
     pub(super) is_stopping: bool,
@@ -64,9 +69,12 @@ pub(super) struct Shared {
 }
 
 impl Shared {
-    pub(super) fn new(seed: u64, admission: Admission) -> Shared {
+    pub(super) fn new(seed: u64, site: Site, admission: Admission) -> Shared {
         Shared {
             rng: Rng::new(seed),
+            site,
+            lapses: Map::default(),
+            roll_calls: BTreeSet::new(),
             volumes: Map::default(),
             admission,
             running: Running::default(),
@@ -75,7 +83,7 @@ impl Shared {
             windows: Windows::default(),
             losses: Losses::default(),
             last_heard: Map::default(),
-            in_force: Version::FIRST,
+            in_force: Version::OLDEST,
             is_stopping: false,
             alarms: BTreeSet::new(),
             last_check: CheckId(0),
@@ -86,6 +94,17 @@ impl Shared {
 
     pub(super) fn newest_stamp(&mut self, link: Link) -> &mut WriterStamp {
         &mut self.volumes.entry(link.address.volume).or_default().stamp
+    }
+
+    pub(super) fn lapses(&self, link: Link) -> u64 {
+        self.lapses.get(&link.shard()).copied().unwrap_or(0)
+    }
+
+    /// What asks for `change` under the version that is in force. If that has no use for it, it only asks for a description.
+    pub(super) fn command(&self, change: FenceChange) -> Command {
+        let change =
+            if self.in_force < Version::TAGGED { change.for_version_19() } else { Some(change) };
+        change.map_or(Command::Describe, Command::from)
     }
 
     pub(super) fn call(
@@ -101,7 +120,7 @@ impl Shared {
     }
 
     pub(super) fn ask(&mut self, link: Link, question: Question, command: Command) {
-        let call = Call { asker: Some((link.id, question)), turn_of: None };
+        let call = Call { asker: Some((link.id, question)), ..Call::default() };
         self.call(call, link.address, command, Duration::ZERO);
     }
 

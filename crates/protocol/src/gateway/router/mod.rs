@@ -45,7 +45,7 @@ use crate::mutants::{self, Mutant};
 use crate::types::class::Class;
 use crate::types::config::Timeline;
 use crate::types::extent::{Extent, Piece};
-use crate::types::fence::{FenceChange, FencingToken, WriterStamp};
+use crate::types::fence::{FenceChange, FencingToken, Grant, WriterStamp};
 use crate::types::ids::{GatewayId, GroupId, Incarnation, NodeId, Peer, ShardIndex, Site};
 use crate::types::layout::Placement;
 use crate::types::outcome::{Failure, Outcome};
@@ -164,6 +164,10 @@ pub enum RouterOutput {
     /// Save these changes, for [`Saved::points`]. Writes wait for the answer, which is
     /// [`RouterInput::PointsSaved`]. So it must come well within a [`LEASE`], whatever the disk does.
     SavePoints(PointChanges),
+    /// A member asks whether the client with this grant is still there.
+    RollCall(Grant),
+    /// The last path to a replica of the shard that serves or soon will has broken, or the first has opened.
+    Lapse(GroupId, ShardIndex),
 }
 
 type ShardId = (GroupId, ShardIndex);
@@ -211,6 +215,7 @@ impl Router {
             removed: BTreeSet::new(),
             timelines: Timelines::default(),
             reads_locally: false,
+            news: Vec::new(),
         };
         Router {
             context,
@@ -291,7 +296,7 @@ impl Router {
             GroupMessage::Route(route, absence, held) => {
                 // Our placements may be old, and the node may have another shard by now.
                 let route = if held == Some(id.1) { route } else { Route::Closed };
-                shard.set_route(now, node, Some(route));
+                shard.set_route(now, &mut self.context, node, Some(route));
                 shard.leave_closed_routes(now, &mut self.context);
                 if matches!(route, Route::Open(_)) {
                     shard.set_absence(absence);
@@ -308,6 +313,9 @@ impl Router {
                     Some(tag) => self.jobs.check_cover(tag, Cover { node, group, question }),
                     None => self.context.answer(node, group, question, is_yes),
                 };
+            }
+            GroupMessage::RollCall(grant) => {
+                return self.context.news.push(RouterOutput::RollCall(grant));
             }
             GroupMessage::Reply(request, reply, times) => {
                 let is_leased = self.context.connections.holds_lease(now, Peer::Node(node));
@@ -483,6 +491,7 @@ impl Machine for Router {
         effects.extend(cuts.map(RouterOutput::SaveCuts).map(Effect::Local));
         let points = self.points.start_save(&mut self.shards);
         effects.extend(points.map(RouterOutput::SavePoints).map(Effect::Local));
+        effects.extend(self.context.news.drain(..).map(Effect::Local));
         effects.extend(self.jobs.take_answers().map(Effect::Local));
     }
 

@@ -16,7 +16,7 @@ pub use self::vouch::Cover;
 use super::acknowledged::Commit;
 use super::job::{Jobs, Part};
 use super::timelines::Timelines;
-use super::{Command, ShardId, Tag};
+use super::{Command, RouterOutput, ShardId, Tag};
 use crate::connections::Connections;
 use crate::log::{FenceUpdate, Write};
 use crate::types::class::Class;
@@ -90,6 +90,8 @@ pub(super) struct Context {
     pub(super) removed: BTreeSet<NodeId>,
     pub(super) timelines: Timelines,
     pub(super) reads_locally: bool,
+    /// What the next poll tells the driver, before any answer.
+    pub(super) news: Vec<RouterOutput>,
 }
 
 impl Context {
@@ -370,8 +372,15 @@ impl Shard {
         (self.absence, self.was_cut_off) = (absence.map(CutOffIn::Absence), false);
     }
 
-    pub(super) fn set_route(&mut self, now: Instant, node: NodeId, route: Option<Route>) {
-        if self.is_reached() {
+    pub(super) fn set_route(
+        &mut self,
+        now: Instant,
+        context: &mut Context,
+        node: NodeId,
+        route: Option<Route>,
+    ) {
+        let was_reached = self.is_reached();
+        if was_reached {
             self.reached_until = now;
         }
         if self.routes.iter().any(|(_, route)| matches!(route, Some(Route::Open(_)))) {
@@ -387,6 +396,9 @@ impl Shard {
                 self.route_changed_at = now;
             }
         }
+        if self.is_reached() != was_reached {
+            context.news.push(RouterOutput::Lapse(self.group, self.index));
+        }
         if let Some(Route::Open(preference)) = route {
             self.held_since =
                 (preference == Preference::HoldsWrites).then(|| self.held_since.unwrap_or(now));
@@ -395,7 +407,7 @@ impl Shard {
 
     /// Forgets the node's route, and queues the requests that were in flight to it for resending.
     pub(super) fn disconnect(&mut self, now: Instant, context: &mut Context, node: NodeId) {
-        self.set_route(now, node, None);
+        self.set_route(now, context, node, None);
         self.mark.take_if(|(of, _)| *of == node);
         self.take_back_from(now, context, node);
     }
@@ -780,6 +792,7 @@ impl Shard {
             Reply::Failed(
                 failure @ (Failure::StampHeld(..)
                 | Failure::Held
+                | Failure::Occupied(_)
                 | Failure::Shared
                 | Failure::NotSeated
                 | Failure::TooManySeats),

@@ -77,7 +77,7 @@ impl Fences {
             BacklogStep::AtWork(connection) => {
                 self.backlogs.take(connection);
                 if self.check_writer(now, gateway, token)? {
-                    self.seats.note_write(now.index, token.authority);
+                    self.seats_mut().note_write(now.index, token.authority);
                 }
                 false
             }

@@ -5,20 +5,26 @@
 //! entries, so all members reach the same verdict, and neither a clock nor the manager is involved.
 //!
 //! - A detachment, a rollback and a new era end a token altogether.
-//! - `seats` says which grant may write, with the help of its `marks`.
+//! - The `table` has each `seat`, with an `occupant` for each grant. `owners` says who gets one.
+//! - `splits` keeps out a shared volume's members that were cut off.
+//! - `format_19` has the rules for seats until the log is raised to version 20.
 //! - `stamp` and `resends` guard the writers that no seat keeps apart.
 //! - `backlogs` lets a newcomer wait for the writes that gateways hold back.
 //! - `wanted` is what a copy has been told to put into its log.
 
 mod backlogs;
+mod format_19;
 #[cfg(test)]
 mod lives;
-mod marks;
 #[cfg(test)]
 mod model;
+mod occupant;
+mod owners;
 mod resends;
-mod seats;
+mod seat;
+mod splits;
 mod stamp;
+mod table;
 #[cfg(test)]
 pub(super) mod tests;
 mod wanted;
@@ -31,26 +37,35 @@ use serde::{Deserialize, Serialize};
 use self::backlogs::Backlogs;
 pub use self::resends::LastWritesEdit;
 use self::resends::{LastWrites, Resends};
-use self::seats::{Occupant, Seats};
+pub(crate) use self::splits::Splits;
 use self::stamp::Stamp;
+use self::table::{SeatRules, Table};
 pub(crate) use self::wanted::WantedFences;
 use crate::log::{Write, format_12};
 use crate::mutants::{self, Mutant};
 use crate::types::fence::{
     Access, Applicant, Authority, Client, Era, FenceChange, FencePolicy, FenceStatus, Fenced,
-    FencingToken, GrantId, NameHash, Refusal, SeatId, Source, Taker, WriterStamp,
+    FencingToken, GrantId, NameHash, Refusal, SeatId, WriterStamp,
 };
-use crate::types::ids::GatewayId;
+use crate::types::ids::{GatewayId, VolumeId};
 use crate::types::outcome::Failure;
 use crate::types::position::Index;
 use crate::types::validate::{FENCE_ITEMS_MAX, Validate, Validity, at_most};
 use crate::types::version::Version;
+use crate::util::since_20;
 
 /// Where the log is when it judges a request.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Now {
     pub(crate) era: Era,
     pub(crate) index: Index,
+}
+
+impl Now {
+    /// The grant that this entry would issue.
+    fn grant(self) -> GrantId {
+        GrantId { era: self.era, number: self.index }
+    }
 }
 
 /// The fence state of one volume.
@@ -61,7 +76,8 @@ pub struct Fences {
     detached: BTreeMap<NameHash, Index>,
     /// When every token was last ended.
     ended: Index,
-    seats: Seats,
+    /// It is empty once there is a `table`.
+    seats: format_19::Seats,
     /// When the plain seat was last taken or released. Older anonymous connections never write again.
     anonymous_floor: Index,
     stamp: Stamp,
@@ -78,6 +94,9 @@ pub struct Fences {
     /// It takes the place of `last_writes`.
     #[serde(default, with = "crate::util::since_20")]
     resends: Resends,
+    /// There is one from version 20 on.
+    #[serde(default, with = "since_20")]
+    table: Option<Box<Table>>,
 }
 
 impl Fences {
@@ -102,6 +121,38 @@ impl Fences {
         self.policy.presence.is_deleted().then_some(self.ended)
     }
 
+    /// Those of `volume`. If it has none, they begin under the log's version.
+    pub(super) fn of<'a>(
+        all: &'a mut BTreeMap<VolumeId, Fences>,
+        volume: VolumeId,
+        (version, splits): (Version, &Splits),
+    ) -> &'a mut Fences {
+        let fences = all.entry(volume).or_default();
+        if version >= Version::TAGGED && fences.table.is_none() {
+            fences.raise(*splits);
+        }
+        fences
+    }
+
+    /// Has it follow the rules of version 20 if it does not yet, and tells it of the log's `splits`.
+    pub(super) fn raise(&mut self, splits: Splits) {
+        let seats = std::mem::take(&mut self.seats);
+        self.table.get_or_insert_with(|| Box::new(seats.into())).splits = splits;
+    }
+
+    fn seats(&self) -> &dyn SeatRules {
+        self.table.as_deref().map_or(&self.seats as _, |it| it as _)
+    }
+
+    fn seats_mut(&mut self) -> &mut dyn SeatRules {
+        self.table.as_deref_mut().map_or(&mut self.seats as _, |it| it as _)
+    }
+
+    /// Whom a roll call must reach: the connected occupants of one seat, or else of all named ones.
+    pub(super) fn connected(&self, seat: Option<SeatId>) -> Vec<(GatewayId, GrantId)> {
+        self.table.as_ref().map(|it| it.connected(seat)).unwrap_or_default()
+    }
+
     pub(crate) fn policy(&self) -> &FencePolicy {
         &self.policy
     }
@@ -121,15 +172,15 @@ impl Fences {
             .detached
             .values()
             .copied()
-            .fold(self.seats.highest_floor().max(self.ended), Ord::max);
-        let (policy, seats) = (self.policy.clone(), self.seats.status());
+            .fold(self.seats().highest_floor().max(self.ended), Ord::max);
+        let (policy, seats) = (self.policy.clone(), self.seats().status());
         Some(FenceStatus { policy, seats, refused, last_fence })
             .filter(|status| *status != FenceStatus::default())
     }
 
     pub(crate) fn note_new_era(&mut self) {
         self.format_12.iter_mut().for_each(|old| old.note_promotion());
-        self.seats.note_new_era();
+        self.seats_mut().note_new_era();
         (self.last_writes, self.resends, self.backlogs, self.refused) = Default::default();
     }
 
@@ -141,7 +192,6 @@ impl Fences {
 
     /// Takes in whatever `wanted` has that is new. It undoes nothing, however old `wanted` is.
     pub(crate) fn follow(&mut self, now: Index, version: Version, wanted: &FencePolicy) {
-        let has_safeguards = version >= Version::SAFEGUARDS;
         let before = self.policy.clone();
         self.policy.merge(wanted);
         self.format_12 = None;
@@ -154,17 +204,27 @@ impl Fences {
             self.end_all(now);
         }
         if self.policy.release != before.release {
-            let spares_seatless = has_safeguards && self.is_shared();
-            let was_held = self.seats.plain.has_holder();
-            self.seats.release(&self.policy.release.grants, now, spares_seatless);
-            if was_held && !self.seats.plain.has_holder() && !spares_seatless {
+            let (was_held, is_shared) = (self.seats().has_holder(), self.is_shared());
+            let grants = self.policy.release.grants.clone();
+            let ends_seatless = self.seats_mut().release(now, version, &grants, is_shared);
+            if was_held && !self.seats().has_holder() && ends_seatless {
                 self.anonymous_floor = now;
             }
         }
-        if has_safeguards && before.access.access == Access::Shared && !self.is_shared() {
-            self.seats.end_sharing();
+        if before.access.access == Access::Shared && !self.is_shared() {
+            self.seats_mut().end_sharing(version);
         }
-        if self.policy.release != before.release || self.policy.access != before.access {
+        if self.is_shared() {
+            self.table.iter_mut().for_each(|it| it.begin_sharing());
+        }
+        let is_resumed = self.policy.resumed != before.resumed;
+        if let Some(table) = self.table.as_mut().filter(|_| is_resumed) {
+            table.resume(now, &self.policy.resumed.grants);
+        }
+        if self.policy.release != before.release
+            || self.policy.access != before.access
+            || is_resumed
+        {
             self.refused = None;
         }
         if mutants::active(Mutant::ReviveAttachment) {
@@ -218,12 +278,14 @@ impl Fences {
                 Ok(self.check_anonymous(gateway, token.host, since, is_certified).map(|()| true)?)
             }
             Authority::Granted { seat: SeatId::NONE, grant, path } => {
-                Ok(self.seats.plain.is_held_by(grant, path)? || self.is_shared())
+                Ok(self.seats().is_held_by(SeatId::NONE, grant, path)? || self.is_shared())
             }
             Authority::Format12(_) => Err(Fenced::Replaced.into()),
-            Authority::Granted { .. } if !self.is_shared() => Err(Fenced::NoSeats.into()),
+            Authority::Granted { seat, grant, .. } if !self.has_seat_for(seat, grant) => {
+                Err(Fenced::NoSeats.into())
+            }
             Authority::Granted { seat, grant, path } => {
-                Ok(self.seats.get(seat).is_held_by(grant, path)?)
+                Ok(self.seats().is_held_by(seat, grant, path)?)
             }
         });
         verdict.inspect_err(|failure| self.note_refusal(gateway, token, *failure))
@@ -237,7 +299,7 @@ impl Fences {
                 .then_some(())
                 .ok_or(Fenced::Replaced);
         };
-        let is_seated = self.seats.get(seat).is_held_by(grant, path)?;
+        let is_seated = self.seats().is_held_by(seat, grant, path)?;
         match self.refused.filter(|(since, _)| *since == grant && !is_seated).map(|it| it.1.reason)
         {
             // Those were an anonymous client's, which had connected just after the grant was issued.
@@ -261,7 +323,11 @@ impl Fences {
         match self.policy.access.access {
             _ if mutants::active(Mutant::AnonymousBypass) => Ok(()),
             Access::Exclusive => Err(Fenced::NeedsGrant),
-            Access::Auto if self.seats.plain.has_holder() => Err(Fenced::NeedsGrant),
+            Access::Auto if self.seats().has_holder() => Err(Fenced::NeedsGrant),
+            // Only its gateway of 0.3 knew which anonymous clients that writer had replaced.
+            Access::Auto if self.inherited_writer.is_some() && self.table.is_some() => {
+                Err(Fenced::NeedsGrant)
+            }
             Access::Auto if self.is_barred(gateway, may_be) => Err(Fenced::Replaced),
             _ if since < self.anonymous_floor => Err(Fenced::Replaced),
             _ if self.policy.has_detached_host && !is_certified => Err(Fenced::NeedsCertificate),
@@ -308,7 +374,7 @@ impl Fences {
 
     /// Takes in a write that has been applied.
     pub(crate) fn note_write(&mut self, now: Index, write: &Write) {
-        self.seats.note_write(now, write.token.authority);
+        self.seats_mut().note_write(now, write.token.authority);
     }
 
     /// Applies a change that `gateway` has asked for, by the rules of the log's `version`.
@@ -320,76 +386,12 @@ impl Fences {
         change: &FenceChange,
     ) -> Result<(), Failure> {
         self.format_12 = None;
-        let issued = GrantId { era: now.era, number: now.index };
-        let has_safeguards = version >= Version::SAFEGUARDS;
         match *change {
             FenceChange::Issue { ref applicant, born } => {
-                self.check_applicant(now, applicant, born.unwrap_or(issued))
-            }
-            FenceChange::DatedClaim { ref applicant, since, .. }
-            | FenceChange::Migration { ref applicant, since, .. }
-                if since.era != now.era
-                    || self.seats.get(SeatId::of(applicant.seat.as_deref())).newest_grant()
-                        > since.number =>
-            {
-                Err(Failure::Held)
-            }
-            FenceChange::Claim { ref applicant, is_handover: false, locks }
-            | FenceChange::DatedClaim { ref applicant, is_handover: false, locks, .. } => {
-                let (name, holder) =
-                    (applicant.seat.as_deref(), self.claimant(now, applicant, locks)?);
-                self.seat(now.index, SeatId::of(name), name, holder, has_safeguards)
-            }
-            FenceChange::Claim { ref applicant, locks, .. }
-            | FenceChange::DatedClaim { ref applicant, locks, .. }
-            | FenceChange::Migration { ref applicant, locks, .. } => {
-                let (name, heir) =
-                    (applicant.seat.as_deref(), self.claimant(now, applicant, locks)?);
-                let seat = self.seats.list(SeatId::of(name), name)?;
-                match *change {
-                    FenceChange::Migration { source: Source::Announced, .. } => {
-                        seat.presume_handover(&Client { gateway, host: applicant.host.clone() });
-                    }
-                    FenceChange::Migration { source: Source::Named(guest), .. } => {
-                        seat.complete_handover(guest);
-                    }
-                    _ => {}
-                }
-                seat.promise_to(heir);
-                Ok(())
-            }
-            FenceChange::Reopen { ref applicant, grant }
-            | FenceChange::Show { ref applicant, grant } => {
-                self.check_applicant(now, applicant, grant)?;
-                let is_shown = matches!(change, FenceChange::Show { .. });
-                let client = Client { gateway, host: applicant.host.clone() };
-                let id = SeatId::of(applicant.seat.as_deref());
-                self.seats.listed(id).into_iter().for_each(|seat| seat.note_return(grant));
-                let may_bind = !has_safeguards || !self.needs_certificate(applicant);
-                match self.occupant(id, grant.number) {
-                    Some(occupant) if !may_bind && !occupant.is_bound() => {
-                        Err(Fenced::NeedsCertificate.into())
-                    }
-                    Some(occupant) => Ok(occupant.open(client, now.index, is_shown)?),
-                    None if !is_shown => Ok(()),
-                    None => Err(Fenced::Replaced.into()),
-                }
-            }
-            FenceChange::Take { token, ref taker } => {
-                // Its grant may follow a detachment, but the process is older than all that are listed.
-                if matches!(taker, Taker::Process { is_inherited: true, .. })
-                    && token.attachment.gateway().is_some_and(|it| self.detached.contains_key(&it))
-                {
-                    return Err(Fenced::Detached.into());
-                }
-                if !self.check_writer(now, gateway, token)? {
-                    self.take(now.index, gateway, token, taker, has_safeguards)
-                        .inspect_err(|failure| self.note_refusal(gateway, token, *failure))?;
-                }
-                if self.is_shared() { Err(Failure::Shared) } else { Ok(()) }
+                self.check_applicant(now, applicant, born.unwrap_or(now.grant()))
             }
             FenceChange::Leave { token, was_answered, oldest } => {
-                self.leave(now, token, was_answered, oldest, has_safeguards);
+                self.leave(now, token, was_answered, oldest, version);
                 Ok(())
             }
             FenceChange::StartWriting { token, known, stamp, waited } => {
@@ -407,29 +409,32 @@ impl Fences {
             }
             FenceChange::Backlog { token, step } => self.step_backlog(now, gateway, token, step),
             FenceChange::Replies { token, step } => self.step_replies(now, version, token, step),
+            _ if self.table.is_some() => self.change_seats(now, gateway, change),
+            _ => self.change_seats_of_19(now, version, gateway, change),
         }
-    }
-
-    fn occupant(&mut self, seat: SeatId, grant: Index) -> Option<&mut Occupant> {
-        self.seats.listed(seat)?.occupant(grant)
     }
 
     fn check_applicant(&self, now: Now, who: &Applicant, grant: GrantId) -> Result<(), Failure> {
         self.check_access(now, who.token(grant, now.index, self.stamp()))?;
-        if who.seat.is_some() && !self.is_shared() { Err(Fenced::NoSeats.into()) } else { Ok(()) }
+        let seat = SeatId::of(who.seat.as_deref());
+        if self.has_seat_for(seat, grant.number) { Ok(()) } else { Err(Fenced::NoSeats.into()) }
     }
 
-    /// The occupant that a claim makes, if it may be made.
-    fn claimant(&self, now: Now, who: &Applicant, locks: bool) -> Result<Occupant, Failure> {
-        let issued = GrantId { era: now.era, number: now.index };
-        self.check_applicant(now, who, issued)?;
+    fn has_seat_for(&self, seat: SeatId, grant: Index) -> bool {
+        seat == SeatId::NONE
+            || self.is_shared()
+            || self.table.as_ref().is_some_and(|it| it.heirloom == Some((seat, grant)))
+    }
+
+    fn check_claimant(&self, now: Now, who: &Applicant) -> Result<(), Failure> {
+        self.check_applicant(now, who, now.grant())?;
         if who.seat.is_none() && self.is_shared() {
             return Err(Failure::Shared);
         }
         if self.needs_certificate(who) {
             return Err(Fenced::NeedsCertificate.into());
         }
-        Ok(Occupant::new(issued, now.index, None, locks))
+        Ok(())
     }
 
     /// Whether it may be a detached host that leaves its certificate out.
@@ -437,76 +442,12 @@ impl Fences {
         self.policy.has_detached_host && who.host.as_deref().is_some_and(is_address)
     }
 
-    /// Gives its seat to a grant that is newer than the holder, or to a newer path of the holder.
-    fn take(
-        &mut self,
-        now: Index,
-        gateway: GatewayId,
-        token: FencingToken,
-        taker: &Taker,
-        has_safeguards: bool,
-    ) -> Result<(), Failure> {
-        let Authority::Granted { seat: id, grant, path } = token.authority else {
-            unreachable!("an anonymous writer needs no seat");
-        };
-        if let Some(holder) = self.seats.get(id).presumed_holder(grant, path) {
-            return self.seat(now, id, None, holder, has_safeguards);
-        }
-        if self.seats.listed(id).map_or(Ok(false), |seat| seat.switch_path(grant, path))? {
-            return Ok(());
-        }
-        let (host, name, first_use, has_waited, born) = match taker {
-            Taker::Process { host, seat, first_use, has_waited, born, .. }
-            | Taker::Guest { host, seat, first_use, has_waited, born } => {
-                (host, seat, first_use, has_waited, born)
-            }
-            Taker::Claimed { has_waited } => {
-                let seat = self.seats.listed(id).ok_or(Fenced::Replaced)?;
-                let heir = seat.heir(grant, path)?;
-                seat.check_handover(now, grant, *has_waited)?;
-                return self.seat(now, id, None, heir, has_safeguards);
-            }
-        };
-        let is_inherited = matches!(taker, Taker::Process { is_inherited: true, .. });
-        let seat = self.seats.get(id);
-        // Its grant may be newer than the process. An inherited one is older than all that have one.
-        let born = if is_inherited { Some(Index(0)) } else { *born };
-        if born.is_some_and(|it| seat.has_changed_hands_since(it))
-            || is_inherited && self.had_replaced_processes_of(gateway)
-        {
-            return Err(Fenced::Replaced.into());
-        }
-        let (is_awaited, is_guest) =
-            (seat.awaits_locking_guest(), matches!(taker, Taker::Guest { .. }));
-        let locks = is_awaited || is_guest;
-        seat.check_free(grant, *first_use, *has_waited, is_guest, is_awaited && has_safeguards)?;
-        let (grant, host) = (GrantId { era: token.era, number: grant }, host.clone());
-        let holder = Occupant::new(grant, path, Some(Client { gateway, host }), locks);
-        self.seat(now, id, name.as_deref(), holder, has_safeguards)?;
-        if is_guest && !is_awaited {
-            self.seats.listed(id).expect("it has a holder").note_unclaimed_lock();
-        }
-        Ok(())
-    }
-
-    fn seat(
-        &mut self,
-        now: Index,
-        id: SeatId,
-        name: Option<&str>,
-        holder: Occupant,
-        has_safeguards: bool,
-    ) -> Result<(), Failure> {
-        if has_safeguards && id == SeatId::NONE {
-            self.seats.fence_older_than(holder.number());
-        }
-        self.seats.list(id, name)?.give_to(holder);
+    fn note_new_holder(&mut self, now: Index, id: SeatId) {
         self.backlogs.forget(id);
         self.refused = None;
         if id == SeatId::NONE {
             self.anonymous_floor = now;
         }
-        Ok(())
     }
 
     fn leave(
@@ -515,16 +456,14 @@ impl Fences {
         token: FencingToken,
         was_answered: bool,
         oldest: Index,
-        is_dated: bool,
+        version: Version,
     ) {
-        let Authority::Granted { seat, grant, path } = token.authority else { return };
+        let Authority::Granted { grant, path, .. } = token.authority else { return };
         if let Some((_, refusal)) = self.refused.as_mut().filter(|(since, _)| *since == grant) {
             refusal.is_connected = false;
         }
         if token.era == now.era && path < now.index {
-            self.occupant(seat, grant)
-                .into_iter()
-                .for_each(|it| it.leave(oldest, path, is_dated.then_some(now.index)));
+            self.seats_mut().leave(now.index, version, token.authority, oldest);
             if was_answered {
                 self.forget_writes_of(now.index, token);
             }
@@ -550,9 +489,11 @@ impl Validate for Fences {
             refused: _,
             inherited_writer: _,
             format_12,
+            table,
             resends,
         } = self;
         resends.validate()?;
+        table.iter().try_for_each(|it| it.validate())?;
         format_12.iter().try_for_each(|old| old.validate())?;
         at_most(detached.len(), 2 * FENCE_ITEMS_MAX)?;
         policy.validate().and(seats.validate()).and(last_writes.validate()).and(stamp.validate())

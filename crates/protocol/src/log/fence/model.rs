@@ -14,8 +14,9 @@ use super::tests::{Shard, VOLUME, late_taker};
 use crate::log::Log;
 use crate::types::fence::{
     Access, Applicant, Attachment, AttachmentEpoch, FenceChange, FencePolicy, FencingToken,
-    GrantId, NameHash, Taker,
+    GrantId, NameHash, Reach, Taker,
 };
+use crate::types::ids::Site;
 use crate::types::outcome::Failure;
 use crate::types::position::Index;
 
@@ -37,6 +38,8 @@ enum Op {
     Read,
     /// It is taken again, after the wait, if the seat is held.
     Take,
+    /// Its gateway answers a roll call.
+    Answer,
     Write,
     /// Sends a write that is held up.
     Hold,
@@ -79,6 +82,12 @@ struct Host {
     /// Whether an older host has been seated since, which the log may take for a newer one.
     may_yield: bool,
     has_waited: bool,
+    /// When its wait began, and the entry that the log named then.
+    wait: Option<(Time, Index)>,
+    /// When its gateway last answered for it.
+    seen: Time,
+    /// When it last wrote, or a tool glanced by its name.
+    active: Time,
     held: Option<(FencingToken, Time)>,
     last_value: u8,
 
@@ -210,7 +219,7 @@ impl World {
                 if let Ok(token) = shard.open(&applicant, host.grant.unwrap(), false) {
                     let leave = super::tests::leave(token, token, true);
                     shard.change(leave).unwrap();
-                    host.newer_token = Some(token);
+                    (host.newer_token, host.active) = (Some(token), now);
                 }
             }
             (Read, Some(token)) => {
@@ -218,6 +227,11 @@ impl World {
                 let is_served = shard.log.check_read(VOLUME, token).is_ok();
                 require(is_served || host.is_ended, "a reader was refused")?;
                 require(!is_served || !host.is_ended, "a host read after its grant had ended")?;
+            }
+            (Answer, Some(token)) => {
+                let reach = Reach { site: Site::A, served_since: None, was_refused: false };
+                shard.change(FenceChange::Present { token, guest: None, reach }).unwrap();
+                host.seen = now;
             }
             (Take, Some(token)) => return self.take(scenario, at, token, &applicant),
             (Write, Some(token)) => {
@@ -282,6 +296,14 @@ impl World {
         let is_held = scenario
             .rivals(&mut self.hosts, at)
             .any(|it| it.seated.is_some() && it.is_connected && !it.is_replaced && !it.is_ended);
+        let (has_owners, wait) = (self.shard.has_owners(), self.hosts[at].wait);
+        let is_ahead = |it: &&mut Host| it.is_connected && !it.is_replaced;
+        let (mut has_answered, mut may_be_there) = (false, false);
+        for it in scenario.rivals(&mut self.hosts, at).filter(is_ahead).filter(|_| has_owners) {
+            has_answered |=
+                it.seated.is_some() && !it.is_ended && wait.is_some_and(|wait| it.seen > wait.0);
+            may_be_there |= wait.is_some_and(|wait| it.seen.max(it.path).max(it.active) > wait.0);
+        }
         // A lock that nobody has connected by passes to the next process.
         let (mut is_locked, mut inherits_lock) = (false, false);
         for it in scenario.rivals(&mut self.hosts, at).filter(|it| it.locks && !it.is_replaced) {
@@ -290,7 +312,8 @@ impl World {
         }
         let host = &mut self.hosts[at];
         let first_use = host.first_use.unwrap_or(self.shard.now());
-        let must_yield = host.is_process || is_locked && is_held;
+        let must_yield =
+            host.is_process || (is_locked || has_owners) && is_held && host.seated.is_none();
         host.first_use = host.first_use.or(must_yield.then_some(first_use));
         let taker = match host.is_process {
             true => late_taker(who, first_use, host.has_waited, host.arrival.map(|it| it.number)),
@@ -300,8 +323,16 @@ impl World {
             || host.is_replaced
             || host.is_overtaken
             || host.has_missed_a_write
-            || host.is_process && is_locked && host.seated.is_none();
-        match self.shard.change(FenceChange::Take { token, taker }) {
+            || (host.is_process || has_owners && is_held) && is_locked && host.seated.is_none()
+            || has_answered;
+        let mut change = FenceChange::Take { token, taker };
+        if has_owners {
+            change = change.for_version_20(GrantId::default());
+        }
+        if let FenceChange::Occupy { request, .. } = &mut change {
+            request.waited_since = wait.map(|it| it.1);
+        }
+        match self.shard.change(change) {
             Ok(_) | Err(Failure::Shared) => {
                 host.oldest_path = host.path;
                 host.locks |= host.is_process && inherits_lock;
@@ -312,7 +343,14 @@ impl World {
             Err(Failure::Held) if !host.has_waited => {
                 (host.next, host.has_waited) = (host.next - 1, true)
             }
-            Err(_) => require(is_barred || host.may_yield, "a rightful host was not seated")?,
+            Err(Failure::Occupied(index)) if wait.is_none() => {
+                (host.next, host.has_waited) = (host.next - 1, true);
+                host.wait = Some((self.now, index));
+            }
+            Err(_) => require(
+                is_barred || host.may_yield || may_be_there,
+                "a rightful host was not seated",
+            )?,
         }
         Ok(())
     }
@@ -357,7 +395,7 @@ impl World {
             path >= host.oldest_path || host.seated.is_none(),
             "a write landed by an old path",
         )?;
-        (host.has_written, self.last_writer) = (true, Some(at));
+        (host.has_written, host.active, self.last_writer) = (true, self.now, Some(at));
         for rival in scenario.rivals(&mut self.hosts, at) {
             rival.has_missed_a_write |= rival.first_use.is_some() && rival.seated.is_none();
         }
@@ -402,6 +440,7 @@ const LOCKED: &[Op] =
     &[Locking, Claim, Connect, Leave, Connect, Glance, Take, Write, Glance, Leave];
 /// Its gateway restarts after the first `Connect`, and so never says that this path has ended.
 const UNCOUNTED: &[Op] = &[Locking, Claim, Connect, Glance, Connect, Glance, Take, Write, Leave];
+const IDLE: &[Op] = &[Start, Take, Write, Answer, Answer, Leave];
 const NAMELESS: &[Op] = &[Anonymous, Write, Read, Write];
 
 const SCENARIOS: &[Scenario] = &[
@@ -480,6 +519,11 @@ const SCENARIOS: &[Scenario] = &[
         actors: &[(None, LOCKED), (None, &[Locking, Handover, Connect, Read, Take, Write, Take])],
     },
     Scenario { access: Access::Auto, actors: &[(None, UNCOUNTED), (None, STRAY)] },
+    Scenario { access: Access::Auto, actors: &[(None, IDLE), (None, BRIEF)] },
+    Scenario {
+        access: Access::Auto,
+        actors: &[(None, IDLE), (None, &[Handover, Connect, Take, Take, Write])],
+    },
 ];
 
 #[test]
@@ -493,7 +537,7 @@ fn no_order_lets_a_wrong_host_in_or_keeps_a_rightful_one_out() {
 
 #[test]
 fn nor_does_any_order_before_an_upgrade_is_finalised() {
-    super::tests::at_version_18(&[no_order_lets_a_wrong_host_in_or_keeps_a_rightful_one_out]);
+    super::tests::at_older_versions(&[no_order_lets_a_wrong_host_in_or_keeps_a_rightful_one_out]);
 }
 
 #[test]
@@ -514,6 +558,8 @@ fn every_planted_bug_is_caught() {
         (Mutant::ReleaseAnyHolder, 6, "a rightful writer was refused"),
         (Mutant::ApplyResend, 11, "a repeat landed on another's write"),
         (Mutant::ForgetArrival, 13, "was seated that had no right to"),
+        (Mutant::IgnorePresence, 22, "was seated that had no right to"),
+        (Mutant::HandOverEarly, 23, "the holder had no time"),
         (Mutant::LockOnlyByWriting, 17, "was seated that had no right to"),
     ] {
         plant(Some(bug));

@@ -1,18 +1,22 @@
 //! A log with one volume, and the rules that the model does not reach.
 
 mod detachments;
+mod owners;
+mod process;
 mod remainders;
 mod sharing;
+mod splits;
 mod stamps;
 
 use std::cell::Cell;
 
 use serde::Serialize;
 
+pub(super) use self::process::Process;
 use super::*;
 use crate::log::{Applied, Entry, FenceUpdate, Log, Place};
 use crate::types::extent::{Content, Extent, Piece, SECTOR};
-use crate::types::fence::{Attachment, AttachmentEpoch, Detachment, SEATS_MAX};
+use crate::types::fence::{Attachment, AttachmentEpoch, Detachment, SEATS_MAX, Source, Taker};
 use crate::types::ids::{Incarnation, VolumeId};
 use crate::types::position::{Origin, RequestId, View};
 
@@ -23,9 +27,13 @@ thread_local! {
     static VERSION: Cell<Version> = const { Cell::new(Version::NEWEST) };
 }
 
-/// Runs tests again under the rules that hold until an upgrade is finalised.
-pub(super) fn at_version_18(tests: &[fn()]) {
-    let newest = VERSION.replace(Version::SNAPSHOTS);
+/// Runs tests under the rules that hold until an upgrade is finalised.
+pub(super) fn at_older_versions(tests: &[fn()]) {
+    [Version::SNAPSHOTS, Version::SAFEGUARDS].into_iter().for_each(|it| at_version(it, tests));
+}
+
+pub(super) fn at_version(version: Version, tests: &[fn()]) {
+    let newest = VERSION.replace(version);
     tests.iter().for_each(|test| test());
     VERSION.set(newest);
 }
@@ -74,10 +82,25 @@ impl Shard {
         shard
     }
 
+    pub(super) fn of_version_19(access: Access) -> Shard {
+        let mut shard = Shard::without_fences();
+        shard.commit(Entry::Version(Version::SAFEGUARDS)).unwrap();
+        shard.set_access(access);
+        shard
+    }
+
+    pub(super) fn raise(&mut self) {
+        self.commit(Entry::Version(Version::TAGGED)).unwrap();
+    }
+
+    pub(super) fn has_owners(&self) -> bool {
+        self.log.version() >= Version::TAGGED
+    }
+
     pub(in crate::log) fn commit(&mut self, entry: Entry) -> Result<Option<Applied>, Failure> {
         self.log.append(entry);
         match self.log.apply_next() {
-            Some(Applied::Refused(failure)) => Err(failure),
+            Some(Applied::Refused(failure) | Applied::RollCall(_, Some(failure))) => Err(failure),
             applied => Ok(applied),
         }
     }
@@ -113,8 +136,15 @@ impl Shard {
         self.log.enter(View { number: number + 1, nonce, era: Era(era.0 + 1) }, &tail);
     }
 
-    /// Returns the era and the index that the answer names, if any.
-    pub(in crate::log) fn change(&mut self, change: FenceChange) -> Result<GrantId, Failure> {
+    /// Returns the era and the index that the answer names, if any. A taker that has waited has done so in full,
+    /// and no gateway has answered meanwhile.
+    pub(in crate::log) fn change(&mut self, mut change: FenceChange) -> Result<GrantId, Failure> {
+        if self.has_owners() && matches!(change, FenceChange::Take { .. }) {
+            change = change.for_version_20(GrantId::default());
+            if let FenceChange::Occupy { request, .. } = &mut change {
+                request.waited_since = request.was_quiet.then(|| self.now());
+            }
+        }
         let update = FenceUpdate { origin: self.origin(), volume: VOLUME, change };
         self.commit(Entry::Change(update.into())).map(named)
     }
@@ -310,14 +340,15 @@ fn only_the_holder_of_a_volume_that_is_not_shared_writes_without_the_stamp() {
 fn seats_are_bounded_and_one_that_is_dropped_revives_no_grant() {
     let mut shard = Shard::new(Access::Shared);
     let old = shard.start(&seat(0)).1;
-    let grants = Vec::from_iter((0..SEATS_MAX).map(|it| shard.claim(&seat(it), false).unwrap()));
+    let most = if shard.has_owners() { SEATS_MAX } else { 64 };
+    let grants = Vec::from_iter((0..most).map(|it| shard.claim(&seat(it), false).unwrap()));
     assert_eq!(shard.claim(&seat("more"), false), Err(Failure::TooManySeats));
     let mut policy = shard.policy();
     policy.add_release(grants[..2].to_vec());
     shard.follow(policy);
     shard.claim(&seat("more"), false).unwrap();
     assert_eq!(shard.take(old), Err(Fenced::Replaced.into()));
-    assert_eq!((shard.status().seats.len(), shard.log.validate()), (SEATS_MAX - 1, Ok(())));
+    assert_eq!((shard.status().seats.len(), shard.log.validate()), (most - 1, Ok(())));
 }
 
 #[test]
@@ -338,7 +369,7 @@ fn a_process_waits_for_the_holder_only_until_that_leaves() {
     let [old, token] = [(); 2].map(|()| shard.start(&local()).1);
     shard.take(old).unwrap();
     let take = FenceChange::Take { token, taker: taker(&local(), shard.now(), false) };
-    assert_eq!(shard.change(take.clone()), Err(Failure::Held));
+    assert!(matches!(shard.change(take.clone()), Err(Failure::Held | Failure::Occupied(_))));
     shard.change(leave(old, old, true)).unwrap();
     assert!(shard.change(take).is_ok());
 }
@@ -441,7 +472,7 @@ fn a_process_from_before_the_upgrade_that_returns_after_a_detachment_cannot_writ
 
 #[test]
 fn these_also_hold_before_an_upgrade_is_finalised() {
-    at_version_18(&[
+    at_older_versions(&[
         a_claim_that_is_logged_twice_issues_one_grant,
         a_write_is_applied_once_although_dead_runs_of_its_gateway_come_in_between,
         a_change_never_gets_the_verdict_of_another_kind_that_has_taken_its_id,

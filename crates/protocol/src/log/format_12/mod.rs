@@ -51,6 +51,7 @@ impl From<FencePolicy> for fence::FencePolicy {
                 is_from_log: false,
             },
             presence: Default::default(),
+            resumed: Default::default(),
         }
     }
 }

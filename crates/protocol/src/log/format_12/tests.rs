@@ -107,11 +107,11 @@ fn known_issue_an_inherited_process_cannot_be_given_a_volume_that_a_grant_has_he
 }
 
 #[test]
-#[should_panic = "the replaced client has written"]
-fn known_issue_a_client_that_only_its_gateway_of_0_3_had_fenced_writes_under_auto() {
+fn a_client_that_only_its_gateway_of_0_3_had_fenced_does_not_write_under_auto() {
     let mut shard = after_a_takeover(Some("successor"));
     let write = |shard: &mut Shard| shard.write(shard.anonymous(&host("unlogged")), 0, 2);
     assert_eq!(write(&mut shard), Err(Fenced::NeedsGrant.into()));
+    shard.commit(log::Entry::Version(crate::types::version::Version::TAGGED)).unwrap();
     shard.set_access(Access::Auto);
     assert!(write(&mut shard).is_err(), "the replaced client has written");
 }

@@ -91,6 +91,10 @@ impl Clients {
         watched.map(|(group, _)| (*group, *site)).collect()
     }
 
+    pub(in crate::node) fn watching(&self, group: GroupId) -> impl Iterator<Item = GatewayId> {
+        self.watchers.get(&group).into_iter().flatten().map(|(gateway, _)| *gateway)
+    }
+
     pub(in crate::node) fn forget(&mut self, gateway: GatewayId) {
         self.connected.remove(&gateway);
         self.watched.remove(&gateway);

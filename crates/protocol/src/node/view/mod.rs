@@ -49,11 +49,13 @@ use crate::mutants::{self, Mutant};
 use crate::types::class::Class;
 use crate::types::extent::Content;
 use crate::types::extent_set::ExtentSet;
-use crate::types::ids::{Lsn, NodeId, Peer, VolumeId};
+use crate::types::fence::SiteRoll;
+use crate::types::ids::{Lsn, NodeId, Peer, Site, VolumeId};
 use crate::types::layout::VolumeSpec;
 use crate::types::position::{Index, Position, View};
 use crate::types::scrub::Rescrub;
 use crate::types::store::{Answer, Digests};
+use crate::types::version::Version;
 use crate::util::prefetch::prefetch;
 use crate::wire::message::{FetchId, GroupMessage, Reached, Reply, Serial, ViewMessage};
 
@@ -373,9 +375,32 @@ impl OpenView {
         cx.record(Step::Commit(comparison.map_or(limit, |(index, ..)| index)));
         self.follows_layout &= was_wanted || cx.durable.rescrub != Rescrub::Wanted;
         self.service.note_verdicts(&cx.durable.verdicts);
+        for (gateway, grant) in std::mem::take(&mut cx.durable.roll_calls) {
+            for lane in
+                cx.shared.clients.watching(cx.group).filter(|it| it.process() == gateway.process())
+            {
+                cx.shared.connections.send(
+                    Peer::Gateway(lane),
+                    cx.group,
+                    GroupMessage::RollCall(grant),
+                );
+            }
+        }
         if let Some((index, volume, parent, from)) = comparison {
             let purpose = Purpose::View(self.id, ViewQuery::Compare(index, volume, from));
             cx.query(verify::digest_query(cx, volume, parent, from), purpose);
+        }
+    }
+
+    /// As the sequencer, logs which sites have dropped out, unless the log already says so.
+    fn log_sites(&mut self, cx: &mut Cx) {
+        let roll =
+            cx.membership().filter(|_| cx.shared.in_force >= Version::TAGGED).map(|it| SiteRoll {
+                unclean_exits: it.last_unclean_exit,
+                absent: it.sole_site().map(Site::other),
+            });
+        if let Some(roll) = roll.filter(|it| cx.durable.log.site_roll() != Some(*it)) {
+            self.append(cx, Entry::Sites(roll));
         }
     }
 
@@ -414,6 +439,7 @@ impl OpenView {
         }
         if self.sequencer == cx.shared.id {
             self.schedule_scrub(cx);
+            self.log_sites(cx);
         }
         let (layout, log) = (&cx.durable.layout, &cx.durable.log);
         let given_up = layout.given_up_volumes.iter().filter(|it| !log.volumes().contains_key(*it));

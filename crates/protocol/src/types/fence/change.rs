@@ -5,14 +5,17 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Attachment, Authority, ConnectionNonce, FencingToken, GrantId, NameHash, SeatId, StampHold,
-    WriterStamp,
+    Attachment, Authority, ClaimTerms, ConnectionNonce, Ending, FencingToken, GrantId, GuestId,
+    NameHash, SeatId, Source, StampHold, Taker, WriterStamp,
 };
+use crate::types::ids::Site;
 use crate::types::position::Index;
 use crate::types::validate::{Validate, Validity, host_name, seat_name};
 
-/// How long a connected holder must have written nothing before a process may take its seat. The
-/// source of a migration is that quiet, and a guest at work is not.
+/// How long a contender for a seat waits for those ahead of it to leave.
+pub const PATIENCE: Duration = Duration::from_secs(5);
+
+/// How long an anonymous writer must have written nothing before a process may take the volume.
 pub const QUIET: Duration = Duration::from_secs(1);
 
 /// A host in its handshake.
@@ -37,23 +40,20 @@ impl Applicant {
     }
 }
 
-/// The first four are answered with a description, whose `now` names the new grant or path.
+/// Those with an applicant are answered with a description, whose `now` names the new grant or path.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FenceChange {
     /// Gives a local process a grant and its first path. It disturbs nobody. See
     /// [`ProcessRecord::born`](super::ProcessRecord::born).
     Issue { applicant: Applicant, born: Option<GrantId> },
-    /// Issues a grant for a host to show. It takes the seat at once or, for a handover, when it asks to.
-    /// If it `locks`, only another claim takes the seat while its guest is connected. That guest shows the
-    /// grant, or else is the first process to take the seat.
+    /// The form that `Acquire` had before version 19.
     Claim { applicant: Applicant, is_handover: bool, locks: bool },
     /// Gives a process a new path, and ends its earlier ones. One that has been replaced may still read.
     Reopen { applicant: Applicant, grant: GrantId },
     /// Gives a claimed grant a new path, which ends the earlier ones only when it asks for the seat.
     /// From then on the grant belongs to this gateway and host.
     Show { applicant: Applicant, grant: GrantId },
-    /// Asks for the seat, before a path's first write. That ends the writes of all older grants.
-    /// The answer `Shared` lets the path write too, but only with stamps.
+    /// The form that `Occupy` had before version 20.
     Take { token: FencingToken, taker: Taker },
     /// Ends a path whose last connection has gone. It `was_answered` if its host has had every reply.
     /// The paths that end are the grant's from `oldest` to this one, which may be none. Unless their process
@@ -79,14 +79,24 @@ pub enum FenceChange {
     ReleaseStamp { connection: ConnectionNonce },
     /// Carries word between a writer whose requests wait in its gateway, and a newcomer to its seat.
     Backlog { token: FencingToken, step: BacklogStep },
-    /// A claim whose caller was still there after the entry `since`. It is answered `Held`, and does
-    /// nothing, if a later grant has the seat or is to have it.
+    /// The form that `Acquire` had in version 19.
     DatedClaim { applicant: Applicant, is_handover: bool, locks: bool, since: GrantId },
-    /// The same for a handover whose `source` may be the last one's guest. Without that word there may be
-    /// no migration, since a claim of a handover is also how the operator ends one.
+    /// That of a handover, which may name its source.
     Migration { applicant: Applicant, locks: bool, since: GrantId, source: Source },
     /// Says which of a path's writes its host may still send again.
     Replies { token: FencingToken, step: RepliesStep },
+    /// The same as `Issue` for a guest. If nobody is connected, that has a lock from now on.
+    Join { applicant: Applicant, born: Option<GrantId>, guest: GuestId },
+    /// Issues a grant by a claim, whose caller was still there after the entry `since`. It is answered `Held`,
+    /// and does nothing, if a later claim has the seat or is to have it. See also [`SeatRequest::waited_since`].
+    Acquire { applicant: Applicant, terms: ClaimTerms, since: GrantId, waited_since: Option<Index> },
+    /// Asks for the seat, before a path's first write. That ends the writes of all older grants.
+    /// The answer `Shared` lets the path write too, but only with stamps.
+    Occupy { token: FencingToken, request: SeatRequest },
+    /// Answers a roll call: the grant's client is still there.
+    Present { token: FencingToken, guest: Option<GuestId>, reach: Reach },
+    /// The grant's guest has ended without having migrated, so its destinations must never write.
+    EndHandovers { token: FencingToken, ending: Ending },
 }
 
 /// See `gateway/hosts/repeats.rs`.
@@ -97,15 +107,6 @@ pub enum RepliesStep {
     Read { up_to: Index, has_resent: bool },
     /// The path has lost one of its connections, so its writes so far are in doubt.
     Lost,
-}
-
-/// What a claim says of the guest that is migrated.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Source {
-    /// libvirt's hook has announced a migration.
-    Announced,
-    /// The guest's name for the volume has this grant.
-    Named(GrantId),
 }
 
 /// `Await` and `GiveUp` are a newcomer's, and are answered with a description. The others are a writer's.
@@ -124,31 +125,49 @@ pub enum BacklogStep {
     AtWork(ConnectionNonce),
 }
 
-/// Who asks for a seat.
+/// See [`FenceChange::Occupy`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Taker {
-    /// A host that has shown a claimed grant. The claim was the operator's word, so what it has read does not
-    /// count. A handover waits as a process does if the holder has a lock, and is refused if that writes.
-    Claimed { has_waited: bool },
-    /// A local process. It is refused if the seat has been written since `first_use`, and is answered
-    /// `Held` while the holder is connected, unless it `has_waited` for [`QUIET`].
-    Process {
-        host: Option<String>,
-        seat: Option<String>,
-        first_use: Index,
-        has_waited: bool,
-        is_inherited: bool,
-        /// It is also refused if the seat has changed hands since this entry.
-        born: Option<Index>,
-    },
-    /// The same, for a guest of libvirt's hook that has been given the disk since its start. It gets a lock.
-    Guest {
-        host: Option<String>,
-        seat: Option<String>,
-        first_use: Index,
-        has_waited: bool,
-        born: Option<Index>,
-    },
+pub struct SeatRequest {
+    /// A grant that has been claimed has none. The claim was the operator's word, so what it has read does not count.
+    pub newcomer: Option<Newcomer>,
+    /// Whether it has been answered `Held` for [`QUIET`].
+    pub was_quiet: bool,
+    /// The entry that first answered `Occupied`, once that has gone on for [`PATIENCE`].
+    pub waited_since: Option<Index>,
+    /// A gateway that has yet to hear of version 20 names none.
+    pub reach: Option<Reach>,
+}
+
+/// A local process that has made no claim.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Newcomer {
+    pub host: Option<String>,
+    pub seat: Option<String>,
+    pub guest: Option<GuestId>,
+    pub locks: bool,
+    /// It is refused if the seat has been written since this entry, or has changed hands since the next.
+    pub first_use: Index,
+    pub born: Option<Index>,
+    pub is_inherited: bool,
+}
+
+/// Whether a client has had a serving path to its shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reach {
+    pub site: Site,
+    /// It has had one without a break since this entry.
+    pub served_since: Option<Index>,
+    /// Whether a request has failed for lack of one, since its last write.
+    pub was_refused: bool,
+}
+
+/// What a group's configuration says of its sites.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SiteRoll {
+    /// See [`ConfigInner::last_unclean_exit`](crate::types::config::ConfigInner::last_unclean_exit).
+    pub unclean_exits: [u32; 2],
+    /// The one that has no member.
+    pub absent: Option<Site>,
 }
 
 impl FenceChange {
@@ -163,15 +182,33 @@ impl FenceChange {
         }
     }
 
+    /// The seat that it contends for.
+    pub(crate) fn seat(&self) -> SeatId {
+        match self {
+            FenceChange::Occupy { token, .. } | FenceChange::Take { token, .. } => {
+                match token.authority {
+                    Authority::Granted { seat, .. } => seat,
+                    _ => SeatId::NONE,
+                }
+            }
+            _ => SeatId::of(self.applicant().and_then(|it| it.seat.as_deref())),
+        }
+    }
+
     fn applicant(&self) -> Option<&Applicant> {
         match self {
             FenceChange::Issue { applicant, .. }
             | FenceChange::Claim { applicant, .. }
             | FenceChange::DatedClaim { applicant, .. }
             | FenceChange::Migration { applicant, .. }
+            | FenceChange::Join { applicant, .. }
+            | FenceChange::Acquire { applicant, .. }
             | FenceChange::Reopen { applicant, .. }
             | FenceChange::Show { applicant, .. } => Some(applicant),
             FenceChange::Take { .. }
+            | FenceChange::Occupy { .. }
+            | FenceChange::Present { .. }
+            | FenceChange::EndHandovers { .. }
             | FenceChange::Leave { .. }
             | FenceChange::StartWriting { .. }
             | FenceChange::HoldStamp { .. }
@@ -189,6 +226,10 @@ impl Validate for FenceChange {
             (
                 FenceChange::Take {
                     taker: Taker::Process { host, seat, .. } | Taker::Guest { host, seat, .. },
+                    ..
+                }
+                | FenceChange::Occupy {
+                    request: SeatRequest { newcomer: Some(Newcomer { host, seat, .. }), .. },
                     ..
                 },
                 _,

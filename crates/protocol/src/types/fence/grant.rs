@@ -2,12 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{NameHash, Profile};
+use super::{GuestId, NameHash, Profile};
 use crate::types::ids::{VolumeId, newtype};
 use crate::types::position::{Era, Index};
 
 /// The most named seats that a volume has at one time.
-pub const SEATS_MAX: usize = 64;
+pub const SEATS_MAX: usize = 128;
 
 /// How many of a grant's last writes to a shared volume the log recognises if they are sent again.
 pub(crate) const KEPT_WRITES_MAX: usize = 128;
@@ -92,14 +92,14 @@ pub struct ProcessRecord {
     pub profile: Profile,
 }
 
-/// How a process comes by a seat. It is plain until version 19 is in force.
+/// How a process comes by a seat.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Role {
-    /// As a [`Taker::Process`](super::Taker::Process).
+    /// As a [`Newcomer`](super::Newcomer).
     #[default]
     Plain,
-    /// As a [`Taker::Guest`](super::Taker::Guest).
+    /// The same, with a lock.
     Guest,
     /// Its grant has been claimed for it.
     Claimed,
@@ -121,6 +121,11 @@ impl ProcessRecord {
             role,
             profile: Profile::default(),
         }
+    }
+
+    /// Its guest, if that locks the disk by opening it.
+    pub(crate) fn locking_guest(&self) -> Option<GuestId> {
+        self.profile.locking_guest(self.role)
     }
 
     pub fn has_grant(&self) -> bool {

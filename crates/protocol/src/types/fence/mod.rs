@@ -7,6 +7,7 @@
 //! - `status` is what a node tells the manager.
 
 mod change;
+mod format_19;
 mod grant;
 mod owner;
 mod policy;
@@ -15,12 +16,16 @@ mod status;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::change::{Applicant, BacklogStep, FenceChange, QUIET, RepliesStep, Source, Taker};
+pub use self::change::{
+    Applicant, BacklogStep, FenceChange, Newcomer, PATIENCE, QUIET, Reach, RepliesStep,
+    SeatRequest, SiteRoll,
+};
+pub use self::format_19::{Source, Taker};
 pub(crate) use self::grant::KEPT_WRITES_MAX;
 pub use self::grant::{
     BadGrant, Grant, GrantId, ProcessRecord, Role, SEAT_NAME_MAX, SEATS_MAX, SeatId,
 };
-pub use self::owner::{ClaimKind, ClaimTerms, GuestId, Owner, Profile};
+pub use self::owner::{ClaimKind, ClaimTerms, Ending, GuestId, Owner, Profile};
 pub use self::policy::{
     Access, AccessEpoch, AccessSetting, Attachment, AttachmentEpoch, BarsVersion, Detachment,
     FencePolicy, NameHash, Presence, Release, Revocations,
@@ -41,6 +46,17 @@ pub struct FencingToken {
     pub era: Era,
     pub authority: Authority,
     pub stamp: WriterStamp,
+}
+
+impl FencingToken {
+    /// The entry that opened its path, or that its anonymous handshake followed.
+    pub(crate) fn path(self) -> Index {
+        if let Authority::Granted { path, .. } = self.authority {
+            path
+        } else {
+            self.authority.since()
+        }
+    }
 }
 
 /// How the log knows the sender of a request.

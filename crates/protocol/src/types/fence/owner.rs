@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
-use super::{GrantId, NameHash};
+use super::{GrantId, NameHash, Role};
 
 /// A guest's identity, which outlives its processes, its migrations and its name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -58,6 +58,11 @@ pub struct Profile {
 impl Profile {
     pub const PLAIN: Profile = Profile { guest: None, is_reader: false, rereads: false };
 
+    /// Its guest, if a process in this `role` locks the disk by opening it.
+    pub(crate) fn locking_guest(self, role: Role) -> Option<GuestId> {
+        self.guest.filter(|_| role == Role::Guest && !self.is_reader)
+    }
+
     pub(super) fn is_default(&self) -> bool {
         *self == Profile::PLAIN
     }
@@ -83,6 +88,13 @@ impl ClaimTerms {
     }
 }
 
+/// How a guest has ended that has not migrated.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ending {
+    Saved,
+    Stopped,
+}
+
 /// Whom a claim may displace, and when.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ClaimKind {
@@ -91,9 +103,9 @@ pub enum ClaimKind {
     Seize,
     /// The same guest at once, and others once they have left.
     Start,
-    /// Nobody, and nobody else may have written since the guest's memory was saved. Unless the grant of
-    /// the `saved` run is known, that run must have been at the same gateway.
-    Restore { saved: Option<GrantId> },
+    /// Nobody, and nobody else may have written since the guest's memory was saved. `saved_here` says
+    /// whether the guest's last run at this gateway's machine has ended in a save, if that is known.
+    Restore { saved_here: Option<bool> },
     /// Its first write waits until the migration's source has ended. The operator may name that one's grant.
     Handover { source: Option<GrantId> },
     /// A handover whose first write displaces the source.

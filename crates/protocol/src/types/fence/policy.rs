@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 use super::{Client, GrantId, SEATS_MAX};
 use crate::types::ids::newtype;
 use crate::types::validate::{FENCE_ITEMS_MAX, Validate, Validity, at_most, host_name};
+use crate::types::version::Version;
+use crate::util::since_20;
 
 newtype! {
     /// Names one attachment of a volume to a host. A later attachment has a greater epoch.
@@ -68,12 +70,6 @@ newtype! {
 }
 
 impl NameHash {
-    /// Stands for all clients without an attachment. A renaming counts as their detachment.
-    const UNATTACHED: NameHash = NameHash(1);
-    /// The detachments of these two delimit the latest run of renamings that have kept every host.
-    const KEPT_FROM: NameHash = NameHash(2);
-    const KEPT_UNTIL: NameHash = NameHash(3);
-
     /// This is FNV-1a with 64 bits. Logs and catalogs store its results, so it must not change.
     pub fn of(name: &str) -> NameHash {
         let step = |hash: u64, byte: u8| (hash ^ u64::from(byte)).wrapping_mul(0x0100_0000_01b3);
@@ -134,6 +130,27 @@ pub struct Revocations {
     /// heard of it, and so had dropped the earlier ones.
     #[serde(default)]
     detachments: BTreeMap<NameHash, Detachment>,
+    #[serde(default, with = "since_20")]
+    renamings: Renamings,
+}
+
+/// A renaming counts as the detachment of all clients that have no attachment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Renamings {
+    pub(super) last: Detachment,
+    /// These two delimit the latest run of renamings that have kept every host.
+    pub(super) kept_from: Detachment,
+    pub(super) kept_until: Detachment,
+}
+
+impl Renamings {
+    fn merged(self, other: Renamings) -> Renamings {
+        Renamings {
+            last: self.last.max(other.last),
+            kept_from: self.kept_from.max(other.kept_from),
+            kept_until: self.kept_until.max(other.kept_until),
+        }
+    }
 }
 
 impl Revocations {
@@ -166,29 +183,33 @@ impl Revocations {
     }
 
     /// Ends every attachment below `epoch`, and shuts out the gateways that need none until they have heard of
-    /// this. They must not serve the volume under a name that may pass to another.
-    pub fn add_renaming(&mut self, epoch: AttachmentEpoch) {
+    /// this. They must not serve the volume under a name that may pass to another. It `keeps_hosts` if they all
+    /// get the new epoch, as they do not at an undeletion.
+    pub fn add_renaming(&mut self, epoch: AttachmentEpoch, keeps_hosts: bool, in_force: Version) {
+        let (mut renamings, kept_from) = (self.renamings(), self.oldest_kept_epoch());
         self.merge(&Revocations::below(epoch, std::iter::empty()));
-        self.add_detachment(NameHash::UNATTACHED);
+        renamings.last = Detachment(renamings.last.0.saturating_add(1).max(self.below.0));
+        if keeps_hosts {
+            (renamings.kept_from, renamings.kept_until) = (Detachment(kept_from.0), renamings.last);
+        }
+        match in_force < Version::TAGGED {
+            true => renamings.hide_in(&mut self.detachments),
+            false => self.renamings = renamings,
+        }
     }
 
-    /// The same, for a volume whose hosts all get the new epoch. An undeletion is no such renaming.
-    pub fn add_renaming_that_keeps_hosts(&mut self, epoch: AttachmentEpoch) {
-        let from = Detachment(self.oldest_kept_epoch().0);
-        self.add_renaming(epoch);
-        self.detachments.insert(NameHash::KEPT_FROM, from);
-        self.detachments.insert(NameHash::KEPT_UNTIL, self.last_renaming());
+    fn renamings(&self) -> Renamings {
+        self.renamings.merged(Renamings::hidden_in(&self.detachments))
     }
 
     /// From this epoch on, no renaming has taken an attachment from its host.
     pub fn oldest_kept_epoch(&self) -> AttachmentEpoch {
-        let has_kept = self.last_detachment(NameHash::KEPT_UNTIL) == self.last_renaming();
-        let name = if has_kept { NameHash::KEPT_FROM } else { NameHash::UNATTACHED };
-        AttachmentEpoch(self.last_detachment(name).0)
+        let Renamings { last, kept_from, kept_until } = self.renamings();
+        AttachmentEpoch(if kept_until == last { kept_from.0 } else { last.0 })
     }
 
     pub fn last_renaming(&self) -> Detachment {
-        self.last_detachment(NameHash::UNATTACHED)
+        self.renamings().last
     }
 
     /// What a gateway that knows these revocations shows for a client without an attachment.
@@ -223,9 +244,7 @@ impl Revocations {
                 self.revokes(Attachment::Renamed(gateway, Detachment(0)), host)
             }
             Attachment::Renamed(gateway, heard) => {
-                is_host_detached
-                    || self.names.contains(&gateway)
-                    || has_missed(NameHash::UNATTACHED, heard)
+                is_host_detached || self.names.contains(&gateway) || heard < self.last_renaming()
             }
         }
     }
@@ -260,11 +279,12 @@ impl Revocations {
             let ours = detachments.entry(*name).or_default();
             *ours = (*ours).max(*theirs);
         }
-        *self = Revocations { names, detachments, ..epochs };
+        let renamings = self.renamings.merged(other.renamings);
+        *self = Revocations { names, detachments, renamings, ..epochs };
     }
 }
 
-/// The operator's latest order to empty seats. It names their grants, so it harms no later holder
+/// The operator's latest order about some seats. It names their grants, so it harms no later holder
 /// however late it arrives.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Release {
@@ -302,6 +322,9 @@ pub struct FencePolicy {
     pub barred_as_of: BarsVersion,
     #[serde(default)]
     pub presence: Presence,
+    /// The latest order to let members write again that have lost a split.
+    #[serde(default, with = "since_20")]
+    pub resumed: Release,
 }
 
 /// Orders the lists of fenced clients that 0.3 has left. A later one lacks those that have gone since.
@@ -330,6 +353,9 @@ impl FencePolicy {
         self.revoked.merge(&other.revoked);
         self.access = self.access.max(other.access);
         self.presence = self.presence.max(other.presence);
+        if other.resumed > self.resumed {
+            self.resumed = other.resumed.clone();
+        }
         let order =
             other.release.cmp(&self.release).then(other.barred_as_of.cmp(&self.barred_as_of));
         if order.is_gt() {
@@ -365,8 +391,9 @@ impl Validate for FencePolicy {
             barred,
             barred_as_of: _,
             presence: _,
+            resumed,
         } = self;
-        at_most(release.grants.len(), 2 * (SEATS_MAX + 1))?;
+        at_most(release.grants.len().max(resumed.grants.len()), 2 * (SEATS_MAX + 1))?;
         at_most(barred.len(), FENCE_ITEMS_MAX).and(revoked.validate())?;
         barred.iter().try_for_each(|client| host_name(&client.host))
     }
@@ -374,7 +401,7 @@ impl Validate for FencePolicy {
 
 impl Validate for Revocations {
     fn validate(&self) -> Validity {
-        let Revocations { below: _, except, names, detachments } = self;
+        let Revocations { below: _, except, names, detachments, renamings: _ } = self;
         at_most(except.len().max(names.len()).max(detachments.len()), FENCE_ITEMS_MAX)
     }
 }

@@ -2,10 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Client, FencePolicy, Fenced, GrantId, SEATS_MAX};
+use super::{Client, FencePolicy, Fenced, GrantId, Owner, SEATS_MAX};
 use crate::types::ids::GatewayId;
 use crate::types::position::Index;
 use crate::types::validate::{Validate, Validity, at_most, host_name, seat_name};
+use crate::util::since_20;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FenceStatus {
@@ -22,7 +23,7 @@ pub struct FenceStatus {
 pub struct SeatStatus {
     pub name: Option<String>,
     pub holder: Option<Tenant>,
-    /// The grant that was last claimed for a handover, until it takes the seat.
+    /// The next in line: a migration's destination, or a guest that has yet to write.
     pub heir: Option<Tenant>,
 }
 
@@ -33,6 +34,11 @@ pub struct Tenant {
     pub client: Option<Client>,
     /// It stays set if the gateway dies.
     pub is_connected: bool,
+    #[serde(default, with = "since_20")]
+    pub owner: Owner,
+    /// Whether it has been refused because it lost a split.
+    #[serde(default, with = "since_20")]
+    pub is_cut_off: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,7 +61,7 @@ impl Validate for FenceStatus {
 
 impl Validate for Tenant {
     fn validate(&self) -> Validity {
-        let Tenant { grant, client, is_connected: _ } = self;
+        let Tenant { grant, client, is_connected: _, owner: _, is_cut_off: _ } = self;
         client.iter().try_for_each(|client| host_name(&client.host)).and(grant.number.validate())
     }
 }

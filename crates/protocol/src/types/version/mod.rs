@@ -48,6 +48,14 @@ pub const ADDITIONS: &[Addition] = &[
     (Version::TAGGED, "Fenced", "Stale"),
     (Version::TAGGED, "Fenced", "CutOff"),
     (Version::TAGGED, "FenceChange", "Replies"),
+    (Version::TAGGED, "Failure", "Occupied"),
+    (Version::TAGGED, "Entry", "Sites"),
+    (Version::TAGGED, "GroupMessage", "RollCall"),
+    (Version::TAGGED, "FenceChange", "Join"),
+    (Version::TAGGED, "FenceChange", "Acquire"),
+    (Version::TAGGED, "FenceChange", "Occupy"),
+    (Version::TAGGED, "FenceChange", "Present"),
+    (Version::TAGGED, "FenceChange", "EndHandovers"),
 ];
 
 /// What to tell an operator who tries to run this build beside one from before [`Version::OLDEST`].

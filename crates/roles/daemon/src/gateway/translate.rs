@@ -72,7 +72,9 @@ pub(super) fn reason(failure: Failure) -> &'static str {
         Failure::StampHeld(..) => "other connections' writes keep this one from beginning to write",
         Failure::Uncovered => "the write has lost its place in the log",
         Failure::IdReused => "the gateway has been restored from a snapshot; try again",
-        Failure::Held => "another writer holds this volume; stop it, or run `twinsite claim`",
+        Failure::Held | Failure::Occupied(_) => {
+            "another writer holds this volume; stop it, or run `twinsite claim`"
+        }
         Failure::Shared => "a shared volume is claimed by seat: give it as VOLUME/SEAT",
         Failure::NotSeated => "this connection has not taken the volume's seat",
         Failure::InDoubt => {

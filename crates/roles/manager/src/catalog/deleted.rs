@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use twinsite_api::Name;
 use twinsite_protocol::types::fence::{FencePolicy, NameHash, Presence};
 use twinsite_protocol::types::time::WallTime;
+use twinsite_protocol::types::version::Version;
 
 use super::{Group, Volume};
 use crate::clock::{self, Counted, Reading};
@@ -94,17 +95,14 @@ impl Volume {
     }
 
     /// This also undeletes it.
-    pub(crate) fn rename(&mut self, name: Name) {
+    pub(crate) fn rename(&mut self, name: Name, in_force: Version) {
         self.fence.presence = self.next_presence(Some(NameHash::of(name.as_str())));
         let was_live = self.deleted.is_none();
         self.former_names.extend(was_live.then(|| self.name.clone()));
         (self.name, self.deleted, self.fence_pending) = (name, None, true);
         self.is_purge_deferred = false;
         let epoch = self.next_epoch();
-        match was_live {
-            true => self.fence.revoked.add_renaming_that_keeps_hosts(epoch),
-            false => self.fence.revoked.add_renaming(epoch),
-        }
+        self.fence.revoked.add_renaming(epoch, was_live, in_force);
         self.hosts.values_mut().for_each(|it| *it = epoch);
     }
 }

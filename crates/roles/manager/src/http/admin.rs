@@ -112,6 +112,7 @@ pub(super) fn routes_that_need_reports() -> ApiRouter<Manager> {
         post_with "/volumes/{volume}/rename" rename_volume (Operate, Path): "Give a volume that is not open another name",
         post_with "/volumes/{volume}/set" set_volume (Operate, Path): "Change who may write a volume",
         post_with "/volumes/{volume}/release" release (Operate, Path): "Take a volume, or one of its seats, from its holder",
+        post_with "/volumes/{volume}/resume" resume_volume (Operate, Path): "Let members of a shared volume write again after a split that they lost",
         post_with "/volumes/{volume}/hosts/{host}" attach (Operate, Path): "Let a host use a volume",
         delete_with "/volumes/{volume}/hosts/{host}" detach (Operate, Path): "Stop a host from using a volume",
         get_with "/deleted-volumes" deleted_volumes (Look, Sifted): "List the volumes that can be undeleted, the latest first",
@@ -540,6 +541,14 @@ async fn release(
     body: Body<ReleaseVolume>,
 ) -> Answer<VolumeView> {
     run_detached(hosts::release(manager, name?.0, body?.0)).await
+}
+
+async fn resume_volume(
+    Acting(manager): Acting,
+    name: NamePath,
+    body: Body<ResumeVolume>,
+) -> Answer<VolumeView> {
+    run_detached(hosts::resume(manager, name?.0, body?.0)).await
 }
 
 async fn attach(

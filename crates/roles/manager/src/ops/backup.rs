@@ -321,9 +321,12 @@ fn fence_counters(volume: &Volume) -> impl Iterator<Item = u64> {
         barred: _,
         barred_as_of: _,
         presence: _,
+        resumed,
     } = &volume.fence;
     let attachments = volume.hosts.values().map(|epoch| epoch.0);
-    [revoked.bound().0, access.epoch.0, release.serial].into_iter().chain(attachments)
+    [revoked.bound().0, access.epoch.0, release.serial.max(resumed.serial)]
+        .into_iter()
+        .chain(attachments)
 }
 
 fn refusal(reason: String) -> Error {

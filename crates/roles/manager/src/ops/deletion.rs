@@ -76,7 +76,7 @@ pub(crate) async fn undelete(
             })?;
             names::require_unused(state, [&planned].into_iter())?;
             Inheritance::of(state).pass_to(group.id, volume);
-            volume.rename(planned.clone());
+            volume.rename(planned.clone(), state.versions.in_force.get());
             Ok(())
         })
     };
@@ -101,7 +101,7 @@ pub(crate) async fn rename(manager: Manager, old: Name, new: Name) -> Result<Vol
             }
             check_new(state, &planned, volume.spec.size)?;
             names::require_free_for(state, Some(volume.spec.id), [&planned].into_iter())?;
-            volume.rename(planned.clone());
+            volume.rename(planned.clone(), state.versions.in_force.get());
             Ok(())
         })
     };

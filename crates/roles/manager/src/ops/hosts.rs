@@ -8,10 +8,12 @@
 use std::collections::{BTreeSet, HashSet};
 
 use twinsite_api::Name;
-use twinsite_api::admin::{Attach, ReleaseVolume, VolumeView};
+use twinsite_api::admin::{Attach, ReleaseVolume, ResumeVolume, VolumeView};
 use twinsite_api::words::some_of;
 use twinsite_protocol::types::fence::Access;
+use twinsite_protocol::types::fence::{GrantId, Release};
 use twinsite_protocol::types::ids::GroupId;
+use twinsite_protocol::types::version::Version;
 
 use super::volumes::{await_commit, await_gateways, volumes_of};
 use super::{await_service, inspect, reason, record};
@@ -113,25 +115,58 @@ pub(crate) async fn release(
         None => format!("volume {name} released"),
     };
     let release = move |state: &State, volume: &mut Volume| {
-        let statuses = fences::statuses(state, state.wanted.volume(&volume.name)?.0);
-        let seats = statuses.get(&volume.spec.id).map_or(&[][..], |it| &it.seats);
-        if let Some(seat) = seat.as_ref().filter(|_| seats.iter().all(|it| it.name != seat)) {
-            return Err(Error::NoSuchSeat { volume: volume.name.clone(), seat: seat.clone() });
-        }
-        volume.fence.has_detached_host &= seat.is_some();
         // This release replaces the last, which the log may not have yet.
-        let (last, mut grants) = (&volume.fence.release, Vec::new());
-        for held in seats {
-            let tenants = held.holder.iter().chain(&held.heir).map(|tenant| tenant.grant);
-            let is_meant = seat.is_none() || held.name == seat;
-            grants.extend(tenants.filter(|grant| is_meant || last.grants.contains(grant)));
-        }
+        let grants = grants_in(state, volume, seat.as_ref(), &volume.fence.release.grants)?;
+        volume.fence.has_detached_host &= seat.is_some();
         volume.fence.add_release(grants);
         volume.fence_pending = true;
         Ok(())
     };
     commit(&manager, only(&name), release, event).await?;
     inspect::volume(&manager.state(), &name)
+}
+
+/// Lets the members of a shared volume, or that of one seat, write again after a split that they have lost.
+pub(crate) async fn resume(
+    manager: Manager,
+    name: Name,
+    ResumeVolume { seat }: ResumeVolume,
+) -> Result<VolumeView, Error> {
+    manager.state().versions.require(Version::TAGGED, "`volume resume`")?;
+    await_fences(&manager, &only(&name)).await?;
+    let event = match &seat {
+        Some(seat) => format!("seat {seat} of volume {name} resumed"),
+        None => format!("all seats of volume {name} resumed"),
+    };
+    let resume = move |state: &State, volume: &mut Volume| {
+        let grants = grants_in(state, volume, seat.as_ref(), &[])?;
+        let serial = volume.fence.resumed.serial.saturating_add(1);
+        (volume.fence.resumed, volume.fence_pending) = (Release { serial, grants }, true);
+        Ok(())
+    };
+    commit(&manager, only(&name), resume, event).await?;
+    inspect::volume(&manager.state(), &name)
+}
+
+/// Those in one seat or else in all, and those of `also` that still have any seat.
+fn grants_in(
+    state: &State,
+    volume: &Volume,
+    seat: Option<&String>,
+    also: &[GrantId],
+) -> Result<Vec<GrantId>, Error> {
+    let statuses = fences::statuses(state, state.wanted.volume(&volume.name)?.0);
+    let seats = statuses.get(&volume.spec.id).map_or(&[][..], |it| &it.seats);
+    if let Some(seat) = seat.filter(|_| seats.iter().all(|it| it.name.as_ref() != seat)) {
+        return Err(Error::NoSuchSeat { volume: volume.name.clone(), seat: seat.clone() });
+    }
+    let mut grants = Vec::new();
+    for held in seats {
+        let tenants = held.holder.iter().chain(&held.heir).map(|tenant| tenant.grant);
+        let is_meant = seat.is_none() || held.name.as_ref() == seat;
+        grants.extend(tenants.filter(|grant| is_meant || also.contains(grant)));
+    }
+    Ok(grants)
 }
 
 /// Some volumes of one group, and at least one.

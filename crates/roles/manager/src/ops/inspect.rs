@@ -10,7 +10,7 @@ use twinsite_api::admin::{
 };
 use twinsite_api::sync::Connectivity;
 use twinsite_identity::{Credential, Identity, Role};
-use twinsite_protocol::types::fence::{Client, FenceStatus, SeatStatus};
+use twinsite_protocol::types::fence::{Client, FenceStatus, SeatStatus, Tenant};
 use twinsite_protocol::types::ids::{Peer, Site, VolumeId};
 use twinsite_protocol::types::layout::Placement;
 use twinsite_protocol::types::time::{LEASE, with_drift};
@@ -263,13 +263,17 @@ fn volume_view(
 ) -> VolumeView {
     let name = |gateway| state.name_of(Peer::Gateway(gateway));
     let status = statuses.get(&volume.spec.id);
-    let holder = |SeatStatus { name: seat, holder, .. }: &SeatStatus| {
-        let holder = holder.as_ref()?;
+    let holder = |SeatStatus { name: seat, holder, heir }: &SeatStatus| {
+        // A guest that has migrated here, or has only opened the disk, has the seat in all but name.
+        let is_there = |it: &&Tenant| it.is_connected;
+        let holder = holder.iter().chain(heir).find(is_there).or(holder.as_ref())?;
         Some(Holder {
             seat: seat.clone(),
             gateway: holder.client.as_ref().map(|client| name(client.gateway)),
             host: holder.client.as_ref().and_then(|client| client.host.clone()),
             connected: holder.is_connected,
+            guest: holder.owner.guest().map(|it| it.to_string()),
+            cut_off: holder.is_cut_off,
         })
     };
     let holders = Vec::from_iter(status.into_iter().flat_map(|it| &it.seats).filter_map(holder));

@@ -201,7 +201,7 @@ fn a_gateway_that_has_missed_a_forgotten_renaming_keeps_no_name_in_use() {
         logged_name: None,
     };
     let stale = listing(volume);
-    volume.rename(name("w"));
+    volume.rename(name("w"), twinsite_protocol::types::version::Version::NEWEST);
     volume.name = unlisted::volume_name(volume.spec.id);
     let (current, mut state) = (listing(volume), State::new(Vec::new(), Vec::new()));
     state.apply(group.into());

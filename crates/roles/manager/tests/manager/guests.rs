@@ -25,7 +25,13 @@ fn in_log<T>(lab: &Deployment, act: impl FnOnce(&mut FenceStatus) -> T) -> T {
 fn seat(lab: &Deployment, name: Option<&str>, number: u64) -> GrantId {
     let grant = GrantId { era: Default::default(), number: Index(number) };
     let client = Some(Client { gateway: GatewayId(0), host: None });
-    let holder = Some(Tenant { grant, client, is_connected: true });
+    let holder = Some(Tenant {
+        grant,
+        client,
+        is_connected: true,
+        owner: Default::default(),
+        is_cut_off: false,
+    });
     let name = name.map(str::to_owned);
     in_log(lab, |it| it.seats.push(SeatStatus { name, holder, heir: None }));
     grant

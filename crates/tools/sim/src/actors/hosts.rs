@@ -28,6 +28,8 @@ pub(crate) struct Hosts {
     guests: Vec<usize>,
     attachments: BTreeMap<GatewayId, AttachmentEpoch>,
     next_epoch: AttachmentEpoch,
+    /// The connections that have ended, and that their gateways still take for open.
+    unnoticed: Vec<ConnectionId>,
 }
 
 enum Task {
@@ -107,7 +109,7 @@ impl Hosts {
             }
             (18..22, Some(source)) => self.migrate(world, evidence, address, source),
             (22..26, Some(guest)) if evidence.connections.guests[guest].has_claimed() => {
-                reconnect_unnoticed(world, evidence, guest);
+                self.unnoticed.extend(reconnect_unnoticed(world, evidence, guest));
             }
             (22..29, Some(guest)) => _ = connect(world, evidence, guest),
             (29..35, Some(guest)) => {
@@ -215,8 +217,17 @@ impl Hosts {
         }
     }
 
-    /// Starts one more. Whatever has gone before, its write must succeed if the others are quiet and have no lock.
+    /// Kills them all, and starts one more. Whatever has gone before, its write must succeed unless one had a lock.
     pub(crate) fn restart(&mut self, world: &mut World, evidence: &mut Evidence) -> Option<Tag> {
+        for id in std::mem::take(&mut self.unnoticed) {
+            // Its gateway sees the end only now.
+            let ended = std::mem::replace(&mut evidence.connections.get_mut(id).ended, NEVER);
+            sockets::close(world, evidence, id);
+            evidence.connections.get_mut(id).ended = ended;
+        }
+        for id in Vec::from_iter(self.guests.iter().flat_map(|it| connections_of(evidence, *it))) {
+            sockets::close(world, evidence, id);
+        }
         let guest = self.start(world, evidence, address(evidence)?, new_process(evidence));
         let write = request(world, evidence, guest, Verb::Write);
         write.filter(|_| !evidence.connections.guests.iter().any(|it| it.locks))
@@ -275,8 +286,12 @@ fn connect(world: &mut World, evidence: &mut Evidence, guest: usize) -> Option<C
 }
 
 /// The gateway never sees the old connection end, and gets a write by it after the new handshake has begun.
-fn reconnect_unnoticed(world: &mut World, evidence: &mut Evidence, guest: usize) {
-    let left = connections_of(evidence, guest);
+fn reconnect_unnoticed(
+    world: &mut World,
+    evidence: &mut Evidence,
+    guest: usize,
+) -> Vec<ConnectionId> {
+    let (left, mut unnoticed) = (connections_of(evidence, guest), Vec::new());
     if connect(world, evidence, guest).is_some() {
         for id in left {
             if evidence.connections.get(id).opened == NEVER {
@@ -285,8 +300,10 @@ fn reconnect_unnoticed(world: &mut World, evidence: &mut Evidence, guest: usize)
             }
             Clients::issue(world, evidence, id, Verb::Write, Extent { offset: 0, len: SECTOR });
             evidence.connections.get_mut(id).ended = world.now;
+            unnoticed.push(id);
         }
     }
+    unnoticed
 }
 
 /// Uses any of the guest's connections, or else reconnects as QEMU does.

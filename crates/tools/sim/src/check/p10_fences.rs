@@ -6,7 +6,7 @@
 
 use twinsite_protocol::gateway::{ConnectionId, Identity};
 use twinsite_protocol::types::extent::Piece;
-use twinsite_protocol::types::fence::{Access, AttachmentEpoch, Fenced};
+use twinsite_protocol::types::fence::{Access, AttachmentEpoch, Fenced, PATIENCE};
 use twinsite_protocol::types::ids::{GroupId, NodeId, ShardIndex};
 use twinsite_protocol::types::outcome::Outcome;
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
@@ -129,6 +129,13 @@ pub(crate) fn on_success(
         let lock = lock_against(evidence, request).map(|it| format!("{request} beside {it:?}"));
         unless("P10 a process took a locked volume", lock)?;
     }
+    if guest.became_writer == NEVER {
+        let holder = holder_against(world, evidence, request);
+        unless(
+            "P10 a connected writer was displaced",
+            holder.map(|it| format!("{it}, {request}")),
+        )?;
+    }
     if guest.has_claimed() {
         supersede(world, evidence, request)?;
     }
@@ -205,6 +212,44 @@ fn lock_against(evidence: &Evidence, write: &Request) -> Option<ConnectionId> {
             && !evidence.history.requests.iter().any(may_have_ended_it)
     };
     connections.in_use().find(has_lock).map(|it| it.id)
+}
+
+fn first_write(evidence: &Evidence, write: &Request) -> Time {
+    requests(evidence, write, true).find(|it| it.is_write()).map_or(NEVER, |it| it.issued)
+}
+
+/// A write of a holder that is still connected, if the newcomer cannot have waited for its gateway in full.
+fn holder_against<'a>(
+    world: &World,
+    evidence: &'a Evidence,
+    write: &Request,
+) -> Option<&'a Request> {
+    let (connections, began) = (&evidence.connections, first_write(evidence, write));
+    let newcomer = connections.guest(write.connection);
+    let is_holders = |it: &&Request| {
+        let (connection, holder) =
+            (connections.get(it.connection), connections.guest(it.connection));
+        let may_have_replaced_it = |other: &Guest| {
+            let is_party = std::ptr::eq(other, holder) || std::ptr::eq(other, newcomer);
+            other.volume == holder.volume && !is_party && other.accepted > holder.started
+        };
+        it.acknowledged_before(began)
+            && is_guarded(evidence, it)
+            && connection.ended == NEVER
+            && !holder.is_anonymous()
+            && holder.replaced.is_none()
+            && !may_be_outdated(evidence, it.connection)
+            && !super::p11_rollbacks::may_have_ended(evidence, it.connection)
+            && !connections.guests.iter().any(may_have_replaced_it)
+            && !connections
+                .all
+                .iter()
+                .any(|later| later.guest == connection.guest && later.id > connection.id)
+    };
+    // No clock is fast by a fifth.
+    let is_early = world.now < began + PATIENCE * 4 / 5;
+    let must_wait = is_early && !newcomer.seizes && world.has_always_been_new();
+    requests(evidence, write, false).filter(|_| must_wait).find(is_holders)
 }
 
 fn on_read(evidence: &Evidence, read: &Request, pieces: &[Piece]) -> Verdict {
@@ -310,11 +355,9 @@ pub(crate) fn on_refusal(evidence: &Evidence, request: &Request, fenced: Fenced)
         Fenced::Outrun => {
             let is_use =
                 |it: &&Request| it.is_write() || !guest.has_claimed() && sectors(it.extent).end > 1;
-            let mut others = connections.guests.iter().filter(|it| !std::ptr::eq(*it, guest));
             let first_use =
                 requests(evidence, request, true).find(is_use).map_or(NEVER, |it| it.issued);
-            (!guest.has_claimed() || others.any(|it| it.locks))
-                && rival_writes().any(|it| !it.acknowledged_before(first_use))
+            rival_writes().any(|it| !it.acknowledged_before(first_use))
         }
         Fenced::OldPath => {
             // A connection that its host had left by then must not shut this one out.
@@ -329,12 +372,21 @@ pub(crate) fn on_refusal(evidence: &Evidence, request: &Request, fenced: Fenced)
                     && connections.all.iter().any(|it| it.guest == connection.guest && it.id > id)
         }
         Fenced::NeedsGrant => guest.is_anonymous() && connections.seat.is_none(),
-        Fenced::Locked => !guest.has_claimed() && connections.guests.iter().any(|it| it.locks),
-        Fenced::Bound
-        | Fenced::NeedsCertificate
-        | Fenced::NoSeats
-        | Fenced::Stale
-        | Fenced::CutOff => false,
+        // A gateway may not see the end of a claimed name's connection.
+        Fenced::Locked => {
+            connections.all.iter().filter(|it| it.guest != connection.guest).any(|it| {
+                let other = connections.guest(it.id);
+                other.volume == guest.volume
+                    && !other.is_anonymous()
+                    && (other.has_claimed() || it.ended > first_write(evidence, request))
+            })
+        }
+        Fenced::CutOff => {
+            connections.seat.is_some()
+                && rival_writes().any(|it| !it.acknowledged_before(guest.started))
+                && evidence.membership(request.address.group).newest().losses != [0; 2]
+        }
+        Fenced::Bound | Fenced::NeedsCertificate | Fenced::NoSeats | Fenced::Stale => false,
     };
     require!(possible, "P10 a host was fenced for no reason", "{request}: {fenced:?}");
     Ok(())

@@ -137,6 +137,7 @@ pub(crate) fn on_failure(evidence: &Evidence, request: &Request, failure: Failur
         Failure::OldStamp(_) => evidence.connections.get(request.connection).ended < NEVER,
         Failure::InDoubt => super::p10_fences::may_repeat(evidence, request),
         Failure::Held
+        | Failure::Occupied(_)
         | Failure::Shared
         | Failure::NotSeated
         | Failure::TooManySeats

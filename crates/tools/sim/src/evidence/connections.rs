@@ -36,6 +36,8 @@ pub(crate) struct Guest {
     pub(crate) identity: Identity,
     /// Whether it has asked for a lock.
     pub(crate) locks: bool,
+    /// Whether its claim displaces a holder that is connected.
+    pub(crate) seizes: bool,
     /// When its first handshake began, and when one first succeeded.
     pub(crate) started: Time,
     pub(crate) accepted: Time,
@@ -110,6 +112,7 @@ impl Connections {
             volume,
             attachment,
             locks: matches!(identity, Identity::Claim { terms, .. } if terms.locks),
+            seizes: matches!(identity, Identity::Claim { terms, .. } if !terms.kind.is_handover()),
             identity,
             started,
             accepted,

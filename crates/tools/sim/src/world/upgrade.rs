@@ -49,6 +49,12 @@ impl World {
         self.upgrade.as_ref().map_or(NEW, |it| it.in_force)
     }
 
+    /// Whether the logs have had the new version from their first entries.
+    pub(crate) fn has_always_been_new(&self) -> bool {
+        let mut copies = self.topology.nodes().flat_map(|node| self.copies(node));
+        self.upgrade.is_none() && copies.any(|it| it.version == NEW)
+    }
+
     /// Whether every log has switched to the new version, if there is an upgrade.
     pub(crate) fn has_upgraded(&self) -> bool {
         let mut copies = self.topology.nodes().flat_map(|node| self.copies(node));

@@ -35,12 +35,13 @@ fn a_guest_whose_writes_wait_for_a_limit_keeps_its_disk() {
 }
 
 #[test]
-fn a_frozen_guest_whose_writes_wait_for_a_limit_is_succeeded() {
+fn a_frozen_guest_whose_writes_wait_for_a_limit_is_succeeded_once_it_is_killed() {
     let (lab, _host, mut frozen) = limited_writer();
     (1..=20).for_each(|n| frozen.send(WRITE, n * BLOCK, BLOCK, &noise(n, BLOCK)).unwrap());
     let (_new, mut new) = reader(&lab, Way::Process, "b");
     // A restart takes longer than the gateway does to report the backlog.
     thread::sleep(std::time::Duration::from_secs(2));
     assert!(new.read(20 * BLOCK, BLOCK).unwrap() == noise(20, BLOCK), "a write may still land");
+    drop(frozen);
     write(&mut new, 21).unwrap();
 }

@@ -15,7 +15,7 @@ fn a_replaced_host_cannot_flush(way: Way) {
     let lab = lab_with("auto");
     let (host, mut old) = writer(&lab, way, "b", 0);
     assert_eq!(flush(&mut old), Ok(()));
-    let (_new, mut new) = writer(&lab, Way::Grant, "a", 1);
+    let (_new, mut new) = successor(&lab, Way::Grant, "a", 1);
     assert_eq!([flush(&mut old), flush(&mut new)], [REFUSED, Ok(())]);
     if way == Way::Process {
         restart_gateway(&lab, "b");

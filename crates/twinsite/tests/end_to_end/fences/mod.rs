@@ -25,6 +25,7 @@ mod outages;
 mod processes;
 mod promotions;
 mod reconnecting;
+mod splits;
 mod takeovers;
 
 use serde_json::Value;
@@ -67,6 +68,13 @@ fn writer(lab: &Lab, way: Way, site: &str, seed: u64) -> (Host, Connection) {
     let (host, mut connection) = reader(lab, way, site);
     write(&mut connection, seed).unwrap();
     (host, connection)
+}
+
+/// A writer that replaces one which is still connected. That takes a claim.
+#[track_caller]
+fn successor(lab: &Lab, way: Way, site: &str, seed: u64) -> (Host, Connection) {
+    lab.claim(site, "v").succeeds();
+    writer(lab, way, site, seed)
 }
 
 /// The host reconnects while the group serves, and is refused in the handshake or at its write.

@@ -28,6 +28,7 @@ fn the_connections_that_one_process_makes_at_once_all_write() {
 
     fs::write(lab.path("image"), noise(8, 8 * MIB)).unwrap();
     let copy = format!("--connections 4 --threads 4 image {}", lab.socket_uri("b", "v"));
+    lab.claim("b", "v").succeeds();
     lab.run("nbdcopy", &copy).succeeds();
     assert_eq!(connections.each_mut().map(|it| write(it, 9)), [REFUSED; 4]);
     assert!(connections[0].read(0, 8 * MIB).unwrap() == noise(8, 8 * MIB));
@@ -81,7 +82,7 @@ fn undeleting_a_volume_revives_no_grant(way: Way) {
 #[test]
 fn a_gateway_with_an_empty_disk_still_knows_its_processes() {
     let lab = Lab::with_volume("8MiB");
-    let [(replaced, _), (holder, _)] = [0, 1].map(|seed| writer(&lab, Way::Process, "a", seed));
+    let [(replaced, _), (holder, _)] = [0, 1].map(|seed| successor(&lab, Way::Process, "a", seed));
     control(&lab, &["kill a-gateway-0", "wipe a-gateway-0", "start a-gateway-0"]);
     eventually("the gateway knows the volume", || holder.try_connect().is_ok());
     expect_fenced(&replaced);
@@ -92,12 +93,12 @@ fn a_gateway_with_an_empty_disk_still_knows_its_processes() {
 fn a_gateway_that_has_lost_its_records_refuses_the_processes_that_are_older() {
     let lab = Lab::with_volume("8MiB");
     let (replaced, _connection) = writer(&lab, Way::Process, "a", 0);
-    let _holder = writer(&lab, Way::Process, "b", 1);
+    let _holder = successor(&lab, Way::Process, "b", 1);
     lab.control("kill a-gateway-0").succeeds();
     fs::remove_dir_all(lab.path("lab/run/a-gateway-0")).unwrap();
     lab.control("start a-gateway-0").succeeds();
     assert!(replaced.try_connect().unwrap_err().contains("restart or migrate it"));
-    writer(&lab, Way::Process, "a", 2);
+    successor(&lab, Way::Process, "a", 2);
 }
 
 /// Only the manager can tell it from a gateway that is newly installed.
@@ -105,7 +106,7 @@ fn a_gateway_that_has_lost_its_records_refuses_the_processes_that_are_older() {
 fn a_gateway_that_loses_its_records_and_its_disk_revives_no_fenced_process() {
     let lab = Lab::with_volume("8MiB");
     let (replaced, _connection) = writer(&lab, Way::Process, "a", 0);
-    let _holder = writer(&lab, Way::Process, "b", 1);
+    let _holder = successor(&lab, Way::Process, "b", 1);
     control(&lab, &["kill a-gateway-0", "wipe a-gateway-0"]);
     fs::remove_dir_all(lab.path("lab/run/a-gateway-0")).unwrap();
     lab.control("start a-gateway-0").succeeds();

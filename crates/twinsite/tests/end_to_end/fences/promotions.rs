@@ -87,6 +87,7 @@ fn lose_a_writer_with_the_survivor(way: Way, gateway_dies: bool, ends_first: boo
     restart_gateway(&lab, "a");
     expect_fenced(&old);
     write(&mut new, 3).unwrap();
+    disconnect(new);
     writer(&lab, way, "a", 4);
 }
 

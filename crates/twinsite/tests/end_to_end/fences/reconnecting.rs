@@ -79,8 +79,8 @@ fn a_replaced_client_stays_fenced_however_its_connection_ends(way: Way) {
     for (name, end) in ENDINGS {
         for has_been_refused in [false, true] {
             println!("{name}, refused before: {has_been_refused}");
-            let (old, mut connection) = writer(&lab, way, "a", 0);
-            let (_host, mut new) = writer(&lab, way, "b", 1);
+            let (old, mut connection) = successor(&lab, way, "a", 0);
+            let (_host, mut new) = successor(&lab, way, "b", 1);
             new.write(BLOCK, &noise(1, 8 * MIB - BLOCK)).unwrap();
             expect_block(&mut connection, 1);
             if has_been_refused {
@@ -96,9 +96,10 @@ fn so_does_one_whose_connection_ended_before_it_was_replaced(way: Way) {
     let lab = Lab::with_volume("8MiB");
     for (name, end) in ENDINGS {
         println!("{name}");
-        let (old, connection) = writer(&lab, way, "a", 0);
-        let _open = end(connection);
-        let (_host, mut new) = writer(&lab, way, "b", 1);
+        let (old, connection) = successor(&lab, way, "a", 0);
+        // One that its gateway takes for open is still connected.
+        let open = end(connection);
+        let (_host, mut new) = if open.is_some() { successor } else { writer }(&lab, way, "b", 1);
         expect_no_return(&old, &mut new, 1);
     }
 }
@@ -140,7 +141,7 @@ fn a_fenced_client_is_reported_and_keeps_no_new_one_out_of_its_gateway(way: Way)
     let (old, mut connection) = writer(&lab, way, "a", 0);
     lab.admin("volume set v --access exclusive").succeeds();
     write(&mut connection, 1).unwrap();
-    let (_host, mut new) = writer(&lab, way, "b", 2);
+    let (_host, mut new) = successor(&lab, way, "b", 2);
     assert_eq!(write(&mut connection, 9), REFUSED);
     eventually("the fence is reported", || {
         volume(&lab)["fenced"].to_string().contains("a-gateway-0")
@@ -149,7 +150,7 @@ fn a_fenced_client_is_reported_and_keeps_no_new_one_out_of_its_gateway(way: Way)
     restart_gateway(&lab, "a");
     expect_no_return(&old, &mut new, 2);
 
-    let (_host, mut back) = writer(&lab, way, "a", 4);
+    let (_host, mut back) = successor(&lab, way, "a", 4);
     assert_eq!(write(&mut new, 9), REFUSED);
     expect_no_return(&old, &mut back, 4);
 }

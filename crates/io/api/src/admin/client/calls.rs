@@ -313,6 +313,14 @@ impl Client {
         self.post(&format!("volumes/{volume}/release"), request, Some(CHANGE_TIMEOUT))
     }
 
+    pub fn resume_volume(
+        &self,
+        volume: &Name,
+        request: &ResumeVolume,
+    ) -> Result<VolumeView, Error> {
+        self.post(&format!("volumes/{volume}/resume"), request, Some(CHANGE_TIMEOUT))
+    }
+
     /// `host` is the name of a gateway, or the name in an NBD client's certificate.
     pub fn attach(&self, volume: &Name, host: &Name) -> Result<VolumeView, Error> {
         self.post_empty(&format!("volumes/{volume}/hosts/{host}"), Some(CHANGE_TIMEOUT))

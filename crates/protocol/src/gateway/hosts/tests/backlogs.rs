@@ -10,7 +10,9 @@ const MIB: u64 = 1 << 20;
 
 /// A writer whose next request has to wait for 30 s.
 fn with_limited(identity: Identity) -> (Fixture, ConnectionId) {
-    let mut fixture = Fixture::new(Access::Auto);
+    // From version 20 on, a holder that is connected wins however quiet it is.
+    let version = if identity == NEW_PROCESS { Version::SAFEGUARDS } else { Version::NEWEST };
+    let mut fixture = Fixture::of_version(version, Access::Auto);
     let own = IoLimit { bytes_per_second: MIB.try_into().ok(), requests_per_second: None };
     let limits = VolumeLimits { own, ..Default::default() };
     fixture.hosts.admission().set_limits(fixture.now, vec![(ADDRESS, limits)]);
@@ -174,8 +176,7 @@ fn the_backlog_of_a_dead_gateway_is_waited_for_once() {
     let (mut fixture, holder) = with_limited(NEW_PROCESS);
     fixture.start_write(holder);
     fixture.wait(QUIET);
-    fixture.hosts = Hosts::new(1, Default::default());
-    fixture.hosts.set_version(Version::NEWEST);
+    fixture.restart();
     let successor = fixture.connect(NEW_PROCESS);
     let write = fixture.start_write(successor);
     fixture.wait(WAIT_MAX + QUIET + 8 * TICK);
@@ -220,7 +221,7 @@ fn a_write_that_has_waited_for_the_holders_queue_is_refused_if_the_holder_has_ad
 
 #[test]
 fn a_read_by_a_replaced_process_does_not_fence_a_newcomer_whose_first_write_is_held_up() {
-    let mut fixture = Fixture::new(Access::Auto);
+    let mut fixture = Fixture::of_version(Version::SAFEGUARDS, Access::Auto);
     let [replaced, source] = [(); 2].map(|()| {
         let id = fixture.connect(NEW_PROCESS);
         let write = fixture.start_write(id);

@@ -11,8 +11,7 @@ impl Fixture {
 
     fn flush_after_a_restart(&mut self, id: ConnectionId) -> Option<Result<(), Failure>> {
         let identity = self.process_of(id);
-        self.hosts = Hosts::new(1, Default::default());
-        self.hosts.set_version(Version::NEWEST);
+        self.restart();
         let id = self.connect(identity);
         self.flush(id)
     }

@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::types::fence::Role;
-use crate::types::fence::{Fenced, QUIET};
+use crate::types::fence::{Fenced, PATIENCE, QUIET};
 
 pub(super) const NEW_PROCESS: Identity = Identity::NewProcess {
     seat: None,
@@ -32,7 +32,7 @@ impl Fixture {
         self.claim_with(false, false)
     }
 
-    fn claim_with(&mut self, is_handover: bool, locks: bool) -> Identity {
+    pub(super) fn claim_with(&mut self, is_handover: bool, locks: bool) -> Identity {
         let id = self.connect(Identity::Claim {
             seat: None,
             terms: ClaimTerms::by_hand(is_handover, locks),
@@ -87,17 +87,16 @@ fn a_grant_does_not_open_the_volume_that_has_inherited_its_name() {
 }
 
 #[test]
-fn a_frozen_holder_is_replaced_after_a_wait_and_stays_so() {
+fn a_holder_whose_gateway_has_lost_it_is_replaced_after_a_wait_and_stays_so() {
     let (mut fixture, frozen) = with_holder();
+    fixture.restart();
     let new = fixture.connect(NEW_PROCESS);
     let write = fixture.start_write(new);
-    fixture.wait(QUIET - TICK);
+    fixture.wait(PATIENCE - TICK);
     assert_eq!(fixture.deliver(write), None);
-    fixture.wait(4 * TICK);
+    fixture.wait(QUIET);
     assert_eq!(fixture.deliver(write), DONE);
-    assert_eq!(fixture.write(frozen), refused(Fenced::Replaced));
 
-    fixture.hosts = Hosts::new(1, Default::default());
     let identity = fixture.process_of(frozen);
     let again = fixture.connect(identity);
     assert_eq!(fixture.write(again), refused(Fenced::Replaced));
@@ -122,7 +121,7 @@ fn only_a_read_beyond_sector_0_lets_the_holder_outrun_a_newcomer_even_across_a_r
         assert_eq!(fixture.request(destination, read_of(sector)), DONE);
         assert_eq!(fixture.write(source), DONE);
         fixture.tell(source, HostEvent::Gone { answered: true });
-        fixture.hosts = Hosts::new(1, Default::default());
+        fixture.restart();
         let identity = fixture.process_of(destination);
         let destination = fixture.connect(identity);
         assert_eq!(fixture.write(destination), expected);
@@ -259,7 +258,7 @@ fn a_write_is_in_doubt_after_a_stop_only_if_its_host_may_have_missed_a_reply() {
             fixture.tell(id, HostEvent::Settled);
         }
         fixture.tell(id, HostEvent::Gone { answered: false });
-        fixture.hosts = Hosts::new(1, Default::default());
+        fixture.restart();
         let (other, identity) = (fixture.connect(NEW_PROCESS), fixture.process_of(id));
         assert_eq!(fixture.write(other), DONE);
         let id = fixture.connect(identity);
@@ -276,7 +275,7 @@ fn a_lock_lasts_until_the_last_connection_of_its_name_has_gone_in_whichever_orde
         for at in order {
             let stray = fixture.connect(NEW_PROCESS);
             let write = fixture.start_write(stray);
-            fixture.wait(2 * QUIET);
+            fixture.wait(PATIENCE + QUIET);
             assert_eq!(fixture.deliver(write), refused(Fenced::Locked), "{order:?}");
             fixture.tell(connections[at], HostEvent::Gone { answered: true });
         }
@@ -312,13 +311,13 @@ fn a_tool_does_not_unlock_a_guest_that_has_yet_to_reconnect_to_its_restarted_gat
         let name = fixture.claim_with(false, true);
         let guest = fixture.connect(name.clone());
         assert!(!has_written || fixture.write(guest) == DONE);
-        fixture.hosts = Hosts::new(1, Default::default());
+        fixture.restart();
         let tool = fixture.connect(name.clone());
         fixture.tell(tool, HostEvent::Gone { answered: true });
 
         let stray = fixture.connect(NEW_PROCESS);
         let write = fixture.start_write(stray);
-        fixture.wait(2 * QUIET);
+        fixture.wait(PATIENCE + QUIET);
         assert_eq!(fixture.deliver(write), refused(Fenced::Locked));
 
         let guest = fixture.connect(name);
@@ -347,11 +346,11 @@ fn a_guest_with_a_seat_keeps_its_lock_when_its_gateway_stops() {
     assert_eq!(fixture.write(guest), DONE);
     fixture.hosts.stop();
     fixture.tell(guest, HostEvent::Settled);
-    fixture.hosts = Hosts::new(1, Default::default());
+    fixture.restart();
 
     let stray = fixture.connect(process);
     let write = fixture.start_write(stray);
-    fixture.wait(2 * QUIET);
+    fixture.wait(PATIENCE + QUIET);
     assert_eq!(fixture.deliver(write), refused(Fenced::Locked));
 }
 
@@ -373,7 +372,7 @@ fn a_repeat_is_noticed_however_many_writes_its_host_had_queued() {
         fixture.judge(write).unwrap();
     }
     let identity = fixture.process_of(host);
-    fixture.hosts = Hosts::new(1, Default::default());
+    fixture.restart();
     let other = fixture.connect(NEW_PROCESS);
     assert_eq!(fixture.write(other), DONE);
     let host = fixture.connect(identity);

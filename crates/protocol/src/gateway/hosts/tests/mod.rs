@@ -6,6 +6,7 @@ mod claims;
 mod flushes;
 mod grants;
 mod outages;
+mod presence;
 mod repeats;
 
 use std::collections::BTreeMap;
@@ -68,9 +69,13 @@ fn read_of(sector: u64) -> HostRequest {
 
 impl Fixture {
     fn new(access: Access) -> Fixture {
+        Fixture::of_version(Version::NEWEST, access)
+    }
+
+    fn of_version(version: Version, access: Access) -> Fixture {
         let mut fixture = Fixture {
             now: Instant(1),
-            hosts: Hosts::new(0, Default::default()),
+            hosts: Hosts::new(0, Site::A, Default::default()),
             log: Log::default(),
             policy: FencePolicy::default(),
             sockets: Vec::new(),
@@ -85,10 +90,17 @@ impl Fixture {
             answers: BTreeMap::new(),
             unserved: 0,
         };
-        fixture.hosts.set_version(Version::NEWEST);
+        fixture.hosts.set_version(version);
+        fixture.apply(Entry::Version(version)).unwrap();
         fixture.set_access(access);
         fixture.apply(Entry::Resize { volume: VOLUME, size: 64 << 20 }).unwrap();
         fixture
+    }
+
+    /// The gateway forgets all its connections.
+    fn restart(&mut self) {
+        self.hosts = Hosts::new(1, Site::A, Default::default());
+        self.hosts.set_version(self.log.version());
     }
 
     fn set_access(&mut self, access: Access) {
@@ -100,6 +112,10 @@ impl Fixture {
         self.log.append(entry);
         match self.log.apply_next() {
             Some(Applied::Refused(failure)) => Err(failure),
+            Some(Applied::RollCall(calls, failure)) => {
+                calls.into_iter().for_each(|(_, grant)| self.hosts.answer_roll_call(grant));
+                failure.map_or(Ok(Outcome::Written), Err)
+            }
             Some(Applied::Described(description)) => Ok(Outcome::Described(description)),
             _ => Ok(Outcome::Written),
         }

@@ -118,7 +118,7 @@ fn a_process_that_is_replaced_before_it_has_a_grant_stays_so_across_a_restart() 
     fixture.tell(new, HostEvent::Gone { answered: true });
     let identity = fixture.process_of(old);
     assert_eq!(fixture.write(old), refused(Fenced::Replaced));
-    fixture.hosts = Hosts::new(1, Default::default());
+    fixture.restart();
     let again = fixture.connect(identity);
     assert_eq!(fixture.write(again), refused(Fenced::Replaced));
     assert_eq!(fixture.request(again, read_of(1)), DONE);
@@ -133,7 +133,7 @@ fn write_after_unreported_takeover(is_same_gateway: bool) {
     assert_eq!(fixture.write(old), DONE);
     fixture.tell(old, HostEvent::Gone { answered: true });
     if !is_same_gateway {
-        fixture.hosts = Hosts::new(1, Default::default());
+        fixture.restart();
     }
     fixture.is_served = false;
     let new = fixture.connect(NEW_PROCESS);

@@ -41,7 +41,7 @@ impl Fixture {
     /// The gateway crashes, another host overwrites sector 0, and the process sends its write again.
     fn expect_repeat_to_be_noticed(mut self, id: ConnectionId) {
         let identity = self.process_of(id);
-        self.hosts = Hosts::new(1, Default::default());
+        self.restart();
         let other = self.connect(NEW_PROCESS);
         assert_eq!(self.write(other), DONE);
         let id = self.connect(identity);
@@ -104,7 +104,7 @@ fn an_orderly_stop_leaves_no_answered_write_in_doubt() {
         assert_eq!(fixture.write(all[0]), DONE);
         fixture.hosts.stop();
         all.into_iter().for_each(|id| fixture.tell(id, HostEvent::Settled));
-        fixture.hosts = Hosts::new(1, Default::default());
+        fixture.restart();
         for identity in [NEW_PROCESS, identity] {
             let id = fixture.connect(identity);
             assert_eq!(fixture.write(id), DONE, "{access:?}");

@@ -35,6 +35,10 @@ fn a_lock_keeps_processes_out_while_its_guest_is_connected_and_ends_with_that_gu
 
     let heir = lock(&mut shard, true);
     let token = shard.open(&local(), heir, false).unwrap();
+    if shard.has_owners() {
+        assert_eq!(take_by_claim(&mut shard, token), Err(Fenced::Locked.into()));
+        shard.change(leave(guest, guest, true)).unwrap();
+    }
     take_by_claim(&mut shard, token).unwrap();
     assert_eq!(take_as_stray(&mut shard), Err(Fenced::Locked.into()));
 
@@ -69,14 +73,6 @@ fn a_claimed_name_that_is_shown_again_has_its_lock_before_it_writes() {
     assert!(take_as_stray(&mut shard).is_err(), "the stray writer has taken over");
 }
 
-#[test]
-#[should_panic(expected = "the stray writer has taken over")]
-fn known_issue_a_stray_writer_takes_the_disk_of_an_idle_guest_that_has_no_lock() {
-    let mut shard = Shard::new(Access::Auto);
-    writer(&mut shard);
-    assert!(take_as_stray(&mut shard).is_err(), "the stray writer has taken over");
-}
-
 /// The source has been resumed, after the operator has ended the handover if `is_ended`.
 fn wake_destination(is_ended: bool) -> Result<(), Failure> {
     let mut shard = Shard::new(Access::Auto);
@@ -92,12 +88,6 @@ fn wake_destination(is_ended: bool) -> Result<(), Failure> {
 #[test]
 fn another_handover_ends_an_aborted_migration_and_leaves_its_source_alone() {
     assert_eq!(wake_destination(true), Err(Fenced::Replaced.into()));
-}
-
-#[test]
-#[should_panic(expected = "the destination has taken over")]
-fn known_issue_the_destination_of_an_aborted_migration_takes_over() {
-    assert!(wake_destination(false).is_err(), "the destination has taken over");
 }
 
 #[test]
@@ -150,8 +140,7 @@ fn a_source_may_begin_to_write_beside_its_locked_destination() {
 }
 
 #[test]
-#[should_panic(expected = "the source is refused")]
-fn known_issue_a_dead_destination_passes_for_the_guest_of_a_disk_that_was_locked_by_hand() {
+fn a_dead_destination_does_not_pass_for_the_guest_of_a_disk_that_was_locked_by_hand() {
     let mut shard = Shard::new(Access::Auto);
     lock(&mut shard, false);
     let (_, source) = shard.start(&local());
@@ -163,7 +152,6 @@ fn known_issue_a_dead_destination_passes_for_the_guest_of_a_disk_that_was_locked
     shard.take(source).expect("the source is refused");
 }
 
-#[test]
 fn another_handover_ends_the_last_unless_it_is_claimed_by_that_guests_name() {
     for (names_heir, names_source) in [(false, false), (true, false), (false, true)] {
         let mut shard = Shard::new(Access::Auto);
@@ -199,12 +187,6 @@ fn ending_a_second_migration_leaves_alone_a_source_that_has_not_written_since_th
 }
 
 #[test]
-#[should_panic(expected = "the destination has taken over")]
-fn known_issue_a_plain_handover_does_not_end_one_that_is_presumed_complete() {
-    assert!(write_after_the_next_handover_is_ended().is_err(), "the destination has taken over");
-}
-
-#[test]
 fn an_announced_migration_ends_the_last_only_if_its_source_returns() {
     for returns in [false, true] {
         let mut shard = Shard::new(Access::Auto);
@@ -219,17 +201,6 @@ fn an_announced_migration_ends_the_last_only_if_its_source_returns() {
 }
 
 #[test]
-#[should_panic(expected = "the destination is refused")]
-fn known_issue_a_destination_that_reads_a_header_and_has_no_handover_is_refused() {
-    let mut shard = Shard::new(Access::Auto);
-    let ((_, source), (_, token)) = (writer(&mut shard), shard.start(&local()));
-    let taker = taker(&local(), shard.now(), true);
-    shard.write(source, 99, 2).unwrap();
-    shard.change(leave(source, source, true)).unwrap();
-    shard.change(FenceChange::Take { token, taker }).expect("the destination is refused");
-}
-
-#[test]
 #[should_panic(expected = "the reader's flush fails")]
 fn known_issue_the_flush_of_a_reader_fails_after_a_takeover() {
     let mut shard = Shard::new(Access::Auto);
@@ -238,32 +209,6 @@ fn known_issue_the_flush_of_a_reader_fails_after_a_takeover() {
     shard.log.check_flush(VOLUME, reader).expect("the reader's flush fails");
 }
 
-#[test]
-#[should_panic(expected = "the replaced guest has taken over")]
-fn known_issue_a_replaced_guest_that_sends_no_flush_can_be_migrated() {
-    let mut shard = Shard::new(Access::Auto);
-    let (_, replaced) = writer(&mut shard);
-    lock(&mut shard, false);
-    writer(&mut shard);
-    let heir = lock(&mut shard, true);
-    let destination = shard.open(&local(), heir, true).unwrap();
-    shard.change(leave(replaced, replaced, true)).unwrap();
-    assert!(take_by_claim(&mut shard, destination).is_err(), "the replaced guest has taken over");
-}
-
-#[test]
-fn the_end_of_a_replaced_guest_does_not_hinder_its_successors_post_copy_migration() {
-    let mut shard = Shard::new(Access::Auto);
-    let (_, replaced) = writer(&mut shard);
-    lock(&mut shard, false);
-    writer(&mut shard);
-    let heir = lock(&mut shard, true);
-    let destination = shard.open(&local(), heir, true).unwrap();
-    shard.change(leave(replaced, replaced, true)).unwrap();
-    take_by_claim(&mut shard, destination).expect("the destination is refused");
-}
-
-#[test]
 fn the_lock_of_a_disk_that_was_plugged_in_yields_only_to_the_next_guest_that_is_given_it() {
     let mut shard = Shard::new(Access::Auto);
     let plug = |shard: &mut Shard| {
@@ -286,8 +231,22 @@ fn the_lock_of_a_disk_that_was_plugged_in_yields_only_to_the_next_guest_that_is_
 }
 
 #[test]
+fn version_19_guesses_as_it_did() {
+    at_version(
+        Version::SAFEGUARDS,
+        &[
+            another_handover_ends_the_last_unless_it_is_claimed_by_that_guests_name,
+            the_lock_of_a_disk_that_was_plugged_in_yields_only_to_the_next_guest_that_is_given_it,
+            ending_a_second_migration_leaves_alone_a_source_that_has_not_written_since_the_first,
+            an_announced_migration_ends_the_last_only_if_its_source_returns,
+            a_source_may_begin_to_write_beside_its_locked_destination,
+        ],
+    );
+}
+
+#[test]
 fn these_also_hold_before_an_upgrade_is_finalised() {
-    at_version_18(&[
+    at_older_versions(&[
         a_lock_keeps_processes_out_while_its_guest_is_connected_and_ends_with_that_guest,
         a_lock_holds_for_a_migrated_guest_that_has_yet_to_write,
         a_claimed_name_that_is_shown_again_has_its_lock_before_it_writes,
@@ -324,13 +283,6 @@ fn no_other_guest_writes_through_the_lock_that_a_migration_has_given_a_plugged_d
     assert_eq!(write_plugged_disk_beside_an_heir(), Err(Fenced::Locked.into()));
 }
 
-/// The log has the same entries if that guest is the migration's source.
-#[test]
-#[should_panic(expected = "the source is refused")]
-fn known_issue_a_source_cannot_begin_to_write_a_plugged_disk_beside_its_destination() {
-    write_plugged_disk_beside_an_heir().expect("the source is refused");
-}
-
 /// The log has the same entries if the first guest still runs, and the second is a stray tool.
 #[test]
 #[should_panic(expected = "the successor is refused")]
@@ -340,16 +292,4 @@ fn known_issue_the_lock_of_a_lost_guests_plugged_disk_keeps_out_an_unannounced_g
     let taker = Taker::Guest { host: None, seat: None, first_use, has_waited: true, born: None };
     shard.change(FenceChange::Take { token, taker }).unwrap();
     take_as_stray(&mut shard).expect("the successor is refused");
-}
-
-/// A gateway of 0.4.0 knows a guest by the grant in its name, and not by the claim that was kept for it.
-#[test]
-#[should_panic(expected = "the guest is refused")]
-fn known_issue_a_gateway_that_goes_back_shows_the_grant_that_a_start_has_replaced() {
-    at_version_18(&[|| {
-        let mut shard = Shard::new(Access::Auto);
-        let [named, kept] = [true, false].map(|is_handover| lock(&mut shard, is_handover));
-        shard.open(&local(), kept, true).unwrap();
-        shard.open(&local(), named, false).expect("the guest is refused");
-    }]);
 }

@@ -76,7 +76,7 @@ async fn end_paths(lane: &Inbox, target: &Target, seat: Option<String>, record: 
     if !record.has_grant() || record.grant.volume != target.address.volume {
         return;
     }
-    let ended = Identity::Ended { seat, grant: record.grant, ends_handover: false };
+    let ended = Identity::Ended { seat, grant: record.grant, ending: None };
     while let Err(Failure::Unavailable) = lane.connect(target.clone(), ended.clone(), None).await {
         sleep(INTERVAL).await;
     }

@@ -6,23 +6,26 @@
 use serde::{Deserialize, Serialize};
 
 use super::marks::Marks;
+use crate::log::fence::seat::LastWrite;
+use crate::log::fence::table::SeatRules;
 use crate::mutants::{self, Mutant};
-use crate::types::fence::{
-    Authority, Client, Fenced, GrantId, SEATS_MAX, SeatId, SeatStatus, Tenant,
-};
+use crate::types::fence::{Authority, Client, Fenced, GrantId, Owner, SeatId, SeatStatus, Tenant};
 use crate::types::outcome::Failure;
 use crate::types::position::Index;
 use crate::types::validate::{Validate, Validity, at_most, seat_name};
+use crate::types::version::Version;
+
+const SEATS_MAX: usize = 64;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Occupant {
-    tenant: Tenant,
+    pub(super) tenant: Tenant,
     /// The grant's earlier paths have ended.
-    path: Index,
+    pub(super) path: Index,
     /// The path that was opened last, which may be a tool's.
-    newest: Index,
+    pub(super) newest: Index,
     /// Whether no process may take the seat while it is connected.
-    locks: bool,
+    pub(super) locks: bool,
 }
 
 impl Occupant {
@@ -32,7 +35,13 @@ impl Occupant {
         client: Option<Client>,
         locks: bool,
     ) -> Occupant {
-        let tenant = Tenant { grant, is_connected: client.is_some(), client };
+        let tenant = Tenant {
+            grant,
+            is_connected: client.is_some(),
+            client,
+            owner: Owner::Process,
+            is_cut_off: false,
+        };
         Occupant { tenant, path, newest: path, locks }
     }
 
@@ -88,25 +97,17 @@ impl Occupant {
     }
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct LastWrite {
-    index: Index,
-    /// An anonymous one has none.
-    grant: Option<Index>,
-    path: Index,
-}
-
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Seat {
-    name: Option<String>,
+    pub(super) name: Option<String>,
     /// Older grants never write again.
-    floor: Index,
-    last_write: Option<LastWrite>,
+    pub(super) floor: Index,
+    pub(super) last_write: Option<LastWrite>,
     /// Its grant is the floor, unless it is [presumed](Seat::presume_handover), or has been
     /// [fenced](Seats::end_sharing) and only keeps anonymous clients out.
-    holder: Option<Occupant>,
-    heir: Option<Occupant>,
-    marks: Marks,
+    pub(super) holder: Option<Occupant>,
+    pub(super) heir: Option<Occupant>,
+    pub(super) marks: Marks,
 }
 
 impl Seat {
@@ -298,12 +299,12 @@ impl Seat {
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Seats {
+pub(in crate::log::fence) struct Seats {
     /// That of the volume's plain name. Every write counts as one of this seat's.
     pub(super) plain: Seat,
-    named: Vec<(SeatId, Seat)>,
+    pub(super) named: Vec<(SeatId, Seat)>,
     /// Stands for every seat that is not listed. It has the highest floor of those that were dropped.
-    unlisted: Seat,
+    pub(super) unlisted: Seat,
 }
 
 impl Seats {
@@ -344,11 +345,35 @@ impl Seats {
         std::iter::once(&mut self.plain).chain(self.named.iter_mut().map(|(_, seat)| seat))
     }
 
-    pub(super) fn highest_floor(&self) -> Index {
+    /// Whoever writes a volume that is not shared fences all older grants, in whichever seat.
+    pub(super) fn fence_older_than(&mut self, grant: Index) {
+        self.all_mut().for_each(|seat| seat.fence_older_than(grant));
+        self.unlisted.fence_older_than(grant);
+    }
+}
+
+impl SeatRules for Seats {
+    fn is_held_by(&self, seat: SeatId, grant: Index, path: Index) -> Result<bool, Fenced> {
+        self.get(seat).is_held_by(grant, path)
+    }
+
+    fn has_holder(&self) -> bool {
+        self.plain.has_holder()
+    }
+
+    fn leave(&mut self, now: Index, version: Version, authority: Authority, oldest: Index) {
+        if let Authority::Granted { seat, grant, path } = authority
+            && let Some(occupant) = self.listed(seat).and_then(|it| it.occupant(grant))
+        {
+            occupant.leave(oldest, path, (version >= Version::SAFEGUARDS).then_some(now));
+        }
+    }
+
+    fn highest_floor(&self) -> Index {
         self.all().map(|seat| seat.floor).fold(self.unlisted.floor, Ord::max)
     }
 
-    pub(super) fn note_write(&mut self, index: Index, authority: Authority) {
+    fn note_write(&mut self, index: Index, authority: Authority) {
         let (id, write) = match authority {
             Authority::Granted { seat, grant, path } => {
                 (seat, LastWrite { index, grant: Some(grant), path })
@@ -359,14 +384,11 @@ impl Seats {
         self.listed(id).into_iter().for_each(|seat| seat.last_write = Some(write));
     }
 
-    /// Whoever writes a volume that is not shared fences all older grants, in whichever seat.
-    pub(super) fn fence_older_than(&mut self, grant: Index) {
-        self.all_mut().for_each(|seat| seat.fence_older_than(grant));
-        self.unlisted.fence_older_than(grant);
-    }
-
     /// The last write of the shared volume counts as a takeover, unless that would break a lock.
-    pub(super) fn end_sharing(&mut self) {
+    fn end_sharing(&mut self, version: Version) {
+        if version < Version::SAFEGUARDS {
+            return;
+        }
         let seat = &mut self.plain;
         let is_locked = seat.occupants().any(Occupant::has_lock) || seat.awaits_locking_guest();
         if let Some(grant) = seat.last_write.and_then(|it| it.grant).filter(|_| !is_locked)
@@ -381,7 +403,14 @@ impl Seats {
 
     /// Empties the seats of these `grants`, and ends the writes there of all grants before `now`. If it
     /// `spares_seatless` writers, as on a shared volume, the plain seat's floor only passes its own grants.
-    pub(super) fn release(&mut self, grants: &[GrantId], now: Index, spares_seatless: bool) {
+    fn release(
+        &mut self,
+        now: Index,
+        version: Version,
+        grants: &[GrantId],
+        is_shared: bool,
+    ) -> bool {
+        let spares_seatless = is_shared && version >= Version::SAFEGUARDS;
         let is_named = |it: &Occupant| {
             grants.contains(&it.tenant.grant) || mutants::active(Mutant::ReleaseAnyHolder)
         };
@@ -390,17 +419,18 @@ impl Seats {
             let newest = newest.filter(|_| spares_seatless && seat.name.is_none());
             seat.fence_older_than(newest.map_or(now, Index::next));
         }
+        !spares_seatless
     }
 
     /// Every grant has ended. The holders stay, to keep anonymous clients off their guests' disks.
-    pub(super) fn note_new_era(&mut self) {
+    fn note_new_era(&mut self) {
         for seat in self.all_mut() {
             seat.heir = None;
             seat.holder.iter_mut().for_each(|holder| holder.tenant.is_connected = false);
         }
     }
 
-    pub(super) fn status(&self) -> Vec<SeatStatus> {
+    fn status(&self) -> Vec<SeatStatus> {
         let tenant = |it: &Option<Occupant>| it.as_ref().map(|it| it.tenant.clone());
         let status = |Seat { name, holder, heir, .. }: &Seat| SeatStatus {
             name: name.clone(),

@@ -1,0 +1,323 @@
+//! The changes by which a grant comes to a seat: a claim, a guest's opening of a disk, and a first write.
+
+use super::occupant::{Errand, Occupant};
+use super::seat::{Patience, Seat};
+use super::table::Table;
+use super::{Fences, Now};
+use crate::mutants::{self, Mutant};
+use crate::types::fence::{
+    Applicant, Authority, ClaimKind, ClaimTerms, Client, Ending, FenceChange, Fenced, FencingToken,
+    GrantId, GuestId, Newcomer, Owner, SeatId, SeatRequest,
+};
+use crate::types::ids::GatewayId;
+use crate::types::outcome::Failure;
+use crate::types::position::Index;
+
+impl Fences {
+    fn table(&mut self) -> &mut Table {
+        self.table.as_mut().expect("the log has been raised to version 20")
+    }
+
+    pub(super) fn change_seats(
+        &mut self,
+        now: Now,
+        gateway: GatewayId,
+        change: &FenceChange,
+    ) -> Result<(), Failure> {
+        let client = |who: &Applicant| Client { gateway, host: who.host.clone() };
+        match *change {
+            FenceChange::Join { ref applicant, born, guest } => {
+                self.check_applicant(now, applicant, born.unwrap_or(now.grant()))?;
+                self.join(now, applicant, client(applicant), born, guest);
+                Ok(())
+            }
+            FenceChange::Acquire { ref applicant, terms, since, waited_since } => {
+                let patience = Patience { now: now.index, spent_since: waited_since };
+                let seat = self.table().get(SeatId::of(applicant.seat.as_deref()));
+                if since.era != now.era || seat.newest_claim() > since.number {
+                    return Err(Failure::Held);
+                }
+                self.claim(now, applicant, client(applicant), terms, patience)
+            }
+            FenceChange::Reopen { ref applicant, grant }
+            | FenceChange::Show { ref applicant, grant } => {
+                self.check_applicant(now, applicant, grant)?;
+                let is_shown = matches!(change, FenceChange::Show { .. });
+                self.open(now.index, applicant, client(applicant), grant.number, is_shown)
+            }
+            FenceChange::Occupy { token, ref request } => {
+                self.check_inherited(token, request.newcomer.as_ref())?;
+                let is_seated = self.check_writer(now, gateway, token)?;
+                self.take(now.index, gateway, token, request, is_seated)
+                    .inspect_err(|failure| self.note_refusal(gateway, token, *failure))?;
+                if self.is_shared() { Err(Failure::Shared) } else { Ok(()) }
+            }
+            FenceChange::Present { token, guest, reach } => {
+                let splits = self.table().splits;
+                if let Some((seat, grant)) = self.seat_of(now, token)
+                    && let Some(occupant) = seat.occupant(grant)
+                {
+                    occupant.seen = now.index;
+                    if occupant.may_belong_to(guest) {
+                        occupant.tenant.owner = Owner::of(guest);
+                    }
+                    splits.note_presence(now.index, occupant, reach);
+                }
+                Ok(())
+            }
+            FenceChange::EndHandovers { token, ending } => {
+                if let Some((seat, grant)) = self.seat_of(now, token) {
+                    seat.end_handovers_of(grant);
+                    seat.occupant(grant).into_iter().for_each(|it| it.ending = Some(ending));
+                }
+                Ok(())
+            }
+            _ => self.change_seats(now, gateway, &change.for_version_20(now.grant())),
+        }
+    }
+
+    fn seat_of(&mut self, now: Now, token: FencingToken) -> Option<(&mut Seat, Index)> {
+        let Authority::Granted { seat, grant, .. } = token.authority else { return None };
+        self.check_access(now, token).ok()?;
+        Some((self.table().listed(seat)?, grant))
+    }
+
+    /// Gives a guest a lock on a disk that nobody else uses.
+    fn join(
+        &mut self,
+        now: Now,
+        who: &Applicant,
+        client: Client,
+        born: Option<GrantId>,
+        guest: GuestId,
+    ) {
+        let (name, has_seat) = (who.seat.as_deref(), who.seat.is_some() || !self.is_shared());
+        let seat = self.table().get(SeatId::of(name));
+        let is_free = seat.source().is_none() && born.is_none_or(|it| seat.floor <= it.number);
+        if has_seat
+            && is_free
+            && !mutants::active(Mutant::LockOnlyByWriting)
+            && let Ok(seat) = self.table().list(SeatId::of(name), name)
+        {
+            let opened = Occupant::new(now.grant(), Owner::Guest(guest), true, Errand::Opened);
+            seat.line_up(opened.connected_from(client));
+        }
+    }
+
+    fn claim(
+        &mut self,
+        now: Now,
+        who: &Applicant,
+        client: Client,
+        terms: ClaimTerms,
+        patience: Patience,
+    ) -> Result<(), Failure> {
+        let (ClaimTerms { kind, guest, locks, is_trial }, name) = (terms, who.seat.as_deref());
+        let id = SeatId::of(name);
+        self.check_claimant(now, who)?;
+        self.table().check_room(id)?;
+        self.check_terms(now, id, &client, terms, patience)?;
+        if is_trial {
+            return Ok(());
+        }
+        let claimant = |errand| Occupant::new(now.grant(), Owner::of(guest), locks, errand);
+        let seat = self.table().list(id, name)?;
+        match kind {
+            ClaimKind::Handover { source } => {
+                seat.end_open_handovers(guest, source);
+                let has_source = seat.source().is_some();
+                seat.line_up(claimant(Errand::Handover { has_source, waits_since: None }));
+            }
+            ClaimKind::PostCopy => {
+                seat.end_open_handovers(guest, None);
+                seat.line_up(claimant(Errand::PostCopy));
+            }
+            // Its process runs already, and its gateway will say when that ends.
+            ClaimKind::Start | ClaimKind::Restore { .. } if guest.is_some() => {
+                self.give(now.index, id, name, claimant(Errand::Seated).connected_from(client))?
+            }
+            _ => self.give(now.index, id, name, claimant(Errand::Seated))?,
+        }
+        Ok(())
+    }
+
+    /// Requires that a claim displaces only whom it may.
+    fn check_terms(
+        &mut self,
+        now: Now,
+        id: SeatId,
+        client: &Client,
+        ClaimTerms { kind, guest, .. }: ClaimTerms,
+        patience: Patience,
+    ) -> Result<(), Failure> {
+        let is_own_opening = |it: &Occupant| it.errand == Errand::Opened && it.belongs_to(guest);
+        if let ClaimKind::Restore { saved_here } = kind
+            && !self.is_unchanged_since_save(now, id, client, guest, saved_here)
+        {
+            // That process has seen none of the writes, so it must not pass for a run that was saved.
+            let seat = self.table().listed(id).into_iter();
+            seat.for_each(|seat| seat.line.retain(|it| !(is_own_opening(it) && it.is_connected())));
+            return Err(Fenced::Stale.into());
+        }
+        let (seat, may_be_own) = (self.table().get(id), |it: &Occupant| it.may_belong_to(guest));
+        match kind {
+            _ if mutants::active(Mutant::IgnoreOwner) => Ok(()),
+            ClaimKind::Seize => Ok(()),
+            ClaimKind::Start => seat.check_left(patience, |it| !it.belongs_to(guest), may_be_own),
+            ClaimKind::Restore { .. } => {
+                seat.check_left(patience, |it| !is_own_opening(it), may_be_own)
+            }
+            ClaimKind::Handover { .. } | ClaimKind::PostCopy => {
+                let is_anothers = |it: &Occupant| {
+                    guest.zip(it.tenant.owner.guest()).is_some_and(|it| it.0 != it.1)
+                };
+                seat.check_left(patience, is_anothers, |_| false)
+            }
+        }
+    }
+
+    /// Whether the guest's run had seen every write when it ended, or the operator has given the seat up since.
+    fn is_unchanged_since_save(
+        &mut self,
+        now: Now,
+        id: SeatId,
+        client: &Client,
+        guest: Option<GuestId>,
+        saved_here: Option<bool>,
+    ) -> bool {
+        let (ended, table) = (self.ended, self.table());
+        let (Some(last), seat) = (table.plain.last_write, table.get(id)) else { return true };
+        // Memory that was saved at this machine must not pass for what a later run has saved elsewhere.
+        let was_saved = |it: &&Occupant| {
+            let ran_here = it.tenant.client.as_ref() == Some(client);
+            it.may_belong_to(guest)
+                && match it.ending {
+                    Some(Ending::Saved) => ran_here || saved_here != Some(true),
+                    Some(Ending::Stopped) => false,
+                    None => ran_here && saved_here != Some(false),
+                }
+        };
+        let has_seen_all = |it: &Occupant| {
+            let is_valid = it.tenant.grant.era == now.era && it.number() >= ended;
+            // A run that the log takes for connected may have ended with its machine.
+            let until = match it.errand {
+                Errand::Seated => Some(it.path),
+                _ => (!it.is_connected()).then_some(it.path),
+            };
+            is_valid && (last.grant == Some(it.number()) || Some(last.index) <= until)
+        };
+        let is_given_up = last.index <= seat.floor && !seat.holder.iter().any(Occupant::is_bound);
+        is_given_up
+            || seat.occupants().filter(was_saved).any(has_seen_all)
+            || mutants::active(Mutant::RestoreStaleMemory)
+    }
+
+    fn open(
+        &mut self,
+        now: Index,
+        who: &Applicant,
+        client: Client,
+        grant: Index,
+        is_shown: bool,
+    ) -> Result<(), Failure> {
+        let needs_certificate = self.needs_certificate(who);
+        let seat = self.table().listed(SeatId::of(who.seat.as_deref()));
+        let Some(seat) = seat.filter(|it| it.occupants().any(|it| it.number() == grant)) else {
+            return if is_shown { Err(Fenced::Replaced.into()) } else { Ok(()) };
+        };
+        let occupant = seat.occupant(grant).expect("it has been found");
+        if needs_certificate && !occupant.is_bound() {
+            return Err(Fenced::NeedsCertificate.into());
+        }
+        let had_left = !occupant.is_connected() && (occupant.is_bound() || !occupant.is_heir());
+        occupant.open(client, now, is_shown)?;
+        if had_left {
+            seat.end_earlier_handovers(grant);
+        }
+        Ok(())
+    }
+
+    /// Gives its seat to a grant that is newer than the holder, or to a newer path of the holder.
+    fn take(
+        &mut self,
+        now: Index,
+        gateway: GatewayId,
+        token: FencingToken,
+        request: &SeatRequest,
+        is_seated: bool,
+    ) -> Result<(), Failure> {
+        let Authority::Granted { seat: id, grant, path } = token.authority else { return Ok(()) };
+        let (splits, last) = (self.table().splits, self.table().plain.last_write);
+        let id = self.table().resolve(id);
+        let admit = |member: &mut Occupant| match id {
+            SeatId::NONE => Ok(()),
+            _ => splits.admit(now, member, request.reach, last),
+        };
+        let patience = Patience { now, spent_since: request.waited_since };
+        if let Some(seat) = self.table().listed(id) {
+            seat.occupant(grant).map_or(Ok(()), admit)?;
+            if is_seated || seat.switch_path(grant, path)? {
+                return Ok(());
+            }
+        }
+        let (mut holder, name) = match &request.newcomer {
+            None => {
+                let seat = self.table().listed(id).ok_or(Fenced::Replaced)?;
+                (seat.call_heir(grant, path, patience)?, None)
+            }
+            Some(who) => {
+                self.check_arrival(gateway, id, who)?;
+                let seat = self.table().get(id);
+                seat.check_newcomer(grant, who, patience, request.was_quiet)?;
+                let listed = seat.occupants().find(|it| it.number() == grant);
+                listed.map_or(Ok(()), |it| it.check_path(path))?;
+                let cleared = listed.map_or(who.born.unwrap_or(grant), |it| it.cleared);
+                let (grant, host) = (GrantId { era: token.era, number: grant }, who.host.clone());
+                let locks = who.locks || seat.awaits_locking_guest();
+                let holder = Occupant::new(grant, Owner::of(who.guest), locks, Errand::Seated);
+                let mut holder = Occupant { cleared, ..holder };
+                admit(&mut holder)?;
+                (holder.connected_from(Client { gateway, host }), who.seat.as_deref())
+            }
+        };
+        holder.move_to(path);
+        self.give(now, id, name, holder)
+    }
+
+    /// A process may be older than its grant, and must then not pass for newer than those that have replaced it.
+    fn check_arrival(
+        &mut self,
+        gateway: GatewayId,
+        id: SeatId,
+        who: &Newcomer,
+    ) -> Result<(), Fenced> {
+        let born = if who.is_inherited { Some(Index(0)) } else { who.born };
+        let floor = self.table().get(id).floor;
+        let is_replaced = born.is_some_and(|it| it < floor)
+            && !mutants::active(Mutant::ForgetArrival)
+            || who.is_inherited && self.had_replaced_processes_of(gateway);
+        if is_replaced { Err(Fenced::Replaced) } else { Ok(()) }
+    }
+
+    /// A process from release 0.3 is older than every detachment, although its grant may follow one.
+    fn check_inherited(&self, token: FencingToken, who: Option<&Newcomer>) -> Result<(), Fenced> {
+        let is_detached = who.is_some_and(|it| it.is_inherited)
+            && token.attachment.gateway().is_some_and(|it| self.detached.contains_key(&it));
+        if is_detached { Err(Fenced::Detached) } else { Ok(()) }
+    }
+
+    fn give(
+        &mut self,
+        now: Index,
+        id: SeatId,
+        name: Option<&str>,
+        holder: Occupant,
+    ) -> Result<(), Failure> {
+        if id == SeatId::NONE {
+            self.table().fence_older_than(holder.number());
+        }
+        self.table().list(id, name)?.give_to(holder);
+        self.note_new_holder(now, id);
+        Ok(())
+    }
+}

@@ -1,0 +1,90 @@
+//! Keeps a shared volume's member out once it has lost a split, and another member has written.
+//!
+//! That one may have taken it for dead, and recovered its journal. The log knows when each site dropped out.
+//! Only the member's gateway knows whether it kept a serving path all the same, and says so in its [`Reach`].
+
+use serde::{Deserialize, Serialize};
+
+use super::occupant::Occupant;
+use super::seat::LastWrite;
+use crate::mutants::{self, Mutant};
+use crate::types::fence::{Fenced, Reach, SiteRoll};
+use crate::types::ids::Site;
+use crate::types::position::Index;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Splits {
+    /// There is none before the first entry that names one.
+    pub(crate) roll: Option<SiteRoll>,
+    /// When each site last dropped out other than by a handover.
+    lost: [Index; 2],
+    /// When each site last got members again.
+    returned: [Index; 2],
+}
+
+impl Splits {
+    /// Says whether a site has been lost.
+    pub(crate) fn follow(&mut self, now: Index, roll: SiteRoll) -> bool {
+        let before = self.roll.replace(roll).unwrap_or(roll);
+        for site in Site::BOTH {
+            if roll.unclean_exits[site.index()] != before.unclean_exits[site.index()] {
+                self.lost[site.index()] = now;
+            }
+            if before.absent == Some(site) && roll.absent != Some(site) {
+                self.returned[site.index()] = now;
+            }
+        }
+        self.lost.contains(&now)
+    }
+
+    /// Whether it must ask for its seat again before it writes.
+    pub(super) fn is_in_doubt(&self, member: &Occupant) -> bool {
+        let mut sites =
+            Site::BOTH.into_iter().filter(|it| member.site.is_none_or(|own| own == *it));
+        sites.any(|it| self.lost[it.index()] > member.cleared)
+            && !mutants::active(Mutant::IgnoreSplit)
+    }
+
+    /// The entry since which a member with this `reach` may have been out, if it has lost a split since it
+    /// was cleared. A site that has no members cannot drop out, so there a request must have failed.
+    fn out_since(
+        &self,
+        &Occupant { cleared, is_excused, .. }: &Occupant,
+        reach: Reach,
+    ) -> Option<Index> {
+        let (lost, returned) = (self.lost[reach.site.index()], self.returned[reach.site.index()]);
+        let is_absent = self.roll.is_some_and(|it| it.absent == Some(reach.site));
+        if reach.was_refused && !is_excused && (is_absent || returned > cleared) {
+            return Some(cleared);
+        }
+        (lost > cleared && reach.served_since.is_none_or(|since| since > lost)).then_some(lost)
+    }
+
+    /// Clears a member that has kept a serving path.
+    pub(super) fn note_presence(&self, now: Index, member: &mut Occupant, reach: Reach) {
+        member.site = Some(reach.site);
+        if !member.tenant.is_cut_off && self.out_since(member, reach).is_none() {
+            member.cleared = now;
+        }
+    }
+
+    /// Clears a member that is about to write, unless the volume's `last` write shuts it out.
+    pub(super) fn admit(
+        &self,
+        now: Index,
+        member: &mut Occupant,
+        reach: Option<Reach>,
+        last: Option<LastWrite>,
+    ) -> Result<(), Fenced> {
+        let last = last.filter(|it| it.grant != Some(member.number()));
+        let out_since = reach.and_then(|it| self.out_since(member, it));
+        member.site = reach.map(|it| it.site);
+        member.tenant.is_cut_off |= last.zip(out_since).is_some_and(|(it, since)| it.index > since)
+            && !mutants::active(Mutant::IgnoreSplit);
+        if member.tenant.is_cut_off {
+            return Err(Fenced::CutOff);
+        }
+        member.cleared = now;
+        Ok(())
+    }
+}

@@ -1,0 +1,258 @@
+//! The table of a volume's seats and their owners.
+
+use serde::{Deserialize, Serialize};
+
+use super::occupant::Occupant;
+use super::seat::{LINE_MAX, LastWrite, Seat};
+use super::splits::Splits;
+use crate::mutants::{self, Mutant};
+use crate::types::fence::{Authority, Fenced, GrantId, SEATS_MAX, SeatId, SeatStatus};
+use crate::types::ids::GatewayId;
+use crate::types::outcome::Failure;
+use crate::types::position::Index;
+use crate::types::validate::{Validate, Validity, at_most, seat_name};
+use crate::types::version::Version;
+
+/// What the rest of a volume's fences need of its seats, by the rules of any version.
+pub(super) trait SeatRules {
+    /// Says whether `grant` holds the seat. It fails if that path of the grant cannot come to write.
+    fn is_held_by(&self, seat: SeatId, grant: Index, path: Index) -> Result<bool, Fenced>;
+
+    /// Of the plain seat.
+    fn has_holder(&self) -> bool;
+
+    fn highest_floor(&self) -> Index;
+
+    fn status(&self) -> Vec<SeatStatus>;
+
+    fn note_write(&mut self, index: Index, authority: Authority);
+
+    /// Ends the grant's paths from `oldest` to that of `authority`.
+    fn leave(&mut self, now: Index, version: Version, authority: Authority, oldest: Index);
+
+    /// Empties the seats of these `grants`, and ends the writes there of all grants before `now`. Says whether
+    /// that goes for the writers without a seat too.
+    fn release(
+        &mut self,
+        now: Index,
+        version: Version,
+        grants: &[GrantId],
+        is_shared: bool,
+    ) -> bool;
+
+    /// The last write of the shared volume counts as a takeover, unless that would break a lock.
+    fn end_sharing(&mut self, version: Version);
+
+    /// Every grant has ended. The holders stay, to keep anonymous clients off their guests' disks.
+    fn note_new_era(&mut self);
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Table {
+    /// That of the volume's plain name. Every write counts as one of this seat's.
+    pub(super) plain: Seat,
+    pub(super) named: Vec<(SeatId, Seat)>,
+    /// Stands for every seat that is not listed. It has the highest floor of those that were dropped.
+    pub(super) unlisted: Seat,
+    /// The guest that has kept the volume since it ceased to be shared. Its requests still name this seat.
+    pub(super) heirloom: Option<(SeatId, Index)>,
+    /// A copy of the log's.
+    pub(super) splits: Splits,
+}
+
+impl Table {
+    pub(super) fn resolve(&self, id: SeatId) -> SeatId {
+        if self.heirloom.is_some_and(|it| it.0 == id) { SeatId::NONE } else { id }
+    }
+
+    pub(super) fn get(&self, id: SeatId) -> &Seat {
+        match self.resolve(id) {
+            SeatId::NONE => &self.plain,
+            _ => self.named.iter().find(|it| it.0 == id).map_or(&self.unlisted, |it| &it.1),
+        }
+    }
+
+    pub(super) fn listed(&mut self, id: SeatId) -> Option<&mut Seat> {
+        match self.resolve(id) {
+            SeatId::NONE => Some(&mut self.plain),
+            _ => self.named.iter_mut().find(|it| it.0 == id).map(|it| &mut it.1),
+        }
+    }
+
+    pub(super) fn check_room(&self, id: SeatId) -> Result<(), Failure> {
+        let has_room = id == SeatId::NONE
+            || self.named.len() < SEATS_MAX
+            || self.named.iter().any(|it| it.0 == id || it.1.is_spare());
+        if has_room { Ok(()) } else { Err(Failure::TooManySeats) }
+    }
+
+    /// Lists a seat, if need be in place of the one that has been spare for longest.
+    pub(super) fn list(&mut self, id: SeatId, name: Option<&str>) -> Result<&mut Seat, Failure> {
+        if self.listed(id).is_none() {
+            let seat = Seat { name: name.map(String::from), ..self.unlisted.clone() };
+            if self.named.len() >= SEATS_MAX {
+                let spare = self.named.iter().enumerate().filter(|(_, it)| it.1.is_spare());
+                let oldest = spare.min_by_key(|(_, it)| (!it.1.is_empty(), it.1.floor));
+                let (_, dropped) = self.named.remove(oldest.ok_or(Failure::TooManySeats)?.0);
+                let ended = dropped.occupants().map(|it| it.number().next());
+                self.unlisted.floor = ended.fold(self.unlisted.floor.max(dropped.floor), Ord::max);
+            }
+            self.named.push((id, seat));
+        }
+        Ok(self.listed(id).expect("it has just been listed"))
+    }
+
+    fn all(&self) -> impl Iterator<Item = &Seat> {
+        std::iter::once(&self.plain).chain(self.named.iter().map(|(_, seat)| seat))
+    }
+
+    fn all_mut(&mut self) -> impl Iterator<Item = &mut Seat> {
+        std::iter::once(&mut self.plain).chain(self.named.iter_mut().map(|(_, seat)| seat))
+    }
+
+    /// Whoever writes a volume that is not shared fences all older grants, in whichever seat.
+    pub(super) fn fence_older_than(&mut self, grant: Index) {
+        self.all_mut().for_each(|seat| seat.fence_older_than(grant));
+        self.unlisted.fence_older_than(grant);
+    }
+
+    /// Moves the guest that has written last from its seat to the plain one, unless that is in use.
+    fn keep_for_guest(&mut self) -> Option<()> {
+        let is_guest = |it: &Occupant| it.is_connected() && it.tenant.owner.guest().is_some();
+        let seats = self.named.iter_mut().filter(|it| it.1.occupants().any(is_guest));
+        let (id, seat) = seats.max_by_key(|it| it.1.last_write.map(|it| it.index))?;
+        let guest = seat.occupants().find(|it| is_guest(it))?.clone();
+        if self.plain.source().is_some()
+            || guest.number() < self.plain.floor
+            || guest.tenant.is_cut_off
+        {
+            return None;
+        }
+        (seat.holder, seat.line) = Default::default();
+        seat.fence_older_than(guest.number());
+        self.heirloom = Some((*id, guest.number()));
+        self.fence_older_than(guest.number());
+        self.plain.give_to(guest);
+        Some(())
+    }
+
+    /// The volume is shared again, so that guest goes back to its seat.
+    pub(super) fn begin_sharing(&mut self) {
+        let Some((id, grant)) = self.heirloom.take() else { return };
+        let guest = self.plain.holder.take_if(|it| it.number() == grant);
+        if let Some((seat, guest)) = self.listed(id).zip(guest) {
+            seat.give_to(guest);
+        }
+    }
+
+    /// The operator lets these members write again, whatever splits they have lost so far.
+    pub(super) fn resume(&mut self, now: Index, grants: &[GrantId]) {
+        let members = self.all_mut().flat_map(Seat::occupants_mut);
+        for member in members.filter(|it| grants.contains(&it.tenant.grant)) {
+            (member.tenant.is_cut_off, member.cleared, member.is_excused) = (false, now, true);
+        }
+    }
+
+    /// The connected occupants of a seat, or else of all named ones, and their gateways.
+    pub(super) fn connected(&self, id: Option<SeatId>) -> Vec<(GatewayId, GrantId)> {
+        let named = self.named.iter().map(|it| &it.1).filter(|_| id.is_none());
+        let occupants = named.chain(id.map(|it| self.get(it))).flat_map(Seat::occupants);
+        let connected = occupants.map(|it| &it.tenant).filter(|it| it.is_connected);
+        connected.filter_map(|it| Some((it.client.as_ref()?.gateway, it.grant))).collect()
+    }
+}
+
+impl SeatRules for Table {
+    fn is_held_by(&self, id: SeatId, grant: Index, path: Index) -> Result<bool, Fenced> {
+        let seat = self.get(id);
+        let is_held = seat.held_by(grant, path)?;
+        if self.resolve(id) == SeatId::NONE {
+            return Ok(is_held);
+        }
+        match seat.occupants().find(|it| it.number() == grant) {
+            Some(member) if member.tenant.is_cut_off => Err(Fenced::CutOff),
+            member => Ok(is_held && !member.is_some_and(|it| self.splits.is_in_doubt(it))),
+        }
+    }
+
+    fn has_holder(&self) -> bool {
+        self.plain.holder.is_some()
+    }
+
+    fn highest_floor(&self) -> Index {
+        self.all().map(|seat| seat.floor).fold(self.unlisted.floor, Ord::max)
+    }
+
+    fn status(&self) -> Vec<SeatStatus> {
+        self.all().filter(|seat| !seat.is_empty()).map(Seat::status).collect()
+    }
+
+    fn note_write(&mut self, index: Index, authority: Authority) {
+        let (id, write) = match authority {
+            Authority::Granted { seat, grant, path } => {
+                (seat, LastWrite { index, grant: Some(grant), path })
+            }
+            _ => (SeatId::NONE, LastWrite { index, grant: None, path: Index(0) }),
+        };
+        self.plain.last_write = Some(write);
+        if let Some(seat) = self.listed(id).filter(|_| id != SeatId::NONE) {
+            seat.last_write = Some(write);
+            seat.holder.iter_mut().for_each(|it| (it.cleared, it.is_excused) = (index, false));
+        }
+    }
+
+    fn leave(&mut self, now: Index, _: Version, authority: Authority, oldest: Index) {
+        if let Authority::Granted { seat, grant, path } = authority
+            && let Some(occupant) = self.listed(seat).and_then(|it| it.occupant(grant))
+        {
+            occupant.leave(oldest, path, now);
+        }
+    }
+
+    fn release(&mut self, now: Index, _: Version, grants: &[GrantId], is_shared: bool) -> bool {
+        let is_named = |it: &Occupant| {
+            grants.contains(&it.tenant.grant) || mutants::active(Mutant::ReleaseAnyHolder)
+        };
+        for seat in self.all_mut().filter(|seat| seat.occupants().any(is_named)) {
+            let newest = seat.occupants().map(Occupant::number).max();
+            let newest = newest.filter(|_| is_shared && seat.name.is_none());
+            seat.fence_older_than(newest.map_or(now, Index::next));
+        }
+        !is_shared
+    }
+
+    fn end_sharing(&mut self, _: Version) {
+        if self.keep_for_guest().is_some() {
+            return;
+        }
+        let seat = &mut self.plain;
+        let is_locked =
+            seat.occupants().any(|it| it.locks && it.is_connected()) || seat.awaits_locking_guest();
+        if let Some(grant) = seat.last_write.and_then(|it| it.grant).filter(|_| !is_locked)
+            && let Some(mut holder) = seat.holder.take_if(|it| it.number() < grant)
+        {
+            seat.fence_older_than(grant);
+            // It stays until the writer asks for the seat, to keep anonymous clients off the disk.
+            (holder.locks, holder.tenant.is_connected) = (false, false);
+            seat.holder = Some(holder);
+        }
+    }
+
+    fn note_new_era(&mut self) {
+        for seat in self.all_mut() {
+            seat.line.clear();
+            seat.holder.iter_mut().for_each(|holder| holder.tenant.is_connected = false);
+        }
+    }
+}
+
+impl Validate for Table {
+    fn validate(&self) -> Validity {
+        at_most(self.named.len(), SEATS_MAX)?;
+        self.all().chain([&self.unlisted]).try_for_each(|seat| {
+            seat_name(&seat.name).and(at_most(seat.line.len(), LINE_MAX))?;
+            seat.occupants()
+                .try_for_each(|it| it.tenant.validate().and(it.path.max(it.newest).validate()))
+        })
+    }
+}

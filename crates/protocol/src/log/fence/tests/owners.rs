@@ -1,0 +1,183 @@
+//! Who may displace whom, where the models do not reach.
+
+use super::*;
+use crate::types::fence::{ClaimKind, Ending, GuestId, Owner};
+
+const OURS: GuestId = GuestId(1);
+const HERE: GatewayId = GatewayId(1);
+const THERE: GatewayId = GatewayId(2);
+const HANDOVER: ClaimKind = ClaimKind::Handover { source: None };
+const RESTORE: ClaimKind = ClaimKind::Restore { saved_here: Some(true) };
+const LOCKED: Result<(), Failure> = Err(Failure::Fenced(Fenced::Locked));
+
+fn with_guest(mut shard: Shard) -> (Shard, Process) {
+    let mut guest = Process::claim(&mut shard, HERE, ClaimKind::Start, OURS, None).unwrap();
+    guest.write(&mut shard, None).unwrap();
+    (shard, guest)
+}
+
+fn claim(shard: &mut Shard, at: GatewayId, kind: ClaimKind) -> Result<Process, Failure> {
+    Process::claim(shard, at, kind, OURS, None)
+}
+
+#[test]
+fn an_idle_process_is_displaced_only_once_its_gateway_is_silent() {
+    let mut shard = Shard::new(Access::Auto);
+    let mut holder = Process::start(&mut shard, HERE);
+    holder.write(&mut shard, None).unwrap();
+    let mut stray = Process::start(&mut shard, THERE);
+    assert_eq!(stray.write(&mut shard, Some(holder)), LOCKED);
+    assert_eq!(
+        Process::claim(&mut shard, THERE, ClaimKind::Start, OURS, Some(holder)).map(drop),
+        LOCKED
+    );
+    assert_eq!(stray.write(&mut shard, None), Ok(()));
+    assert_eq!(holder.write(&mut shard, None), Err(Fenced::Replaced.into()));
+}
+
+#[test]
+fn only_post_copy_writes_beside_its_source() {
+    for (kind, verdict) in [(HANDOVER, LOCKED), (ClaimKind::PostCopy, Ok(()))] {
+        let (mut shard, source) = with_guest(Shard::new(Access::Auto));
+        assert_eq!(
+            claim(&mut shard, THERE, kind).unwrap().write(&mut shard, Some(source)),
+            verdict
+        );
+    }
+}
+
+#[test]
+fn a_destination_that_was_refused_goes_on_after_its_source_unless_that_has_written_again() {
+    for has_written in [false, true] {
+        let (mut shard, mut source) = with_guest(Shard::new(Access::Auto));
+        let mut destination = claim(&mut shard, THERE, HANDOVER).unwrap();
+        assert_eq!(destination.write(&mut shard, Some(source)), LOCKED);
+        if has_written {
+            source.write(&mut shard, None).unwrap();
+        }
+        source.end(&mut shard, Ending::Stopped);
+        assert_eq!(destination.write(&mut shard, None).is_ok(), !has_written);
+    }
+}
+
+#[test]
+fn a_migration_cannot_bring_another_guest_to_a_disk_that_is_in_use() {
+    let (mut shard, guest) = with_guest(Shard::new(Access::Auto));
+    for kind in [HANDOVER, ClaimKind::PostCopy] {
+        let claimed = Process::claim(&mut shard, THERE, kind, GuestId(2), Some(guest));
+        assert_eq!(claimed.map(drop), LOCKED);
+    }
+}
+
+#[test]
+fn a_claim_by_hand_ends_a_handover_whose_source_has_not_ended() {
+    let (mut shard, mut source) = with_guest(Shard::new(Access::Auto));
+    let mut destination = claim(&mut shard, THERE, HANDOVER).unwrap();
+    shard.claim(&local(), true).unwrap();
+    source.leave(&mut shard);
+    assert_eq!(destination.write(&mut shard, None), Err(Fenced::Replaced.into()));
+}
+
+#[test]
+fn memory_is_restored_after_a_foreign_write_or_a_promotion_only_on_the_operators_word() {
+    for is_promoted in [false, true] {
+        let (mut shard, guest) = with_guest(Shard::new(Access::Auto));
+        guest.end(&mut shard, Ending::Saved);
+        if is_promoted {
+            shard.begin_era();
+        } else {
+            let mut tool = Process::start(&mut shard, HERE);
+            tool.write(&mut shard, None).unwrap();
+            tool.leave(&mut shard);
+        }
+        for _ in 0..2 {
+            let mut opened = Process::plug(&mut shard, HERE, OURS);
+            assert_eq!(claim(&mut shard, HERE, RESTORE).err(), Some(Fenced::Stale.into()));
+            opened.leave(&mut shard);
+        }
+        shard.claim(&local(), false).unwrap();
+        Process::plug(&mut shard, THERE, OURS);
+        claim(&mut shard, THERE, RESTORE).unwrap();
+    }
+}
+
+#[test]
+fn memory_is_restored_elsewhere_only_if_the_last_run_was_saved_and_none_there() {
+    for ending in [Ending::Saved, Ending::Stopped] {
+        let (mut shard, guest) = with_guest(Shard::new(Access::Auto));
+        guest.end(&mut shard, ending);
+        assert_eq!(claim(&mut shard, THERE, RESTORE).err(), Some(Fenced::Stale.into()));
+        let restored = claim(&mut shard, THERE, ClaimKind::Restore { saved_here: Some(false) });
+        assert_eq!(restored.is_ok(), ending == Ending::Saved);
+    }
+}
+
+#[test]
+fn a_trial_changes_nothing() {
+    let (mut shard, mut guest) = with_guest(Shard::new(Access::Auto));
+    let terms = crate::types::fence::ClaimTerms { is_trial: true, ..Default::default() };
+    let since = GrantId { number: shard.now(), ..guest.grant };
+    shard
+        .change(FenceChange::Acquire { applicant: local(), terms, since, waited_since: None })
+        .unwrap();
+    assert_eq!(guest.write(&mut shard, None), Ok(()));
+}
+
+#[test]
+fn guests_keep_their_disks_and_locks_when_the_log_is_raised_in_mid_migration() {
+    for completed in 0..=2 {
+        let (mut shard, mut guest) = with_guest(Shard::of_version_19(Access::Auto));
+        let mut destination = claim(&mut shard, THERE, HANDOVER).unwrap();
+        for at in 0..completed {
+            std::mem::replace(&mut guest, destination).leave(&mut shard);
+            destination = claim(&mut shard, GatewayId(3 + at), HANDOVER).unwrap();
+        }
+        shard.raise();
+        assert_eq!(Process::start(&mut shard, THERE).write(&mut shard, None), LOCKED);
+        assert_eq!({ destination }.write(&mut shard.clone(), None), LOCKED);
+        assert_eq!(guest.write(&mut shard, None), Ok(()));
+        guest.answer(&mut shard);
+        assert_eq!(shard.status().seats[0].holder.as_ref().unwrap().owner, Owner::Guest(OURS));
+        guest.leave(&mut shard);
+        assert_eq!(destination.write(&mut shard, None), Ok(()));
+    }
+}
+
+#[test]
+fn a_guest_keeps_its_seat_while_its_volume_is_not_shared() {
+    let mut shard = Shard::new(Access::Shared);
+    let [mut idle, mut guest] =
+        [("one", 2), ("two", 1)].map(|it| Process::member(&mut shard, it.0, GuestId(it.1)));
+    guest.write(&mut shard, None).unwrap();
+    for access in [Access::Auto, Access::Shared, Access::Exclusive] {
+        shard.set_access(access);
+        guest.leave(&mut shard);
+        assert_eq!(guest.write(&mut shard, None), Ok(()));
+        assert!(idle.write(&mut shard, None).is_err());
+    }
+    assert_eq!(Process::start(&mut shard, THERE).write(&mut shard, None), LOCKED);
+    claim(&mut shard, THERE, ClaimKind::Start).unwrap();
+    assert_eq!(guest.write(&mut shard, None), Err(Fenced::Replaced.into()));
+}
+
+#[test]
+fn the_seat_of_a_guest_that_has_ended_gives_way_when_the_table_is_full() {
+    let mut shard = Shard::new(Access::Shared);
+    let mut guest = Process::member(&mut shard, "guest", OURS);
+    (1..SEATS_MAX).for_each(|it| _ = shard.claim(&seat(it), false).unwrap());
+    assert_eq!(shard.claim(&seat("more"), false), Err(Failure::TooManySeats));
+    guest.leave(&mut shard);
+    shard.claim(&seat("more"), false).unwrap();
+    assert_eq!(guest.write(&mut shard, None), Err(Fenced::Replaced.into()));
+}
+
+/// The log has the same entries if the migration has succeeded.
+#[test]
+#[should_panic(expected = "the destination has written")]
+fn known_issue_an_abandoned_destination_follows_a_source_that_ends_without_a_word() {
+    let (mut shard, mut source) = with_guest(Shard::new(Access::Auto));
+    let mut destination = claim(&mut shard, THERE, HANDOVER).unwrap();
+    source.write(&mut shard, None).unwrap();
+    source.leave(&mut shard);
+    assert!(destination.write(&mut shard, None).is_err(), "the destination has written");
+}

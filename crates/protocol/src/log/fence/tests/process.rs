@@ -1,0 +1,139 @@
+//! A process on a gateway's machine, with the changes that its gateway would log for it.
+
+use super::*;
+use crate::types::fence::{ClaimKind, ClaimTerms, Ending, GuestId, Newcomer, Reach, SeatRequest};
+use crate::types::ids::Site;
+
+#[derive(Clone, Copy, Debug)]
+pub(in crate::log) struct Process {
+    pub(in crate::log) gateway: GatewayId,
+    pub(super) grant: GrantId,
+    pub(super) seat: Option<&'static str>,
+    pub(super) reach: Reach,
+    guest: Option<GuestId>,
+    has_claimed: bool,
+    first_use: Option<Index>,
+    token: Option<FencingToken>,
+}
+
+impl Process {
+    fn new(gateway: GatewayId, grant: GrantId, guest: Option<GuestId>) -> Process {
+        let reach = Reach { site: Site::A, served_since: Some(Index(0)), was_refused: false };
+        let (seat, has_claimed, first_use, token) = Default::default();
+        Process { gateway, grant, seat, reach, guest, has_claimed, first_use, token }
+    }
+
+    fn applicant(&self) -> Applicant {
+        Applicant { seat: self.seat.map(String::from), ..local() }
+    }
+
+    pub(in crate::log) fn start(shard: &mut Shard, gateway: GatewayId) -> Process {
+        shard.gateway = gateway;
+        let (grant, token) = shard.start(&local());
+        Process { token: Some(token), ..Process::new(gateway, grant, None) }
+    }
+
+    pub(in crate::log) fn plug(shard: &mut Shard, gateway: GatewayId, guest: GuestId) -> Process {
+        shard.gateway = gateway;
+        let join = FenceChange::Join { applicant: local(), born: None, guest };
+        let grant = shard.change(join).unwrap();
+        let token = Some(local().token(grant, grant.number, WriterStamp::default()));
+        Process { token, ..Process::new(gateway, grant, Some(guest)) }
+    }
+
+    /// The gateway of the one that is `present` answers for it during any wait.
+    pub(in crate::log) fn claim(
+        shard: &mut Shard,
+        gateway: GatewayId,
+        kind: ClaimKind,
+        guest: GuestId,
+        present: Option<Process>,
+    ) -> Result<Process, Failure> {
+        let unclaimed = Process::new(gateway, GrantId::default(), Some(guest));
+        unclaimed.acquire(shard, kind, present)
+    }
+
+    pub(super) fn member(shard: &mut Shard, seat: &'static str, guest: GuestId) -> Process {
+        let unclaimed = Process::new(GatewayId(guest.0), GrantId::default(), Some(guest));
+        Process { seat: Some(seat), ..unclaimed }.acquire(shard, ClaimKind::Start, None).unwrap()
+    }
+
+    fn acquire(
+        mut self,
+        shard: &mut Shard,
+        kind: ClaimKind,
+        present: Option<Process>,
+    ) -> Result<Process, Failure> {
+        let terms = ClaimTerms { kind, guest: self.guest, locks: true, is_trial: false };
+        let since = GrantId { era: shard.log.end().view.era, number: shard.now() };
+        self.grant = self.contend(shard, present, |waited_since| FenceChange::Acquire {
+            applicant: self.applicant(),
+            terms,
+            since,
+            waited_since,
+        })?;
+        self.has_claimed = true;
+        self.connect(shard);
+        Ok(self)
+    }
+
+    fn contend(
+        self,
+        shard: &mut Shard,
+        present: Option<Process>,
+        change: impl Fn(Option<Index>) -> FenceChange,
+    ) -> Result<GrantId, Failure> {
+        shard.gateway = self.gateway;
+        let verdict = shard.change(change(None));
+        let Err(Failure::Occupied(at)) = verdict else { return verdict };
+        present.into_iter().for_each(|it| it.answer(shard));
+        shard.gateway = self.gateway;
+        shard.change(change(Some(at)))
+    }
+
+    /// Answers a roll call.
+    pub(super) fn answer(mut self, shard: &mut Shard) {
+        let (token, Process { guest, reach, .. }) = (self.connect(shard), self);
+        shard.change(FenceChange::Present { token, guest, reach }).unwrap();
+    }
+
+    pub(in crate::log) fn connect(&mut self, shard: &mut Shard) -> FencingToken {
+        shard.gateway = self.gateway;
+        let who = self.applicant();
+        *self.token.get_or_insert_with(|| shard.open(&who, self.grant, true).unwrap())
+    }
+
+    pub(in crate::log) fn leave(&mut self, shard: &mut Shard) {
+        if let Some(token) = self.token.take() {
+            shard.change(leave(token, token, true)).unwrap();
+        }
+    }
+
+    /// It ends, and has not migrated.
+    pub(in crate::log) fn end(mut self, shard: &mut Shard, ending: Ending) {
+        let token = self.connect(shard);
+        self.leave(shard);
+        shard.change(FenceChange::EndHandovers { token, ending }).unwrap();
+    }
+
+    /// It asks for the seat first, as a new connection does.
+    pub(in crate::log) fn write(
+        &mut self,
+        shard: &mut Shard,
+        present: Option<Process>,
+    ) -> Result<(), Failure> {
+        let (token, first_use) = (self.connect(shard), *self.first_use.get_or_insert(shard.now()));
+        let (guest, locks) = (self.guest, self.guest.is_some());
+        let newcomer =
+            (!self.has_claimed).then(|| Newcomer { guest, locks, first_use, ..Default::default() });
+        let verdict = self.contend(shard, present, |waited_since| {
+            let (newcomer, reach) = (newcomer.clone(), Some(self.reach));
+            let request = SeatRequest { newcomer, was_quiet: true, waited_since, reach };
+            FenceChange::Occupy { token, request }
+        });
+        match verdict {
+            Ok(_) | Err(Failure::Shared) => shard.write(token, self.grant.number.0, 1),
+            Err(failure) => Err(failure),
+        }
+    }
+}
