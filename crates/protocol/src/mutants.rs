@@ -284,6 +284,8 @@ pub enum Mutant {
     RollBackAlone,
     /// A shard that has prepared a rollback goes on serving.
     ServeWhilePrepared,
+    /// A write does not end the date for which a rollback was ordered.
+    KeepDateAfterWrite,
     /// A rollback ends no token.
     OutliveRollback,
     /// A rollback that is given up ends every token.
@@ -395,6 +397,7 @@ impl Mutant {
         Mutant::IdFromOrder,
         Mutant::RollBackAlone,
         Mutant::ServeWhilePrepared,
+        Mutant::KeepDateAfterWrite,
         Mutant::OutliveRollback,
         Mutant::EndOnAbort,
         Mutant::ResyncMissesRollback,

@@ -94,7 +94,6 @@ expected_to_fail! {
     shard_lost_in_a_rollback_fails_the_group,
     unseen_unplugging_keeps_the_lock,
     gateway_reaches_every_volume,
-    failed_command_is_carried_out,
     replugged_disk_is_fenced,
     lock_outlasts_a_guest_with_a_claimed_name,
     half_a_snapshot_is_ready,

@@ -26,6 +26,7 @@ newtype! {
 
 /// What the driver tells a node, apart from ticks and network events.
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "inputs are handled at once, and are not stored")]
 pub enum NodeInput {
     /// A group's layout, from the manager. Repeats are harmless. The node journals it, so it
     /// outlives a restart.

@@ -6,7 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::types::config::ConfigId;
 use crate::types::ids::{ShardIndex, VolumeId, newtype};
+use crate::types::position::Position;
 use crate::types::time::WallTime;
+use crate::util::since_20;
 
 /// The most snapshots that a shard holds. A read may have to search a layer for each.
 pub const SNAPSHOTS_MAX: usize = 64;
@@ -20,6 +22,19 @@ newtype! {
     /// One instant of a group. A node draws it for each try, so it never names two different contents,
     /// even if an old layout has an order carried out again after a promotion.
     SnapshotId(u64)
+}
+
+newtype! {
+    /// One order of the manager to pause a group's writes, so that a rollback can be dated. Drawn at random.
+    PauseId(u64)
+}
+
+/// Where a shard's log ended when its sequencer paused. It holds until the next write, or the view's end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogDate {
+    pub shard: ShardIndex,
+    pub pause: PauseId,
+    pub end: Position,
 }
 
 impl SnapshotOrder {
@@ -91,6 +106,9 @@ pub struct SnapshotOrders {
     /// The volumes that begin as a snapshot's image instead of zeros, each with that image.
     /// A clone is at least as large as its image. See also [`SnapshotOrders::withhold`].
     pub clones: BTreeMap<VolumeId, VolumeId>,
+    /// Each sequencer that finds a new one here pauses its writes for a moment, and reports a [`LogDate`].
+    #[serde(default, with = "since_20")]
+    pub pause: Option<PauseId>,
 }
 
 impl SnapshotOrders {
@@ -136,4 +154,15 @@ pub struct RollbackOrder {
     /// begins none under another `config`. So a copy with an old layout repeats nothing when it takes over.
     pub revision: u64,
     pub config: ConfigId,
+    /// What its caller had been told before it asked. A shard begins it only while its date holds, so it
+    /// undoes no write that is newer than its command. It has none before version 20.
+    #[serde(default, with = "since_20")]
+    pub dates: Vec<LogDate>,
+}
+
+impl RollbackOrder {
+    /// Whether a shard whose sequencer has this date may begin it.
+    pub fn admits(&self, date: Option<LogDate>) -> bool {
+        self.dates.is_empty() || date.is_some_and(|it| self.dates.contains(&it))
+    }
 }

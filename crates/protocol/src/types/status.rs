@@ -8,7 +8,7 @@ use crate::types::ids::{GroupId, GroupKey, NodeId, ShardIndex, VolumeId};
 use crate::types::layout::{LayoutSettings, Placement};
 use crate::types::position::Index;
 use crate::types::scrub::Completeness;
-use crate::types::snapshot::{Locks, SnapshotMark};
+use crate::types::snapshot::{Locks, LogDate, SnapshotMark};
 use crate::types::store::KeptId;
 use crate::types::time::WallTime;
 use crate::types::version::Version;
@@ -89,6 +89,9 @@ pub struct ReplicaStatus {
     pub locks: Locks,
     /// Whether it has logged a rollback whose outcome it has yet to commit.
     pub is_rolling_back: bool,
+    /// Only a sequencer has one, from a pause until the next write.
+    #[serde(default, with = "crate::util::since_20")]
+    pub date: Option<LogDate>,
 }
 
 /// Sectors that a copy should save as diverged data, and keeps on its disk until it can read them.

@@ -8,7 +8,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use twinsite_api::Name;
 use twinsite_identity::{GroupPatterns, Role};
 
-use crate::catalog::{Edit, Group, Key, Record, Volume};
+use crate::catalog::{Edit, Key, Record};
 use crate::error::Error;
 use crate::state::State;
 
@@ -92,16 +92,10 @@ impl Operator {
             };
             let known = state.wanted.get(id);
             known.iter().chain(&next).try_for_each(|it| self.require_reach(&it.name))?;
-            if known.zip(next).is_some_and(|(known, next)| purges(known, next)) {
+            if known.zip(next).is_some_and(|(known, next)| next.purges_more_than(known)) {
                 self.require_admin()?;
             }
         }
         Ok(())
     }
-}
-
-fn purges(known: &Group, next: &Group) -> bool {
-    let is_purged = |it: &&Volume| it.is_being_deleted() || it.is_purge_deferred;
-    let mut purged = next.volumes.iter().filter(is_purged);
-    purged.any(|it| known.volumes.iter().filter(is_purged).all(|old| old.spec.id != it.spec.id))
 }

@@ -155,7 +155,7 @@ pub(crate) struct Command {
     record: OnceLock<Arc<Unfinished>>,
 }
 
-/// Only `Waiting` ever gives way to another.
+/// Only `Waiting` gives way to another, unless a command's only change has been taken back.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
     Waiting,
@@ -168,7 +168,7 @@ enum Phase {
 impl Command {
     /// Fails if the command has not begun, and may not.
     pub(crate) fn check(&self, now: Moment) -> Result<(), Error> {
-        if self.lapses.is_some_and(|at| now >= at) {
+        if self.is_past_its_ticket(now) {
             self.stop(Phase::Lapsed);
         } else if !self.line.is_open() {
             self.stop(Phase::Abandoned);
@@ -186,6 +186,15 @@ impl Command {
     /// Has its caller send it again, unless it has begun.
     pub(crate) fn lapse(&self) {
         self.stop(Phase::Lapsed);
+    }
+
+    pub(crate) fn is_past_its_ticket(&self, now: Moment) -> bool {
+        self.lapses.is_some_and(|at| now >= at)
+    }
+
+    /// Called once its only change has been undone.
+    pub(crate) fn take_back(&self) {
+        *self.phase() = Phase::Lapsed;
     }
 
     /// Why it has been kept from beginning, if it has.

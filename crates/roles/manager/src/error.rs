@@ -446,6 +446,11 @@ pub(crate) enum Error {
     )]
     NotRolledBack { group: Name, reason: String },
     #[error(
+        "group {0} was not rolled back, because it may have been written since the command was given; \
+         stop its guests, and try again"
+    )]
+    WrittenSince(Name),
+    #[error(
         "it is not known yet whether group {group} has been rolled back ({reason}); once it serves, all its \
          volumes have been or none, and `twinsite snapshot list` shows {kept_as} as ready only if they have"
     )]

@@ -199,7 +199,10 @@ impl Manager {
                 manager.state().save_commands_with(&mut edits);
                 manager.state().save_count_with(&mut edits);
                 manager.commit(&mut **catalog, &edits)?;
-                manager.command.iter().for_each(|it| it.note_change());
+                if let Some(command) = &manager.command {
+                    manager.undo_late_deletion(command, &mut **catalog, &edits)?;
+                    command.note_change();
+                }
                 manager.update(|state| edits.into_iter().for_each(|edit| state.apply(edit)));
             }
             Ok(outcome)
@@ -208,6 +211,37 @@ impl Manager {
             outcome = joined(work) => outcome,
             () = self.commit_has_taken(COMMIT_TIMEOUT + CATALOG_RETRY) => Err(Error::CommitHangs),
         }
+    }
+
+    /// Takes back a command's first commit if that deletes a volume, and has ended only after the ticket
+    /// has lapsed. No node has heard of it yet, and the caller may have gone on to write the volume.
+    fn undo_late_deletion(
+        &self,
+        command: &Command,
+        catalog: &mut dyn Catalog,
+        edits: &[Edit],
+    ) -> Result<(), Error> {
+        if command.has_changed() || !command.is_past_its_ticket(self.now()) {
+            return Ok(());
+        }
+        let (kept, undoing) = {
+            let state = self.state();
+            let known = |edit: &Edit| match edit {
+                Edit::Put(Record::Group(next)) => {
+                    state.wanted.get(next.id).filter(|it| next.deletes_more_than(it)).cloned()
+                }
+                _ => None,
+            };
+            let kept = Vec::from_iter(edits.iter().filter(|it| known(it).is_none()).cloned());
+            (kept, Vec::from_iter(edits.iter().filter_map(known).map(Edit::from)))
+        };
+        // The state must follow a catalog that keeps the deletion.
+        if undoing.is_empty() || self.commit(catalog, &undoing).is_err() {
+            return Ok(());
+        }
+        self.update(|state| kept.into_iter().for_each(|edit| state.apply(edit)));
+        command.take_back();
+        Err(Error::TicketLapsed)
     }
 
     pub(crate) fn stop_committing(&self) {
@@ -385,9 +419,12 @@ mod tests {
 
     use twinsite_api::admin::ResyncControl;
     use twinsite_identity::{Authority, Identity, Role, Terms};
+    use twinsite_protocol::types::ids::{ShardIndex, Site};
 
     use super::*;
-    use crate::ops::inspect;
+    use crate::caller::{Operator, Socket};
+    use crate::ops::{commands, inspect};
+    use crate::request::Request;
 
     /// A catalog whose every commit waits to be told whether it succeeds.
     struct Scripted(mpsc::Receiver<bool>);
@@ -403,22 +440,44 @@ mod tests {
         }
     }
 
-    #[tokio::test]
-    async fn the_catalog_is_shown_as_down_while_commits_fail_or_hang() {
+    fn scripted() -> (Manager, mpsc::Sender<bool>) {
         let (outcomes, script) = mpsc::channel();
         let identity = Identity::new("manager", Role::Manager).unwrap();
         let credential =
             Authority::generate().unwrap().issue(&identity, &Terms::default()).unwrap();
-        let catalog = Box::new(Scripted(script));
-        let manager = Manager::load(
-            catalog,
-            Vec::new(),
-            COMMAND_TIMEOUT,
-            credential,
-            None,
-            InForce::default(),
-        )
-        .unwrap();
+        let (catalog, in_force) = (Box::new(Scripted(script)), InForce::default());
+        let manager = Manager::load(catalog, vec![], COMMAND_TIMEOUT, credential, None, in_force);
+        (manager.unwrap(), outcomes)
+    }
+
+    #[tokio::test]
+    async fn a_purge_whose_commit_outlasts_its_ticket_is_taken_back() {
+        let (manager, outcomes) = scripted();
+        let name: Name = "v".parse().unwrap();
+        let mut group = Group::new(name.clone(), Site::A, Default::default(), Vec::new());
+        group.add_volume(name.clone(), ShardIndex(0), 4096);
+        manager.state().apply(group.clone().into());
+        let (ours, _theirs) = std::os::unix::net::UnixStream::pair().unwrap();
+        let (socket, valid_for) = (Socket::of(&ours).unwrap(), Duration::from_secs(2));
+        let by = Operator { name: "ann".into(), role: Role::Admin, groups: None };
+        let id = commands::issue(&mut manager.state(), &by, Some(valid_for)).unwrap();
+        let request = Request::new(String::new(), "DELETE", "/", None).into();
+        let command = manager.state().commands.admit(id, request, by, socket.line()).unwrap();
+
+        group.volumes[0].order_purge(1);
+        let acting = manager.acting_for(Some(command.clone()));
+        let purge =
+            tokio::spawn(async move { acting.edit(|_| Ok((vec![group.into()], ()))).await });
+        let has_lapsed = |state: &State| command.is_past_its_ticket(state.now).then_some(());
+        manager.wait_until(COMMIT_TIMEOUT, has_lapsed).await.unwrap();
+        [true, true].into_iter().for_each(|it| outcomes.send(it).unwrap());
+        assert!(matches!(purge.await.unwrap(), Err(Error::TicketLapsed)));
+        assert!(!manager.state().wanted.volume(&name).unwrap().1.is_being_deleted());
+    }
+
+    #[tokio::test]
+    async fn the_catalog_is_shown_as_down_while_commits_fail_or_hang() {
+        let (manager, outcomes) = scripted();
         let change = |manager: Manager| async move {
             let edit = Edit::Put(Record::ResyncControl(ResyncControl::default()));
             manager.edit(|_| Ok((vec![edit], ()))).await

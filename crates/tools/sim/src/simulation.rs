@@ -379,7 +379,7 @@ impl Simulation {
             Notice::Held(_) => {}
             Notice::RollsBack(node, group, mark) => {
                 p4_write_order::on_rollback(evidence, mark)?;
-                p11_rollbacks::on_decision(evidence, node, group, mark)
+                p11_rollbacks::on_decision(evidence, node, group, mark)?
             }
             Notice::Copies(node, copies) => self.take_copies(node, copies)?,
             Notice::Sealed(node, group, seal) => _ = evidence.seals.insert((node, group, seal)),

@@ -405,6 +405,7 @@ fn every_deliberate_bug_is_caught() {
             }
             Mutant::RollBackAlone
             | Mutant::ServeWhilePrepared
+            | Mutant::KeepDateAfterWrite
             | Mutant::OutliveRollback
             | Mutant::EndOnAbort
             | Mutant::ResyncMissesRollback

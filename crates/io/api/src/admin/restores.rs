@@ -13,6 +13,10 @@ pub struct RollBack {
     /// The name for the snapshot of what is replaced. The default is `before-rollback-` and a number.
     #[serde(default)]
     pub keep_as: Option<Name>,
+    /// From `rollback/date`. The rollback is refused with 412 if the group has been written since. Without
+    /// one, the manager dates the request as it reads it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub date: Option<Name>,
 }
 
 /// A rollback that every shard has carried out.

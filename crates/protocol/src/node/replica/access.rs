@@ -234,6 +234,7 @@ impl Replica {
             unsaved: self.joiner.unsaved(durable),
             snapshots: durable.log.settled_snapshots().collect(),
             is_rolling_back: durable.log.is_rolling_back(),
+            date: self.view.as_ref().and_then(|view| view.date()),
             locks: durable.log.reported_locks(),
         };
         version_19::status(shared.in_force, status)

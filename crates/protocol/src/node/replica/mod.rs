@@ -316,6 +316,7 @@ impl Replica {
             let next = cx.durable.log.unapplied().next();
             self.tail_in_doubt = next.is_some_and(|(position, _)| position.view < view.id());
         }
+        view.follow_pause(cx);
         view.end_overdue_hold(cx);
         view.serve(cx, may_serve);
         view.repair_in_background(cx, |cx| {

@@ -19,6 +19,7 @@
 mod checks;
 mod fair_queue;
 mod order;
+mod pause;
 mod reads;
 mod repair;
 mod rollback;
@@ -112,6 +113,7 @@ pub(super) struct OpenView {
     verifier: Verifier,
     taking: Option<Box<Taking>>,
     poll: Option<Box<rollback::Poll>>,
+    pauses: pause::Pauses,
 }
 
 impl OpenView {
@@ -164,6 +166,7 @@ impl OpenView {
             verifier: Verifier::resume(&cx.durable.log),
             taking: None,
             poll: None,
+            pauses: pause::Pauses::new(cx),
         })
     }
 
@@ -233,6 +236,7 @@ impl OpenView {
                 (Class::Bulk, Entered::Here(_)) => {}
             }
             self.order.note_logged(cx.now, index, write, entered);
+            self.pauses.note_write();
             place = &write.place;
         }
         for node in &self.downstream {

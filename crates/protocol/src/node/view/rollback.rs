@@ -92,7 +92,7 @@ impl OpenView {
         if let Some(vote) = cx.durable.log.rollbacks().vote_on(mark) {
             send(cx, &[from], mark, SnapshotMessage::Vote(vote));
             self.handle_vote(cx, from, mark, true);
-        } else if !self.is_held() {
+        } else if !self.has_hold() {
             self.end_rollback(cx, RollbackStep::Abort(mark));
         }
     }
@@ -115,7 +115,13 @@ impl OpenView {
 
     fn end_rollback(&mut self, cx: &mut Cx, step: RollbackStep) {
         if self.sequencer == cx.shared.id && !cx.durable.log.has_rollback_in_tail() {
+            let is_commit = matches!(step, RollbackStep::Commit(_));
             self.append(cx, Entry::Rollback(step));
+            if is_commit {
+                self.pauses.end();
+                self.resume(cx);
+                cx.wake_at(cx.now);
+            }
             // The deletion of either snapshot may have had to wait.
             (self.poll, self.follows_layout) = (None, false);
         }

@@ -34,13 +34,13 @@ pub(super) struct Taking {
     hold: Option<Hold>,
     lead: Option<Lead>,
     not_before: Instant,
+    /// What other members have forwarded during a hold or a [pause](super::pause).
+    deferred: Vec<(NodeId, Forward)>,
 }
 
 struct Hold {
     mark: SnapshotMark,
     until: Instant,
-    /// What other members have forwarded meanwhile.
-    deferred: Vec<(NodeId, Forward)>,
 }
 
 /// One try, at the sequencer that leads it.
@@ -72,15 +72,19 @@ fn followers(cx: &Cx) -> Option<Vec<NodeId>> {
 impl OpenView {
     /// Whether no write may be numbered now.
     pub(super) fn is_held(&self) -> bool {
+        self.has_hold() || self.pauses.hold_writes()
+    }
+
+    pub(super) fn has_hold(&self) -> bool {
         self.taking.as_ref().is_some_and(|it| it.hold.is_some())
             && !mutants::active(Mutant::TakeWithoutHold)
     }
 
     /// Keeps a forwarded entry until the hold has ended. Returns how many there are.
     pub(super) fn defer(&mut self, from: NodeId, forward: Forward) -> usize {
-        let hold = self.taking().hold.as_mut().expect("the shard is held");
-        hold.deferred.push((from, forward));
-        hold.deferred.len()
+        let deferred = &mut self.taking().deferred;
+        deferred.push((from, forward));
+        deferred.len()
     }
 
     fn taking(&mut self) -> &mut Taking {
@@ -102,7 +106,7 @@ impl OpenView {
                 .layout
                 .snapshots
                 .wanted_rollback()
-                .is_none_or(|it| rollback::may_prepare(cx, it))
+                .is_none_or(|it| it.admits(self.date()) && rollback::may_prepare(cx, it))
     }
 
     /// Begins a try if that is this member's task, or asks again those that have not been ready.
@@ -184,7 +188,7 @@ impl OpenView {
         let begins = self.may_take(cx, mark.order) && self.taking().hold.is_none();
         if begins {
             let until = cx.now + span.min(HOLD_MAX);
-            self.taking().hold = Some(Hold { mark, until, deferred: Vec::new() });
+            self.taking().hold = Some(Hold { mark, until });
             cx.wake_at(until);
         }
         begins
@@ -206,16 +210,25 @@ impl OpenView {
 
     pub(in crate::node) fn end_overdue_hold(&mut self, cx: &mut Cx) {
         let Some(taking) = &mut self.taking else { return };
-        if taking.hold.as_ref().is_some_and(|hold| cx.has_passed(hold.until)) {
+        if taking.hold.take_if(|hold| cx.has_passed(hold.until)).is_some() {
             (taking.lead, taking.not_before) = (None, cx.now + PAUSE);
-            self.end_hold(cx);
-        } else if taking.hold.is_none() && cx.durable.layout.snapshots.take.is_none() {
-            self.taking = None;
+        }
+        self.resume(cx);
+        if cx.durable.layout.snapshots.take.is_none() {
+            self.taking.take_if(|it| it.hold.is_none() && it.deferred.is_empty());
         }
     }
 
     fn end_hold(&mut self, cx: &mut Cx) {
-        for (from, forward) in self.taking().hold.take().into_iter().flat_map(|it| it.deferred) {
+        self.taking().hold = None;
+        self.resume(cx);
+    }
+
+    /// Takes up what has been deferred, unless the shard is still held.
+    pub(super) fn resume(&mut self, cx: &mut Cx) {
+        let is_held = self.is_held();
+        let Some(taking) = self.taking.as_mut().filter(|_| !is_held) else { return };
+        for (from, forward) in std::mem::take(&mut taking.deferred) {
             self.handle_forward(cx, from, forward);
         }
     }

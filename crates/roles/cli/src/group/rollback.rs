@@ -30,7 +30,8 @@ pub(super) fn run(client: &Client, args: Args, format: Format) -> anyhow::Result
             count(open as u64, "volume")
         ))
     })?;
-    format.print(&client.roll_back(&name, &RollBack { snapshot: to, keep_as })?, describe)
+    format
+        .print(&client.roll_back(&name, &RollBack { snapshot: to, keep_as, date: None })?, describe)
 }
 
 fn describe(RolledBack { group, snapshot, kept_as, volumes, unchanged }: &RolledBack) -> String {

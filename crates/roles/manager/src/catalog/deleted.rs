@@ -38,6 +38,22 @@ impl Deleted {
 }
 
 impl Group {
+    /// Whether this record orders a purge that an `earlier` one does not.
+    pub(crate) fn purges_more_than(&self, earlier: &Group) -> bool {
+        self.has_more_than(earlier, |it| it.is_being_deleted() || it.is_purge_deferred)
+    }
+
+    /// The same for any deletion.
+    pub(crate) fn deletes_more_than(&self, earlier: &Group) -> bool {
+        self.purges_more_than(earlier)
+            || self.has_more_than(earlier, |it| it.ordered_deletion.is_some())
+    }
+
+    fn has_more_than(&self, earlier: &Group, counts: fn(&Volume) -> bool) -> bool {
+        let had = |id| earlier.volumes.iter().any(|it| it.spec.id == id && counts(it));
+        self.volumes.iter().any(|it| counts(it) && !had(it.spec.id))
+    }
+
     /// The volumes that have not been deleted.
     pub(crate) fn live_volumes(&self) -> impl Iterator<Item = &Volume> + Clone {
         self.volumes.iter().filter(|volume| volume.deleted.is_none())

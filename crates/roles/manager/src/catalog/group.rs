@@ -15,6 +15,7 @@ use twinsite_protocol::types::ids::{GroupId, GroupKey, NodeId, ShardIndex, Site,
 use twinsite_protocol::types::layout::{Layout, Placement, Resume, ResyncPolicy, VolumeSpec};
 use twinsite_protocol::types::limit::IoLimit;
 use twinsite_protocol::types::restores::Restores;
+use twinsite_protocol::types::snapshot::PauseId;
 use twinsite_protocol::types::time::WallTime;
 
 use super::restores::MissedRestores;
@@ -84,6 +85,9 @@ pub(crate) struct Group {
     /// It stays in the layout, so that a new copy answers the shards that have yet to end it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_rollback: Option<Box<Rollback>>,
+    /// The last pause that this manager has ordered. Its dates are of no use to another.
+    #[serde(skip)]
+    pub pause: Option<PauseId>,
     #[serde(default, skip_serializing_if = "Restores::is_empty")]
     pub restores: Restores,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -213,6 +217,7 @@ impl Group {
             acknowledged: [0; 2],
             verify: 0,
             last_rollback: None,
+            pause: None,
             restores: Restores::default(),
             missed_restores: None,
             scrub_period_seconds: None,

@@ -164,6 +164,7 @@ mod tests {
         });
         group.snapshots.push(from_value(kept).unwrap());
         let order = RollbackOrder {
+            dates: Vec::new(),
             keeps: SnapshotOrder(2),
             to: SnapshotMark { order: SnapshotOrder(1), id: SnapshotId(1) },
             shards: Default::default(),

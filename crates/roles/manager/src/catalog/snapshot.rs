@@ -163,6 +163,7 @@ impl Group {
         let mut orders = SnapshotOrders {
             rollback: self.last_rollback.as_ref().map(|it| Box::new(it.order.clone())),
             clones: clones.collect(),
+            pause: self.pause,
             take: self.ordered_snapshot().map(|it| it.order).filter(|_| !is_withdrawn),
             deleted: deleted.filter(|it| !self.restores.defer_deletion(*it)).collect(),
             locks: taken.filter_map(|it| Some((it.order, it.locked_until?))).collect(),

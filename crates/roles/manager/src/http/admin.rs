@@ -74,6 +74,7 @@ pub(super) fn routes_that_need_reports() -> ApiRouter<Manager> {
         delete_with "/groups/{group}/snapshots/{snapshot}" delete_snapshot (Operate, Path): "Delete a snapshot",
         post_with "/groups/{group}/snapshots/{snapshot}/lock" lock_snapshot (Operate, Path): "Keep anyone from deleting a snapshot until some time",
         get_with "/schedules" list_schedules (Look, Sifted): "List the schedules for snapshots",
+        post_with "/groups/{group}/rollback/date" date_rollback (Operate, Path): "Pause a group's writes for up to 2 s, and return the request with a date",
         post_with "/groups/{group}/rollback" roll_back (Operate, Path): "Return every volume of a group to a snapshot",
         post_with "/volumes/{volume}/clone" clone_volume (Operate, Path): "Make a writable volume from a snapshot of this one",
         get_with "/losses" losses (Look, Sifted): "What a promotion would give up, for each group that does not serve",
@@ -318,6 +319,14 @@ async fn delete_snapshot(
         true => run_detached(restores::erase_snapshot(manager, group, name)).await,
         false => run_detached(snapshots::delete(manager, group, name)).await,
     }
+}
+
+async fn date_rollback(
+    Acting(manager): Acting,
+    group: NamePath,
+    body: Body<RollBack>,
+) -> Answer<RollBack> {
+    restores::date(manager, group?.0, body?.0).await.map(Json)
 }
 
 async fn roll_back(

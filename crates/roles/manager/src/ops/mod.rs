@@ -5,6 +5,7 @@ pub(crate) mod backup;
 pub(crate) mod bulk;
 pub(crate) mod commands;
 pub(crate) mod credentials;
+pub(crate) mod dates;
 pub(crate) mod deletion;
 pub(crate) mod diverged;
 pub(crate) mod group_creation;

@@ -12,7 +12,7 @@ use twinsite_protocol::types::restores::Made;
 use twinsite_protocol::types::snapshot::{RollbackOrder, SnapshotMark, SnapshotOrder};
 
 use super::snapshots::{add_order, check_new, find};
-use super::{await_service, inspect, reason, record, volumes};
+use super::{await_service, dates, inspect, reason, record, volumes};
 use crate::catalog::{Group, Origin, Phase, Rollback, Snapshot, Volume};
 use crate::error::Error;
 use crate::manager::Manager;
@@ -39,17 +39,35 @@ fn ready<'a>(
     }
 }
 
-pub(crate) async fn roll_back(
+/// The first half of a rollback, for a caller that sends the second with these dates.
+pub(crate) async fn date(
     manager: Manager,
     group: Name,
     request: RollBack,
-) -> Result<RolledBack, Error> {
+) -> Result<RollBack, Error> {
     check(&manager.state(), &group, &request)?;
     let _fast_reports = manager.request_fast_reports();
+    manager.wait_until(manager.command_timeout() / 2, |state| has_turn(state, &group)).await;
+    Ok(RollBack { date: dates::take(&manager, &group).await?, ..request })
+}
+
+fn has_turn(state: &State, group: &Name) -> Option<()> {
+    state.wanted.find(group).and_then(Group::ordered_snapshot).is_none().then_some(())
+}
+
+/// A request without a date is dated once, as it arrives. A second date might be later than its caller.
+pub(crate) async fn roll_back(
+    manager: Manager,
+    group: Name,
+    mut request: RollBack,
+) -> Result<RolledBack, Error> {
+    let _fast_reports = manager.request_fast_reports();
+    if request.date.is_none() {
+        request = date(manager.clone(), group.clone(), request).await?;
+    }
+    check(&manager.state(), &group, &request)?;
     await_service(&manager, &group).await?;
-    let has_turn = |state: &State| {
-        state.wanted.find(&group).and_then(Group::ordered_snapshot).is_none().then_some(())
-    };
+    let has_turn = |state: &State| has_turn(state, &group);
     let deadline = manager.now() + manager.command_timeout() / 2;
     let (id, keeps, outcome) = loop {
         manager.wait_until(deadline.saturating_sub(manager.now()), has_turn).await;
@@ -69,14 +87,24 @@ pub(crate) async fn roll_back(
     };
     let RolledBack { snapshot, kept_as, .. } = &outcome;
     record(&manager, Some(&group), format!("rollback to snapshot {snapshot} ordered"));
-    let mut verdict =
-        manager.wait_until(manager.command_timeout(), |it| is_done(it, id, keeps)).await;
+    let is_too_late = |state: &State| {
+        let rollback = state.wanted.get(id).and_then(Group::rollback_under_way);
+        rollback
+            .is_some_and(|it| it.order.keeps == keeps && dates::have_passed(state, id, &it.order))
+    };
+    let has_ended =
+        |it: &State| (is_done(it, id, keeps).is_some() || is_too_late(it)).then_some(());
+    let in_time = manager.wait_until(manager.command_timeout(), has_ended).await.is_some();
+    let mut verdict = is_done(&manager.state(), id, keeps);
+    let is_too_late = in_time && verdict.is_none();
     if verdict.is_none() && withdraw(&manager, id, keeps).await.is_ok() {
-        verdict = manager.wait_until(VERDICT_TIME, |it| is_done(it, id, keeps)).await;
+        let time = if is_too_late { manager.command_timeout() } else { VERDICT_TIME };
+        verdict = manager.wait_until(time, |it| is_done(it, id, keeps)).await;
     }
     let reason = reason(&manager, &group);
     match verdict {
         None => return Err(Error::RollbackUndecided { group, kept_as: outcome.kept_as, reason }),
+        Some(false) if is_too_late => return Err(Error::WrittenSince(group)),
         Some(false) => return Err(Error::NotRolledBack { group, reason }),
         Some(true) => {}
     }
@@ -122,7 +150,10 @@ fn order(
         volumes.map(|it| it.name.clone()).collect()
     };
     let (snapshot, volumes, unchanged) = (target.name.clone(), names(true), names(false));
+    let dates = request.date.as_ref().map(|it| dates::find(state, group.id, it));
+    let dates = dates.map(|it| it.ok_or_else(|| Error::WrittenSince(name.clone()))).transpose()?;
     let order = RollbackOrder {
+        dates: dates.unwrap_or_default(),
         keeps,
         to,
         shards,
@@ -136,6 +167,9 @@ fn order(
         revision: group.revision,
         config: config.id,
     };
+    if dates::have_passed(state, group.id, &order) {
+        return Err(Error::WrittenSince(name.clone()));
+    }
     group.restores.add(to, Made::Rollback { keeps }, order.shards.clone(), config.era);
     group.last_rollback = Some(Box::new(Rollback {
         order,

@@ -73,6 +73,7 @@ mod tests {
         let [to, kept] =
             [1, 2].map(|it| SnapshotMark { order: SnapshotOrder(it), id: SnapshotId(it) });
         let order = RollbackOrder {
+            dates: Vec::new(),
             keeps: kept.order,
             to,
             shards: group.shards().collect(),

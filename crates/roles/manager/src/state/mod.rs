@@ -46,6 +46,7 @@ use twinsite_api::admin::{AdminState, Event, EventKind, LoadBalancing, ResyncCon
 use twinsite_api::sync::Removals;
 use twinsite_api::sync::wire::RunId;
 use twinsite_protocol::types::ids::{GatewayId, GroupId, NodeId, Peer, Site};
+use twinsite_protocol::types::snapshot::LogDate;
 use twinsite_protocol::types::status::{Exposure, ReplicaState};
 use twinsite_protocol::types::time::WallTime;
 use twinsite_protocol::util::tables::Map;
@@ -89,6 +90,8 @@ pub(crate) struct State {
     pub orders: orders::Orders,
     pub history: history::History,
     pub commands: crate::command::Commands,
+    /// The dates that the caller of each group's next rollback has been given.
+    pub dates: BTreeMap<GroupId, Vec<LogDate>>,
     /// The last known state of each group, which is updated with every report.
     pub last_known_states: Map<GroupId, LastKnown>,
     /// The last known states as the catalog has them. Reconciliation saves the difference.
@@ -136,6 +139,7 @@ impl State {
             orders: Default::default(),
             history: Default::default(),
             commands: Default::default(),
+            dates: BTreeMap::new(),
             last_known_states: Map::default(),
             saved_last_known_states: Map::default(),
             last_known_saved_at: Map::default(),
@@ -198,6 +202,7 @@ impl State {
                 self.wanted.remove(tombstone.id);
                 self.last_known_states.swap_remove(&tombstone.id);
                 self.meters.swap_remove(&tombstone.id);
+                self.dates.remove(&tombstone.id);
                 self.reconfig_debounce.forget(tombstone.id);
             }
             Edit::Put(Record::Disregarded(group, why)) => {

@@ -6,16 +6,20 @@ use twinsite_protocol::gateway::Tag;
 use twinsite_protocol::types::extent::{BLOCK, SECTOR};
 use twinsite_protocol::types::ids::{GroupId, ShardIndex, VolumeId};
 use twinsite_protocol::types::restores::Made;
-use twinsite_protocol::types::snapshot::{RollbackOrder, SnapshotMark, SnapshotOrder};
+use twinsite_protocol::types::snapshot::{
+    LogDate, PauseId, RollbackOrder, SnapshotMark, SnapshotOrder,
+};
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 
 use super::manager::create_volume;
 use super::snapshots::serving;
+use crate::agenda::ms;
 use crate::coverage::Mark;
 use crate::evidence::sector::Value;
 use crate::evidence::{Evidence, Reliance, Rollback};
 use crate::script::Operator;
 use crate::world::World;
+use twinsite_protocol::types::version::Version;
 
 const VOLUMES_MAX: usize = 6;
 
@@ -153,7 +157,11 @@ fn roll_back(
     contents: Vec<(VolumeId, Vec<Value>)>,
 ) {
     let (layout, held) = (evidence.layout(group), &evidence.snapshots.ordered[&to.order].volumes);
+    let pause = (world.in_force() >= Version::TAGGED).then(|| PauseId(world.rng.seed()));
+    // No shard has this date, so the order waits until `date` has given it the real ones.
+    let unknown = |pause| LogDate { shard: ShardIndex(0), pause, end: Default::default() };
     let order = RollbackOrder {
+        dates: Vec::from_iter(pause.map(unknown)),
         keeps: layout.snapshots.take.expect("it has just been ordered"),
         to,
         shards: layout.volumes.iter().map(|volume| volume.shard).collect(),
@@ -163,6 +171,7 @@ fn roll_back(
         config: evidence.membership(group).newest().id,
     };
     evidence.layouts[group.0 as usize].snapshots.rollback = Some(Box::new(order.clone()));
+    evidence.layouts[group.0 as usize].snapshots.pause = pause;
     let tag = Rollback::tag_of(order.keeps);
     let volumes = contents.iter().map(|(volume, _)| *volume).collect();
     for (volume, values) in contents {
@@ -175,6 +184,7 @@ fn roll_back(
         order,
         tag,
         volumes,
+        asked: None,
         began: None,
         ended: None,
         commits: Default::default(),
@@ -182,11 +192,36 @@ fn roll_back(
     evidence.snapshots.rollbacks.insert(rollback.order.keeps, rollback);
 }
 
+/// Tells the caller of the wanted rollback the logs' dates, and takes in its request, which may be late.
+/// Returns whether that has changed the layout.
+pub(super) fn date(world: &mut World, evidence: &mut Evidence, group: GroupId) -> bool {
+    let orders = &evidence.layout(group).snapshots;
+    let (Some(sent), Some(pause)) = (orders.wanted_rollback().cloned(), orders.pause) else {
+        return false;
+    };
+    let date_of = |shard: &ShardIndex| {
+        let mut dates = serving(evidence, group).filter_map(|copy| copy.date);
+        dates.find(|it| (it.shard, it.pause) == (*shard, pause))
+    };
+    let dates: Option<Vec<_>> = sent.shards.iter().map(date_of).collect();
+    let rollback = evidence.snapshots.rollbacks.get_mut(&sent.keeps).expect("it has been ordered");
+    if let (None, Some(dates)) = (rollback.asked, dates) {
+        let delay =
+            if world.rng.chance(0.2) { world.rng.within(ms(1500)..=ms(3000)) } else { ms(0) };
+        (rollback.asked, rollback.order.dates) = (Some((world.now, world.now + delay)), dates);
+    }
+    let arrives = rollback.asked.is_some_and(|(_, at)| at <= world.now) && rollback.order != sent;
+    if arrives {
+        evidence.layouts[group.0 as usize].snapshots.rollback = Some(rollback.order.clone().into());
+    }
+    arrives
+}
+
 /// Notes the clones that a copy has, and replaces those whose origin has gone before they were made.
 /// Returns whether that has changed the layout.
 pub(super) fn on_copy(world: &mut World, evidence: &mut Evidence, copy: &ReplicaStatus) -> bool {
     let has = |volume| copy.volumes.iter().any(|it| it.0 == volume);
-    let mut has_changed = false;
+    let mut has_changed = date(world, evidence, copy.group);
     follow(evidence, copy.group);
     for (clone, mark, of) in evidence.snapshots.origins.clone() {
         let (volume, shard) = (evidence.history.volume(clone), copy.placement.shard);

@@ -18,8 +18,9 @@ pub(super) fn chore(world: &mut World, evidence: &mut Evidence) -> Option<GroupI
     let (group, orders, all) =
         (layout.group, &mut layout.snapshots, &mut evidence.snapshots.ordered);
     if let Some(order) = orders.take {
-        if world.now < all[&order].at + ms(1500) {
-            return None;
+        let asked = evidence.snapshots.rollbacks.get(&order).and_then(|it| it.asked);
+        if world.now < asked.map_or(all[&order].at, |(_, arrives)| arrives) + ms(1500) {
+            return restores::date(world, evidence, group).then_some(group);
         }
         orders.deleted.extend(orders.take.take());
         return Some(group);

@@ -1,5 +1,6 @@
 //! P11 for rollbacks: one takes effect in all shards at one instant or in none, keeps all that it
-//! replaces, and ends every older connection. The other checkers take it for a write of every sector.
+//! replaces, undoes no write that is newer than its command, and ends every older connection.
+//! The other checkers take it for a write of every sector.
 
 use twinsite_protocol::gateway::ConnectionId;
 use twinsite_protocol::types::ids::{GroupId, NodeId};
@@ -40,10 +41,22 @@ pub(crate) fn on_decision(
     node: NodeId,
     group: GroupId,
     mark: SnapshotMark,
-) {
+) -> Verdict {
     let shard = evidence.placement(group, node).shard;
+    let timeline = evidence.membership(group).newest().id.timeline;
     let rollback = evidence.snapshots.rollbacks.get_mut(&mark.order).expect("it has been ordered");
+    let is_first = rollback.commits.is_empty() && rollback.order.config.timeline == timeline;
     rollback.commits.entry(shard).or_default();
+    let Some((asked, _)) = rollback.asked.filter(|_| is_first) else { return Ok(()) };
+    let newer = evidence.history.writes(group).find(|it| {
+        it.issued > asked
+            && it.acknowledged_before(NEVER)
+            && rollback.volumes.contains(&it.address.volume)
+    });
+    unless(
+        "P11 a rollback undid a write that is newer than its command",
+        newer.map(|it| it.to_string()),
+    )
 }
 
 /// Once one shard has rolled back, no other serves without having done so.

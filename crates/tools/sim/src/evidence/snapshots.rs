@@ -62,6 +62,8 @@ pub(crate) struct Rollback {
     /// Of the write that stands for it in these volumes.
     pub(crate) tag: Tag,
     pub(crate) volumes: Vec<VolumeId>,
+    /// When its caller learnt the logs' dates and asked for it, and when that request reaches the manager.
+    pub(crate) asked: Option<(Time, Time)>,
     /// When the first shard said that it had carried it out, in the timeline of the order.
     pub(crate) began: Option<Time>,
     /// When all had.

@@ -11,6 +11,9 @@ use crate::Name;
 use crate::admin::*;
 use crate::sync::ExportChunk;
 
+/// How often a rollback is dated, if guests write between its date and its order.
+const DATES_MAX: usize = 4;
+
 impl Client {
     pub fn status(&self) -> Result<Status, Error> {
         self.get("status")
@@ -116,9 +119,17 @@ impl Client {
         self.delete(&format!("groups/{group}/snapshots/{name}?accept_data_loss=true"))
     }
 
-    /// Returns once every shard has carried it out.
+    /// Returns once every shard has carried it out. It undoes no write that is made after this has returned.
     pub fn roll_back(&self, group: &Name, request: &RollBack) -> Result<RolledBack, Error> {
-        self.post(&format!("groups/{group}/rollback"), request, Some(CHANGE_TIMEOUT))
+        let (path, timeout) = (format!("groups/{group}/rollback"), Some(CHANGE_TIMEOUT));
+        let body = serde_json::to_vec(request).expect("requests are plain data");
+        let attempt = || match self.ask(&format!("/v1/{path}/date"), body.clone(), timeout) {
+            // A manager of 0.4.1 has no such route, and an unknown name is refused again.
+            Err(Error::Refused { status: 404, .. }) => self.post(&path, request, timeout),
+            dated => self.post(&path, &self.decode::<RollBack>(&dated?)?, timeout),
+        };
+        let is_in_time = |it: &Result<_, _>| !matches!(it, Err(Error::Refused { status: 412, .. }));
+        (1..DATES_MAX).map(|_| attempt()).find(is_in_time).unwrap_or_else(attempt)
     }
 
     pub fn clone_volume(&self, volume: &Name, request: &CloneVolume) -> Result<VolumeView, Error> {

@@ -78,6 +78,7 @@ pub(in crate::rules) fn copy(
         locks: Default::default(),
         snapshots: Vec::new(),
         is_rolling_back: false,
+        date: None,
         unvouched: false,
         repaired_bytes: 0,
         completeness: Completeness::Whole,
