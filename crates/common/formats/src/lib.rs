@@ -1,6 +1,6 @@
 //! Pins the formats of stored records and messages, and converts what the last release stored.
 //!
-//! Postcard writes fields by position and variants by number, so a type's **schema** decides its
+//! The compact encoding writes fields by position and variants by number, so a type's **schema** decides its
 //! bytes. `schemas/current` has the schema of every type that is stored or sent, and `schemas/0.3`
 //! those of that release, which never change.
 //!

@@ -4,31 +4,33 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::{env, fs};
 
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 use twinsite_protocol::types::version::{ADDITIONS, Addition, Version};
+use twinsite_protocol::util::codec::{self, Codec};
 
 use crate::schema::{Members, Schema, Shape};
-use crate::trace::trace;
+use crate::trace::{trace, trace_with};
 use crate::upgrade::{Conversion, Edit, Upgrade, edits, is_dropped};
 
 const RELEASE: &str = "0.3";
 const SWITCH: &str = "UPDATE_FORMATS";
 
-/// Pins a type that is stored in postcard. Whatever the release stored under `name` must mean the
+/// Pins a type that is stored. Whatever the release stored under `name` must mean the
 /// same to it.
-pub fn pin_stored<T: DeserializeOwned>(name: &str) {
+pub fn pin_stored<T: Serialize + DeserializeOwned>(name: &str) {
     pin_converted::<T>(name, &[]);
 }
 
 impl Upgrade {
     /// Like [`pin_stored`], for the type that is decoded from what this rewrites.
-    pub fn pin<T: DeserializeOwned>(&self) {
+    pub fn pin<T: Serialize + DeserializeOwned>(&self) {
         pin_converted::<T>(self.released.name, self.conversions);
     }
 }
 
-fn pin_converted<T: DeserializeOwned>(name: &str, conversions: &[Conversion]) {
-    let current = trace::<T>();
+fn pin_converted<T: Serialize + DeserializeOwned>(name: &str, conversions: &[Conversion]) {
+    let current = trace_with(survives_both_codecs::<T>);
     if let Some(Err(change)) =
         read(RELEASE, name).map(|old| reads(&old, &current.compact(), conversions))
     {
@@ -47,11 +49,19 @@ pub fn pin_json<T: DeserializeOwned>(name: &str) {
 }
 
 /// Pins a message.
-pub fn pin_message<T: DeserializeOwned>(name: &str) {
-    pin_bytes(name, &trace::<T>());
+pub fn pin_message<T: Serialize + DeserializeOwned>(name: &str) {
+    pin_bytes(name, &trace_with(survives_both_codecs::<T>));
 }
 
-/// Pins a type that is encoded by postcard, and holds it to each version that has been released.
+fn survives_both_codecs<T: Serialize + DeserializeOwned>(value: T) {
+    for codec in [Codec::Compact, Codec::Tagged] {
+        let decoded = codec::from_bytes::<T>(&codec.encode(&value));
+        let is_same = decoded.is_ok_and(|it| codec::to_vec(&it) == codec::to_vec(&value));
+        assert!(is_same, "a {} does not survive {codec:?}", std::any::type_name::<T>());
+    }
+}
+
+/// Pins a type that the codecs encode, and holds it to each version that has been released.
 fn pin_bytes(name: &str, current: &Schema) {
     if let Some(option) = current.ambiguous_option() {
         panic!("{name} has {option:?}, whose `Some` may be read as `None`. Use an enum.");

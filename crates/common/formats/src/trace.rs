@@ -38,10 +38,16 @@ enum Kind {
 }
 
 pub(crate) fn trace<T: DeserializeOwned>() -> Schema {
+    trace_with::<T>(drop)
+}
+
+/// Also passes on the values that it makes up. Between them they have every variant and field.
+pub(crate) fn trace_with<T: DeserializeOwned>(mut each: impl FnMut(T)) -> Schema {
     let (mut root, mut types) = (Node::default(), BTreeMap::new());
     while !root.is_explored() {
-        if let Err(error) = T::deserialize(&mut root) {
-            panic!("cannot trace {}: {error}", type_name::<T>());
+        match T::deserialize(&mut root) {
+            Ok(value) => each(value),
+            Err(error) => panic!("cannot trace {}: {error}", type_name::<T>()),
         }
     }
     Schema { root: root.shape(&mut types), types }

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use twinsite_protocol::types::time::WallTime;
 
-/// Each reply has it, in milliseconds since 1970. Version 18 sends none.
+/// Each reply has it, in milliseconds since 1970.
 pub const TIME_HEADER: &str = "twinsite-time";
 
 static LAST_HEARD: AtomicU64 = AtomicU64::new(0);

@@ -27,7 +27,6 @@ use crate::types::position::Index;
 use crate::types::resync::{Basis, ChunkId, ResumePoint, StagingId};
 use crate::types::store::Digests;
 use crate::types::validate::{self, SPAN_MAX, Validate, Validity, in_range, require};
-use crate::types::version::Version;
 use crate::util::tables::SmallVec;
 
 /// About how many bytes a range of zeros takes in a chunk.
@@ -203,7 +202,7 @@ impl DirtyLog {
             }
             Applied::RolledBack(_) if mutants::active(Mutant::ResyncMissesRollback) => {}
             Applied::RolledBack(all)
-                if !self.may_have_staged() && log.version() >= Version::SAFEGUARDS =>
+                if !self.may_have_staged() && !log.restarts_every_comparison() =>
             {
                 all.iter().for_each(|(volume, _)| self.compare_anew(*volume, log.snapshots()))
             }
@@ -214,7 +213,7 @@ impl DirtyLog {
             Applied::Deleted(..) | Applied::Moved(_)
                 if self.uncompared.is_some()
                     && log.snapshots().orphaned_at() == log.committed().index
-                    && (self.may_have_staged() || log.version() < Version::SAFEGUARDS)
+                    && (self.may_have_staged() || log.restarts_every_comparison())
                     && !mutants::active(Mutant::ResyncMissesOrphan) =>
             {
                 *self = DirtyLog::by_comparison(log)
@@ -507,6 +506,7 @@ mod tests {
     use crate::log::Entry;
     use crate::log::snapshots::tests::{VOLUME, table};
     use crate::types::snapshot::{SnapshotId, SnapshotMark, SnapshotOrder};
+    use crate::types::version::Version;
 
     #[test]
     fn a_clone_that_loses_its_origin_before_the_resync_costs_no_volume_its_written_sectors() {

@@ -17,7 +17,6 @@ use crate::log::{Applied, Log};
 use crate::types::extent::Extent;
 use crate::types::ids::VolumeId;
 use crate::types::position::Index;
-use crate::types::version::Version;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Restores {
@@ -50,7 +49,7 @@ impl Restores {
 
     fn begin(&mut self, volume: VolumeId, image: VolumeId, log: &Log) {
         self.remove_volume(volume);
-        if log.version() >= Version::SAFEGUARDS {
+        if !log.forgets_origins() {
             self.origins.insert(volume, (image, log.committed().index));
         }
     }
@@ -93,6 +92,7 @@ mod tests {
     use crate::log::Entry;
     use crate::types::extent::{BLOCK, SECTOR};
     use crate::types::snapshot::{SnapshotId, SnapshotMark, SnapshotOrder};
+    use crate::types::version::Version;
 
     const VOLUME: VolumeId = VolumeId(1);
 

@@ -7,11 +7,6 @@ use crate::types::time::WallTime;
 use crate::types::version::Version;
 
 impl Log {
-    /// Under version 18 a rollback hides when a volume was deleted. Only the manager can judge those volumes.
-    pub(super) fn misdates_deletions(&self) -> bool {
-        self.version() < Version::SAFEGUARDS && self.rollbacks.has_any()
-    }
-
     /// The latest lock of a snapshot that has the volume, and was taken before that was deleted.
     pub(crate) fn lock_of_volume(&self, volume: VolumeId) -> Option<WallTime> {
         if self.locks.is_empty() {

@@ -10,6 +10,7 @@ pub mod rollback;
 pub(crate) mod scrub_order;
 pub mod snapshots;
 mod version;
+mod version_18;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;

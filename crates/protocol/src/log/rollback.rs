@@ -16,7 +16,6 @@ use crate::types::ids::{ShardIndex, VolumeId};
 use crate::types::layout::SHARDS_MAX;
 use crate::types::snapshot::{SnapshotMark, SnapshotOrder};
 use crate::types::validate::{VOLUMES_MAX, Validate, Validity, at_most};
-use crate::types::version::Version;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RollbackStep {
@@ -173,7 +172,7 @@ impl Log {
                 let it = state.prepared.take_if(|it| it.keeps == mark)?;
                 state.committed = Some((mark, it.revision));
                 self.snapshots.note_rollback(index);
-                let spares_deleted = self.version() >= Version::SAFEGUARDS;
+                let spares_deleted = !self.resets_deleted_volumes();
                 for volume in
                     self.volumes.keys().filter(|_| !mutants::active(Mutant::OutliveRollback))
                 {
