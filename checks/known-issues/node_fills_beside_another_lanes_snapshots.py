@@ -5,8 +5,8 @@ before those snapshots have given way. CONTROL=1 fills the disk through the grou
 import errno
 import os
 
-from harness import M, main
-from labs import SmallLab, names
+from harness import M, main, until
+from labs import SmallLab
 from staging import CONTROL
 
 
@@ -15,9 +15,12 @@ def stage():
     for node in "a-node-0", "b-node-0":
         lab.lab("disk-fault", node, "small")
     lab.create({"g": ["v"], "other": ["w"]})
-    for name in names("s", 10):
+    schedule = "snapshot", "schedule", "set", "often", "--group", "g", "--keep", 60, "--gives-way", "--every"
+    lab.ts(*schedule, "1s")
+    for _ in range(10):
         lab.fill("v", 14)
-        lab.ts("snapshot", "create", name, "--group", "g")
+        assert until(lambda before=set(lab.snapshots()): set(lab.snapshots()) - before)
+    lab.ts(*schedule, "365d")
     host = lab.claim("v" if CONTROL else "w")
     failed = sum(host.write(at * M, os.urandom(M)) == errno.ENOSPC for at in range(130))
     return failed, f"{failed} of 130 writes got ENOSPC, and {len(lab.snapshots())} snapshots are left"

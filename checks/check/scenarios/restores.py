@@ -1,7 +1,6 @@
 """A second group, r, is rolled back and cloned among faults, while its guests write. Its snapshots are locked, so they outlast a full disk."""
 
 import asyncio
-import re
 from dataclasses import replace
 from typing import Any
 
@@ -79,14 +78,10 @@ class Group:
             await asyncio.sleep(0.2)
             listed = (await self.s.command("snapshot", "list", "--group", "r", "--json")).json()["snapshots"]
             state = next((it["state"] for it in listed if it["name"] == kept), None)
-        log = (self.s.lab.dir / "logs/manager-0.log").read_text(errors="replace")
-        if re.search(rf"snapshot {kept} deleted, because \S+ had no space free", log):
-            state = "gave way"
-        self.s.observe(f"the state of {kept}", state, "ready", "gave way", *([] if is_confirmed else [None]))
+        self.s.observe(f"the state of {kept}", state, "ready", *([] if is_confirmed else [None]))
         if state == "ready":
             await self.s.command("snapshot", "lock", kept, "--group", "r", "--until", "1d")
             self._note_snapshot(kept)
-        if state in ("ready", "gave way"):
             for volume in self.volumes:
                 if f"{volume}@{target}" in self.exports:
                     self._copy(f"{volume}@{target}", volume)

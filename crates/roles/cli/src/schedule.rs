@@ -30,6 +30,9 @@ pub(crate) enum Command {
         /// Lock each snapshot for this long.
         #[arg(long, value_parser = seconds, default_value = "0s")]
         lock_for: u64,
+        /// Let its snapshots be deleted early, the oldest first, while a node has no space free.
+        #[arg(long)]
+        gives_way: bool,
     },
     /// List the schedules, and when each is next due.
     List {
@@ -58,12 +61,13 @@ pub(crate) fn run(client: &Client, command: Command, format: Format) -> anyhow::
             return format.print(&json!({"schedules": schedules}), |_| list(&schedules));
         }
         Command::Remove { name, groups } => (name, Selection::from(groups), None),
-        Command::Set { name, groups, every, offset, keep, lock_for } => {
+        Command::Set { name, groups, every, offset, keep, lock_for, gives_way } => {
             let rule = ScheduleRule {
                 every_seconds: every,
                 offset_seconds: offset,
                 keep,
                 lock_seconds: lock_for,
+                gives_way,
             };
             (name, groups.into(), Some(rule))
         }

@@ -132,6 +132,7 @@ impl Referee {
                 p4_write_order::on_promotion(inquest)?;
             }
         }
+        evidence.snapshots.on_copy(copy, world.now);
         self.diverged.on_copy(world, copy);
         p2_origins::on_copy(world, evidence, copy)?;
         p10_fences::on_copy(world, evidence, copy);

@@ -249,26 +249,6 @@ fn deleting_a_snapshot_makes_room_for_a_resync_on_a_copy_that_is_out() {
     lab.expect_contents("b", "v", &image);
 }
 
-/// b-node-0 has a disk of 256 MiB, of which about 90 are free for data.
-#[test]
-fn the_oldest_snapshot_gives_way_when_a_node_runs_out_of_space() {
-    let lab = Lab::with_volume("32MiB");
-    lab.control("disk-fault b-node-0 small").succeeds();
-    let mut image = rewrite(&lab, &vec![0; 32 << 20], 1, 0, 32 * MIB);
-    take(&lab, "old");
-    image = rewrite(&lab, &image, 2, 0, 32 * MIB);
-    take(&lab, "new");
-    rewrite(&lab, &image, 3, 0, 8 * MIB);
-    lab.expect_status_says(&["b-node-0 is short of space"]);
-    assert_eq!(listed(&lab, "state"), ["old ready", "new ready"]);
-
-    rewrite(&lab, &image, 4, 8 * MIB, 20 * MIB);
-    eventually("the oldest has given way", || listed(&lab, "state") == ["new ready"]);
-    assert!(lab.admin("events").succeeds().contains("snapshot old deleted, because b-node-0"));
-    eventually("its space is free", || lab.stored_bytes("b-node-0") < 70 * MIB);
-    lab.expect_contents("b", "v@new", &image);
-}
-
 #[test]
 fn a_bitmap_is_exact_since_a_snapshot_that_is_older_than_all_volumes_of_its_shard() {
     let lab = Lab::up("--nodes-per-site 2 --lanes 1");

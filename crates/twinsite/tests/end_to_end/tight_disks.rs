@@ -57,7 +57,7 @@ fn the_reserve_holds_through_trims_snapshots_clones_and_resyncs_and_all_space_re
         lab.add_volume(&format!("{group}-v"), group, "a", "128MiB");
         lab.control(&format!("disk-fault {node} small")).succeeds();
     }
-    // Snapshots give way and groups lose copies meanwhile, so a command may be refused.
+    // Groups lose copies meanwhile, so a command may be refused.
     let attempt = |command: String| lab.admin(&command).output().unwrap().status.success();
     let (mut round, mut full_rounds) = (0, 0);
     while full_rounds < 6 {

@@ -21,6 +21,9 @@ pub struct ScheduleRule {
     /// How long each snapshot is locked for.
     #[serde(default)]
     pub lock_seconds: u64,
+    /// Whether its snapshots are deleted early, the oldest first, while a node has no space free.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub gives_way: bool,
 }
 
 impl fmt::Display for ScheduleRule {
@@ -33,6 +36,9 @@ impl fmt::Display for ScheduleRule {
         write!(f, ", keep {}", self.keep)?;
         if self.lock_seconds > 0 {
             write!(f, ", lock for {}", span(self.lock_seconds))?;
+        }
+        if self.gives_way {
+            write!(f, ", gives way")?;
         }
         Ok(())
     }

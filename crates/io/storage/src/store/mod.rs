@@ -36,7 +36,6 @@ mod leak_search;
 mod lookup;
 mod mask;
 mod max_tree;
-mod overlap;
 mod overlay;
 mod page_cache;
 mod pages;

@@ -21,7 +21,7 @@ const IDLE_FACTOR_WHEN_SHORT: u32 = 5;
 /// A measurement that takes longer goes into a later report.
 const WAIT_MAX: Duration = Duration::from_millis(50);
 
-/// It measures on a thread of its own, since that may wait for the disk.
+/// It measures on a thread of its own, since a large store takes long.
 pub(super) struct UsageMeter {
     space: Space,
     ask: SyncSender<bool>,
@@ -34,7 +34,7 @@ pub(super) struct UsageMeter {
 
 impl UsageMeter {
     pub(super) fn start(
-        read: impl Fn(bool) -> Usage + Send + 'static,
+        read: impl Fn() -> Usage + Send + 'static,
         space: Space,
     ) -> io::Result<UsageMeter> {
         let ((ask, asked), (answer, results)) = (sync_channel(1), sync_channel(1));
@@ -44,7 +44,7 @@ impl UsageMeter {
             let mut first = None;
             for is_short in asked {
                 let began = Instant::now();
-                let copies = measure(&read(is_short), first, is_short);
+                let copies = measure(&read(), first);
                 first = copies.first().map(|it| it.group);
                 let factor = if is_short { IDLE_FACTOR_WHEN_SHORT } else { IDLE_FACTOR };
                 let due = began + PERIOD_MIN.max(began.elapsed() * factor);
@@ -70,7 +70,7 @@ impl UsageMeter {
     }
 }
 
-fn measure(usage: &Usage, last_first: Option<GroupId>, is_checked: bool) -> Vec<CopyUsage> {
+fn measure(usage: &Usage, last_first: Option<GroupId>) -> Vec<CopyUsage> {
     let mut copies = Copies::default();
     for volume in usage.volumes() {
         copies.of(volume.group).volumes.insert(volume.volume, usage.estimate_bytes(volume));
@@ -79,14 +79,6 @@ fn measure(usage: &Usage, last_first: Option<GroupId>, is_checked: bool) -> Vec<
         let (copy, id) = (copies.of(volume.group), SnapshotId::of(snapshot.volume, volume.volume));
         copy.volumes.entry(volume.volume).and_modify(|it| *it = it.saturating_sub(bytes));
         *copy.snapshots.entry(id).or_default() += bytes;
-        copies.add(volume.group, Figure::UpTo(id), usage.estimate_bytes(snapshot));
-        copies.add(volume.group, Figure::Replaced(id), usage.replaced_bytes(snapshot, volume));
-        if !is_checked {
-            copies.add(volume.group, Figure::Unchecked, 0);
-        }
-        if bytes > 0 {
-            copies.add(volume.group, Figure::Doubtful(id), usage.doubtful_bytes(snapshot, volume));
-        }
     }
     for (volume, bytes) in usage.unshared() {
         if copies.of(volume.group).volumes.get(&volume.volume) != Some(&bytes) {

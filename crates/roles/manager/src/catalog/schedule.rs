@@ -87,8 +87,13 @@ mod tests {
     const HOUR: u64 = 3_600_000;
 
     fn nightly(served_at: u64) -> Schedule {
-        let rule =
-            ScheduleRule { every_seconds: 86_400, offset_seconds: 7200, keep: 7, lock_seconds: 0 };
+        let rule = ScheduleRule {
+            every_seconds: 86_400,
+            offset_seconds: 7200,
+            keep: 7,
+            lock_seconds: 0,
+            gives_way: false,
+        };
         Schedule { rule, served_at: WallTime(served_at) }
     }
 

@@ -26,6 +26,9 @@ pub(crate) fn list(state: &State, group: Option<&Name>) -> Result<Vec<ScheduleVi
 /// lost the end of a rule, so that is confirmed only once a node has a new revision.
 pub(crate) async fn set(manager: Manager, bulk: Bulk<SetSchedule>) -> Result<Outcomes, Error> {
     let SetSchedule { name, rule } = bulk.request;
+    if rule.is_some_and(|it| it.gives_way) {
+        manager.state().versions.require(Version::TAGGED, "schedules that give way")?;
+    }
     rule.map_or(Ok(()), check_rule).map_err(|why| Error::Malformed(why.to_owned()))?;
     if schedules::snapshot_name(&name, clock::wall_time()).is_err() {
         return Err(Error::Malformed(

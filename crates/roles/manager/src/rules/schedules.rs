@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use twinsite_api::Name;
 use twinsite_api::admin::ScheduleView;
+use twinsite_protocol::types::ids::Site;
 use twinsite_protocol::types::snapshot::{SNAPSHOTS_MAX, SnapshotOrder};
 use twinsite_protocol::types::status::ResyncState;
 use twinsite_protocol::types::time::WallTime;
@@ -100,6 +101,29 @@ pub(crate) fn surplus(state: &State, group: &Group) -> Vec<SnapshotOrder> {
     surplus
 }
 
+/// The snapshots that may be deleted for their space. The one that is kept for an absent site stays.
+pub(super) fn giving_way<'a>(
+    state: &'a State,
+    group: &'a Group,
+) -> impl Iterator<Item = &'a Snapshot> {
+    let allowing = group.schedules.iter().filter(|(_, it)| it.rule.gives_way);
+    allowing.flat_map(move |(name, _)| {
+        let members = state.config(group.id).map_or(&[][..], |it| &it.members);
+        let is_out = |site| {
+            group
+                .shards()
+                .any(|shard| !members.iter().any(|it| (it.site, it.shard) == (site, shard)))
+        };
+        let for_promotion =
+            last_mirrored(group, name).filter(|_| Site::BOTH.into_iter().any(is_out));
+        taken_by(group, name).filter(move |it| {
+            !it.is_spared
+                && Some(it.order) != for_promotion
+                && erasure::may_delete_unasked(state, group, it)
+        })
+    })
+}
+
 /// The snapshots that are older than all those that their schedule keeps. One that a promotion has given
 /// up takes no good one's place.
 fn outdated(state: &State, group: &Group) -> Vec<SnapshotOrder> {
@@ -167,7 +191,6 @@ pub(crate) fn describe_restored(name: &Name, Schedule { rule, .. }: &Schedule) -
 #[test]
 fn what_is_kept_for_an_absent_site_leaves_a_place_for_the_next_snapshot() {
     use twinsite_api::admin::ScheduleRule;
-    use twinsite_protocol::types::ids::Site;
     use twinsite_protocol::types::snapshot::SnapshotId;
 
     use crate::catalog::Phase;
@@ -175,7 +198,13 @@ fn what_is_kept_for_an_absent_site_leaves_a_place_for_the_next_snapshot() {
     let name = |text: &str| text.parse::<Name>().unwrap();
     let deleted_beside = |by_hand: usize| {
         let mut group = Group::new(name("g"), Site::A, Default::default(), Vec::new());
-        let rule = ScheduleRule { every_seconds: 1, offset_seconds: 0, keep: 2, lock_seconds: 0 };
+        let rule = ScheduleRule {
+            every_seconds: 1,
+            offset_seconds: 0,
+            keep: 2,
+            lock_seconds: 0,
+            gives_way: false,
+        };
         let schedule = Schedule { rule, served_at: WallTime(0) };
         group.schedules.extend(["x", "y"].map(|it| (name(it), schedule)));
         let takers = ["x", "y"].repeat(3).into_iter().map(Some).chain(vec![None; by_hand]);
@@ -195,7 +224,7 @@ fn what_is_kept_for_an_absent_site_leaves_a_place_for_the_next_snapshot() {
 #[cfg(test)]
 fn after_100_uncounted_hours() -> (State, Group) {
     use twinsite_api::admin::ScheduleRule;
-    use twinsite_protocol::types::ids::{NodeId, ShardIndex, Site};
+    use twinsite_protocol::types::ids::{NodeId, ShardIndex};
     use twinsite_protocol::types::layout::Placement;
     use twinsite_protocol::types::snapshot::SnapshotId;
 
@@ -212,7 +241,13 @@ fn after_100_uncounted_hours() -> (State, Group) {
     let state = State::new(Vec::new(), vec![Record::Roster(roster), Record::Group(group.clone())]);
 
     let lock_seconds = 3600;
-    let rule = ScheduleRule { every_seconds: 3600, offset_seconds: 0, keep: 40, lock_seconds };
+    let rule = ScheduleRule {
+        every_seconds: 3600,
+        offset_seconds: 0,
+        keep: 40,
+        lock_seconds,
+        gives_way: false,
+    };
     group.schedules.insert(name("x"), Schedule { rule, served_at: WallTime(0) });
     group.snapshots.extend((0..42).zip(59..).map(|(number, at)| Snapshot {
         schedule: Some(name("x")),

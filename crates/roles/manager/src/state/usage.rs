@@ -34,6 +34,10 @@ impl Usage {
         self.0.get(&(node, group)).and_then(|it| it.snapshots.get(&id)).copied().unwrap_or(0)
     }
 
+    pub(crate) fn has_snapshot(&self, node: NodeId, group: GroupId, id: SnapshotId) -> bool {
+        self.0.get(&(node, group)).is_some_and(|it| it.snapshots.contains_key(&id))
+    }
+
     pub(crate) fn of_all_snapshots(&self) -> u64 {
         self.0.values().flat_map(|it| it.snapshots.values()).copied().fold(0, u64::saturating_add)
     }
@@ -78,11 +82,8 @@ impl State {
         for CopyUsage { group, volumes: reported, snapshots, is_freeing } in changes.changed {
             let Some(copy) = self.reports.copy_at(node, group) else { continue };
             let snapshots = BTreeMap::from_iter(snapshots.into_iter().take(SNAPSHOTS_MAX));
-            let figures = (snapshots
-                .keys()
-                .flat_map(|id| [Figure::UpTo(*id), Figure::Replaced(*id), Figure::Doubtful(*id)]))
-            .chain(copy.status.volumes.iter().map(|(id, _)| Figure::Unshared(*id)))
-            .chain([Figure::Staged, Figure::Returning, Figure::Unchecked]);
+            let unshared = copy.status.volumes.iter().map(|(id, _)| Figure::Unshared(*id));
+            let figures = unshared.chain([Figure::Staged, Figure::Returning]);
             let figures = figures.filter_map(|it| Some((it, *reported.get(&it.key())?))).collect();
             let capped = |(id, size): &(VolumeId, u64)| Some((*id, *reported.get(id)?.min(size)));
             let volumes = BTreeMap::from_iter(copy.status.volumes.iter().filter_map(capped));

@@ -35,7 +35,8 @@ pub(super) fn chore(world: &mut World, evidence: &mut Evidence) -> Option<GroupI
     } else {
         let (order, volumes) = (SnapshotOrder(world.rng.seed()), layout.volumes.iter());
         let volumes = volumes.map(|volume| volume.id).collect();
-        all.insert(order, Ordered { group, at: world.now, volumes, taken: None });
+        let (holders, released, taken) = Default::default();
+        all.insert(order, Ordered { group, at: world.now, volumes, taken, holders, released });
         orders.take = Some(order);
     }
     Some(group)

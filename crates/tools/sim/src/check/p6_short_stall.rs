@@ -46,12 +46,37 @@ impl Stopwatch {
     }
 }
 
-/// A trim is how a host makes room, but part of a block that a snapshot holds takes a new one.
+/// A trim is how a host makes room, but part of a block that a snapshot or a clone shares takes a new one.
 pub(super) fn may_take_room(evidence: &Evidence, request: &Request) -> bool {
-    request.has_payload
-        || request.verb == Verb::Zero
-            && [request.extent.offset, request.extent.end()].iter().any(|it| it % BLOCK != 0)
-            && evidence.snapshots.ordered.values().any(|it| it.group == request.address.group)
+    let edges = [request.extent.offset, request.extent.end()].into_iter();
+    let mut split_blocks = edges.filter(|it| it % BLOCK != 0).map(|it| it / BLOCK);
+    let is_shared = |block| may_be_shared(evidence, request, block);
+    request.has_payload || request.verb == Verb::Zero && split_blocks.any(is_shared)
+}
+
+/// Whether a block of the request's volume may have had data that another image had too.
+fn may_be_shared(evidence: &Evidence, request: &Request, block: u64) -> bool {
+    let (group, volume) = (request.address.group, request.address.volume);
+    let snapshots = &evidence.snapshots;
+    let was_written = |volume, by: Time| {
+        let mut writes = evidence.history.writes(group).filter(|it| it.has_payload);
+        writes.any(|it| {
+            it.address.volume == volume && it.issued <= by && it.extent.blocks().contains(&block)
+        })
+    };
+    // A clone shares its origin's blocks, and so may a clone of it.
+    let mut lineage = vec![volume];
+    for (made, _, of) in snapshots.origins.iter().rev() {
+        if lineage.contains(made) {
+            lineage.push(*of);
+        }
+    }
+    snapshots.ordered.iter().filter(|it| it.1.group == group).any(|(order, it)| {
+        let is_origin = snapshots.origins.iter().any(|(_, mark, _)| mark.order == *order);
+        let is_gone = it.holders.is_empty() && it.released.is_some_and(|at| at < request.issued);
+        let taken = it.taken.map_or(NEVER, |(at, _)| at);
+        (is_origin || !is_gone) && lineage.iter().any(|volume| was_written(*volume, taken))
+    })
 }
 
 pub(crate) fn on_failure(evidence: &Evidence, request: &Request, failure: Failure) -> Verdict {

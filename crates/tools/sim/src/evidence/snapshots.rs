@@ -5,10 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use twinsite_protocol::gateway::Tag;
 use twinsite_protocol::types::config::Timeline;
 use twinsite_protocol::types::extent::{Extent, SECTOR};
-use twinsite_protocol::types::ids::{GroupId, ShardIndex, VolumeId};
+use twinsite_protocol::types::ids::{GroupId, NodeId, ShardIndex, VolumeId};
 use twinsite_protocol::types::position::Index;
 use twinsite_protocol::types::restores::Restores;
 use twinsite_protocol::types::snapshot::{RollbackOrder, SnapshotId, SnapshotMark, SnapshotOrder};
+use twinsite_protocol::types::status::ReplicaStatus;
 use twinsite_protocol::types::store::ImageId;
 
 use super::sector::{Value, values};
@@ -54,6 +55,21 @@ pub(crate) struct Ordered {
     pub(crate) volumes: Vec<VolumeId>,
     /// When the operator was told that it has been taken, unless a promotion may have given it up.
     pub(crate) taken: Option<(Time, SnapshotId)>,
+    /// The copies whose last reports have it, and when one last stopped reporting it.
+    pub(crate) holders: BTreeSet<NodeId>,
+    pub(crate) released: Option<Time>,
+}
+
+impl Snapshots {
+    pub(crate) fn on_copy(&mut self, copy: &ReplicaStatus, now: Time) {
+        for (order, it) in self.ordered.iter_mut().filter(|it| it.1.group == copy.group) {
+            if copy.snapshots.iter().any(|mark| mark.order == *order) {
+                it.holders.insert(copy.placement.node);
+            } else if it.holders.remove(&copy.placement.node) {
+                it.released = Some(now);
+            }
+        }
+    }
 }
 
 pub(crate) struct Rollback {

@@ -39,6 +39,26 @@ fn await_housekeeping(lab: &Lab) {
     }
 }
 
+fn ready_in(lab: &Lab, group: &str) -> Vec<String> {
+    let report = lab.report(&format!("snapshot list --group {group}"));
+    let all = report["snapshots"].as_array().unwrap().iter().filter(|it| it["state"] == "ready");
+    all.map(|it| it["name"].as_str().unwrap().to_owned()).collect()
+}
+
+/// Has a new schedule, which lets its snapshots give way, take at least one and then rest.
+fn take_expendable(lab: &Lab, schedule: &str, group: &str) {
+    let set = format!("snapshot schedule set {schedule} --group {group} --keep 9 --gives-way");
+    lab.admin(&format!("{set} --every 1s")).succeeds();
+    eventually("it has taken one", || {
+        ready_in(lab, group).iter().any(|it| it.starts_with(schedule))
+    });
+    lab.admin(&format!("{set} --every 365d")).succeeds();
+    eventually("none is under way", || {
+        !column(lab, &format!("snapshot list --group {group}"), "state")
+            .contains(&"creating".into())
+    });
+}
+
 fn lab_with_own_catalog() -> Lab {
     let lab = Lab::up("--catalog embedded");
     lab.add_volume("v", "g", "a", "1MiB");
@@ -194,14 +214,15 @@ fn a_deleted_volume_gives_way_first_and_a_locked_snapshot_never() {
     host.write(0, &noise(1, 32 * MIB)).unwrap();
     lab.admin("snapshot create locked --group g --lock-until 1d").succeeds();
     host.write(0, &noise(2, 32 * MIB)).unwrap();
-    lab.admin("snapshot create plain --group g").succeeds();
+    take_expendable(&lab, "plain", "g");
+    let all = ready_in(&lab, "g");
     eventually("the deleted volume has given way", || {
         lab.admin("events")
             .succeeds()
             .contains("deleted volume junk purged, because b-node-0 needed")
     });
     eventually("its space is free", || lab.stored_bytes("b-node-0") < 70 * MIB);
-    assert_eq!(column(&lab, "snapshot list", "name"), ["locked", "plain"]);
+    assert_eq!(column(&lab, "snapshot list", "name"), all);
 
     host.write(0, &noise(3, 28 * MIB)).unwrap();
     eventually("the newer has given way", || column(&lab, "snapshot list", "name") == ["locked"]);
@@ -215,14 +236,18 @@ fn no_write_fails_while_snapshots_keep_giving_way() {
         .iter()
         .for_each(|site| drop(lab.control(&format!("disk-fault {site}-node-0 small")).succeeds()));
     let mut host = lab.connect("a", "v");
-    for round in 0..30 {
-        for at in (0..4).map(|it| (4 * round + it) % 16 * MIB) {
+    lab.admin("snapshot schedule set often --group g --every 1s --keep 60 --gives-way").succeeds();
+    let mut oldest = None;
+    for round in 0..15 {
+        for at in (0..8).map(|it| (8 * round + it) % 16 * MIB) {
             host.write(at, &noise(round, MIB)).unwrap();
         }
-        lab.admin(&format!("snapshot create s{round} --group g")).succeeds();
+        let newest = ready_in(&lab, "g").pop();
+        eventually("the schedule has had a turn", || ready_in(&lab, "g").pop() > newest);
+        oldest = oldest.or(ready_in(&lab, "g").into_iter().next());
     }
-    let kept = column(&lab, "snapshot list", "name");
-    assert!((6..30).contains(&kept.len()) && kept[0] != "s0", "{kept:?}");
+    let kept = ready_in(&lab, "g");
+    assert!(kept.len() >= 3 && kept.first() != oldest.as_ref(), "{kept:?}");
 }
 
 #[test]

@@ -1,10 +1,10 @@
-//! Nothing gives way unless that makes room which is lacking.
+//! Nothing gives way unless room is lacking, and no snapshot unless its schedule allows it.
 //!
 //! b-node-0 has a disk of 256 MiB, of which about 90 are free for data.
 
-use super::{await_housekeeping, column};
+use super::{await_housekeeping, column, take_expendable};
 use crate::harness::nbd::TRIM;
-use crate::harness::{Expect, KIB, Lab, MIB, eventually, noise};
+use crate::harness::{Expect, Lab, MIB, eventually, noise};
 
 fn small_lab() -> Lab {
     let lab = Lab::with_volume("1GiB");
@@ -32,42 +32,66 @@ fn snapshots(lab: &Lab, group: &str) -> Vec<String> {
     column(lab, &format!("snapshot list --group {group}"), "name")
 }
 
-/// Takes a snapshot that alone has so much.
+/// Takes snapshots that alone have so much, and may give way.
 fn keep(lab: &Lab, volume: &str, group: &str, bytes: u64) {
     let mut host = lab.connect("a", volume);
     host.write(0, &noise(1, bytes)).unwrap();
-    lab.admin(&format!("snapshot create s --group {group}")).succeeds();
+    take_expendable(lab, "s", group);
     host.write(0, &noise(2, bytes)).unwrap();
 }
 
 #[test]
-fn snapshots_whose_blocks_a_locked_one_has_too_do_not_give_way() {
+fn only_the_snapshots_of_a_schedule_that_allows_it_give_way_to_another_program() {
     let lab = small_lab();
-    lab.fill("a", "v", 0, 16 * MIB);
-    lab.admin("snapshot create locked --group g --lock-until 1d").succeeds();
-    lab.admin("snapshot create later --group g").succeeds();
-    lab.fill("a", "v", 0, 16 * MIB);
-    keep(&lab, "w", "h", 8 * MIB);
-    use_up_space(&lab, 48 * MIB);
-    eventually("the other group's has given way", || snapshots(&lab, "h").is_empty());
-    assert_eq!(snapshots(&lab, "g"), ["locked", "later"]);
+    let data = lab.fill("a", "v", 0, 8 * MIB);
+    lab.admin("snapshot create by-hand --group g").succeeds();
+    lab.fill("a", "v", 0, 8 * MIB);
+    for (schedule, change) in
+        [("plain", "set plain --every 365d --keep 9"), ("gone", "remove gone")]
+    {
+        take_expendable(&lab, schedule, "g");
+        lab.admin(&format!("snapshot schedule {change} --group g")).succeeds();
+    }
+    lab.admin("group rollback g --to by-hand").succeeds();
+    let all = snapshots(&lab, "g");
+    keep(&lab, "w", "h", MIB);
+    use_up_space(&lab, 16 * MIB);
+    eventually("the other group's have given way", || snapshots(&lab, "h").is_empty());
+    await_housekeeping(&lab);
+    assert_eq!((free_bytes(&lab), snapshots(&lab, "g")), (0, all));
+    lab.expect_contents("b", "v@by-hand", &data);
 }
 
 #[test]
-fn snapshots_whose_holes_have_been_written_do_not_give_way() {
+fn the_oldest_snapshots_give_way_until_there_is_room() {
     let lab = small_lab();
-    let mut host = lab.connect("a", "v");
-    // Each round writes between the blocks of the earlier ones. Only the index tells that from overwrites.
-    for round in 0..5 {
-        for at in (0..24).map(|it| (5 * it + round) * 256 * KIB) {
-            host.write(at, &noise(at, 256 * KIB)).unwrap();
-        }
-        lab.admin(&format!("snapshot create s{round} --group g")).succeeds();
-    }
-    keep(&lab, "w", "h", 4 * MIB);
-    use_up_space(&lab, 38 * MIB);
-    eventually("the other group's has given way", || snapshots(&lab, "h").is_empty());
-    assert_eq!(snapshots(&lab, "g").len(), 5);
+    keep(&lab, "w", "h", 16 * MIB);
+    keep(&lab, "v", "g", 20 * MIB);
+    let newer = snapshots(&lab, "g");
+    use_up_space(&lab, 72 * MIB);
+    eventually("the older have given way", || snapshots(&lab, "h").is_empty());
+    eventually("there is room", || free_bytes(&lab) > 0);
+    await_housekeeping(&lab);
+    assert_eq!(snapshots(&lab, "g"), newer);
+    assert!(lab.admin("events").succeeds().contains("deleted, because b-node-0 had no space"));
+    lab.expect_contents("b", &format!("v@{}", newer[0]), &noise(1, 20 * MIB));
+}
+
+#[test]
+fn the_snapshot_that_is_kept_for_an_absent_site_does_not_give_way() {
+    let lab = small_lab();
+    keep(&lab, "v", "g", MIB);
+    lab.control("kill a-node-0").succeeds();
+    lab.wait_alone_at("g", "b");
+    let mirrored = snapshots(&lab, "g").split_off(snapshots(&lab, "g").len() - 1);
+    let set = "snapshot schedule set s --group g --keep 60 --gives-way --every";
+    lab.admin(&format!("{set} 1s")).succeeds();
+    eventually("there is a later one", || snapshots(&lab, "g").last() != mirrored.last());
+    lab.admin(&format!("{set} 365d")).succeeds();
+    use_up_space(&lab, 2 * MIB);
+    eventually("the others have given way", || snapshots(&lab, "g").len() <= 1);
+    await_housekeeping(&lab);
+    assert_eq!(snapshots(&lab, "g"), mirrored);
 }
 
 #[test]
@@ -75,6 +99,7 @@ fn a_group_that_cannot_carry_out_a_deletion_does_not_give_way() {
     let lab = small_lab();
     keep(&lab, "v", "g", 16 * MIB);
     keep(&lab, "w", "h", 8 * MIB);
+    let all = snapshots(&lab, "g");
     for process in lab.manifest()["processes"].as_array().unwrap() {
         if let Some(manager) = process["name"].as_str().filter(|it| it.contains("manager")) {
             lab.control(&format!("cut a-node-0 {manager}")).succeeds();
@@ -83,18 +108,21 @@ fn a_group_that_cannot_carry_out_a_deletion_does_not_give_way() {
     eventually("it is unheard", || lab.report("capacity")["nodes"][0]["reporting"] == false);
     use_up_space(&lab, 48 * MIB);
     eventually("the other group's has given way", || snapshots(&lab, "h").is_empty());
-    assert_eq!(snapshots(&lab, "g"), ["s"]);
+    assert_eq!(snapshots(&lab, "g"), all);
 }
 
 #[test]
 fn beside_a_copy_that_may_be_staging_snapshots_give_way_only_once_writes_are_refused() {
     let lab = small_lab();
-    keep(&lab, "w", "h", 8 * MIB);
+    lab.fill("a", "w", 0, 8 * MIB);
     lab.split(&[("g", "a"), ("h", "b")]);
+    take_expendable(&lab, "s", "h");
+    lab.fill("b", "w", 0, 8 * MIB);
+    let all = snapshots(&lab, "h");
     use_up_space(&lab, 16 * MIB);
     eventually("nothing is free", || free_bytes(&lab) == 0);
     await_housekeeping(&lab);
-    assert_eq!(snapshots(&lab, "h"), ["s"]);
+    assert_eq!(snapshots(&lab, "h"), all);
     std::fs::write(lab.lanes("b-node-0")[0].join("more"), noise(0, 6 * MIB)).unwrap();
     eventually("it has given way", || snapshots(&lab, "h").is_empty());
 }

@@ -8,11 +8,13 @@ use twinsite_protocol::types::layout::Placement;
 use twinsite_protocol::types::status::{ResyncState, ResyncStatus};
 
 use super::AFTER_RESYNC;
-use super::snapshots::WORTHWHILE_BYTES;
 use crate::catalog::{Group, Volume};
 use crate::rules::capacity::{self, sum};
 use crate::rules::health::GroupHealth;
 use crate::state::State;
+
+/// Less than this is not worth a deleted volume, or waiting for.
+const WORTHWHILE_BYTES: u64 = 1 << 20;
 
 /// The disk of a node that is heard.
 pub(super) struct Disk<'a> {
@@ -51,7 +53,7 @@ impl<'a> Disk<'a> {
     }
 
     /// How much a full disk is to get back at once: the 2% that hosts could still write, and some more.
-    pub(super) fn margin(&self) -> u64 {
+    fn margin(&self) -> u64 {
         self.space.capacity_bytes / 50 + (self.space.capacity_bytes / 25).min(16 << 30)
     }
 
@@ -90,14 +92,9 @@ impl<'a> Disk<'a> {
             .max(if_offered(for_resync, for_resync))
     }
 
-    pub(super) fn wanted_of_snapshots(&self) -> u64 {
-        let is_checked = |it: &Copy| {
-            self.state.usage.figure(it.placement.node, it.group.id, Figure::Unchecked).is_none()
-        };
-        match self.space.free_bytes == 0 && self.copies.iter().all(is_checked) {
-            true => self.lacking_for_hosts().saturating_sub(self.on_its_way()),
-            false => 0,
-        }
+    /// Whether nothing is free for hosts, and too little is on its way back.
+    pub(super) fn wants_snapshots(&self) -> bool {
+        self.space.free_bytes == 0 && self.lacking_for_hosts() > self.on_its_way()
     }
 
     /// Staging takes all the free space if it must, and gives it back, but leaves hosts their 2%. So beside
@@ -168,7 +165,7 @@ impl<'a> Disk<'a> {
 
     /// The bytes that the copy has of what is being deleted, if it has any such thing. One that is out
     /// may keep its snapshots for long.
-    pub(super) fn ordered(&self, copy: &Copy) -> Option<u64> {
+    fn ordered(&self, copy: &Copy) -> Option<u64> {
         let volumes = self.state.leaving_volumes(copy.placement.node, copy.group);
         let snapshots =
             copy.is_member.then(|| self.state.leaving_snapshots(copy.placement.node, copy.group));
