@@ -160,6 +160,25 @@ fn a_restore_knows_the_volumes_that_it_has_already_named() {
 }
 
 #[test]
+fn a_repeated_restore_takes_no_other_point_than_it_began_with() {
+    let lab = Lab::with_volume("1MiB");
+    lab.fill("a", "v", 0, MIB);
+    update(&lab);
+    let restore = restore_command(&lab);
+    lab.admin(&restore).succeeds();
+    let draft = unname(&lab, "v2");
+    let newer = noise(7, MIB);
+    lab.connect("a", "v").write(0, &newer).unwrap();
+    update(&lab);
+    lab.admin(&restore).fails_saying("begun from point 1");
+    lab.admin("backup prune kept --keep 1").succeeds();
+    lab.admin(&restore).fails_saying(&format!("{draft} is an unfinished restore"));
+    lab.admin(&format!("{restore} --volume v")).fails_saying("unfinished restore");
+    lab.admin(&format!("{restore} --point 2")).succeeds();
+    lab.expect_contents("b", "v2", &newer);
+}
+
+#[test]
 fn a_restore_names_no_volume_that_has_changed_since_it_was_filled() {
     let lab = Lab::with_volume("2MiB");
     lab.fill("a", "v", 0, MIB);

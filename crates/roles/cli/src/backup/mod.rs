@@ -3,6 +3,7 @@
 mod chain;
 mod copier;
 mod damage;
+mod drafts;
 mod folder;
 mod locks;
 mod prune;

@@ -3,7 +3,6 @@
 //! Each is filled under a name that only this restore uses, and renamed once all are whole. So no guest
 //! starts on half a disk, and a second run knows its own work.
 
-use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::slice;
 
@@ -16,7 +15,8 @@ use twinsite_nbd_client::{Export, Gateway};
 use twinsite_protocol::types::fence::Access;
 use twox_hash::XxHash3_64;
 
-use super::folder::{self, Folder, Point};
+use super::drafts::Drafts;
+use super::folder::{self, Folder};
 use super::qcow2::Extent;
 use super::{REQUEST_BYTES, REQUESTS, chain};
 
@@ -32,10 +32,10 @@ pub(super) struct Choice {
     point: Option<usize>,
     /// Restore only this volume. It may be repeated.
     #[arg(long = "volume", value_name = "VOLUME")]
-    volumes: Vec<Name>,
+    pub volumes: Vec<Name>,
     /// Add this to each volume's name.
     #[arg(long, default_value = "", allow_hyphen_values = true)]
-    suffix: String,
+    pub suffix: String,
 }
 
 impl Choice {
@@ -43,17 +43,8 @@ impl Choice {
         self.volumes.is_empty() || self.volumes.contains(volume)
     }
 
-    /// What a volume of the point is to be called, and what it is called until then.
-    fn name_and_draft(&self, point: &Point, volume: &Name) -> Result<(Name, Name)> {
-        let name: Name = format!("{volume}{}", self.suffix).parse()?;
-        let task = format!("{} {volume} {} {name}", point.snapshot, self.group);
-        Ok((name, format!("restoring-{:016x}", XxHash3_64::oneshot(task.as_bytes())).parse()?))
-    }
-
-    fn has_begun(&self, point: &Point, existing: &BTreeSet<&Name>) -> bool {
-        let volumes = point.volumes.keys().filter(|volume| self.has(volume));
-        let mut names = volumes.flat_map(|volume| self.name_and_draft(point, volume));
-        names.any(|(_, draft)| existing.contains(&draft))
+    fn name_of(&self, volume: &Name) -> Result<Name> {
+        Ok(format!("{volume}{}", self.suffix).parse()?)
     }
 }
 
@@ -81,23 +72,17 @@ pub(super) fn run(
     }
     client.group(group)?;
     let (existing, mut plan) = (client.volumes(None)?, Vec::new());
+    let drafts = Drafts::new(folder, choice, &existing);
     for (volume, image) in point.volumes.iter().filter(|it| choice.has(it.0)) {
-        let (name, draft) = choice.name_and_draft(point, volume)?;
-        plan.push((name, draft, image, folder.chain(number, volume)));
+        let name = choice.name_of(volume)?;
+        plan.push((name, drafts.name(point, volume)?, image, folder.chain(number, volume)));
     }
     gateway.reach()?;
     let restored = Vec::from_iter(plan.iter().map(|(name, ..)| name.clone()));
     let find = |name: &Name| existing.iter().find(|it| it.name == *name);
     let was_interrupted = plan.iter().any(|(_, draft, ..)| find(draft).is_some());
     if named.is_none() {
-        let names = BTreeSet::from_iter(existing.iter().map(|it| &it.name));
-        for other in folder.points.iter().rev().filter(|it| it.number != number) {
-            ensure!(
-                !choice.has_begun(other, &names),
-                "this restore was begun from point {0}, and {number} is now the newest; add --point {0} to go on, or --point {number}",
-                other.number
-            );
-        }
+        drafts.require_all_of(point)?;
     }
     for (name, draft, image, chain) in &plan {
         match find(name) {
