@@ -66,6 +66,9 @@ pub enum Asker {
     /// A step of a scrub. Its answer may be overtaken, because it is given only while a restart would find
     /// all of the store's files.
     Scrub,
+    /// The same, for a copy's first step of a pass that the operator has asked for. No later step ends an
+    /// image until the files that only a restart needs have been read anew, and mended.
+    Verify,
 }
 
 /// A piece of a durable state that never changes, and may be large. The store recognises it by its

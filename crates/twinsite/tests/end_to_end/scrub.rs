@@ -4,6 +4,7 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+use crate::harness::nbd::WRITE;
 use crate::harness::{Expect, Lab, MIB, eventually, noise};
 
 /// Stops b-node-0 with all its data in its store, `harm`s the files of these names, and starts it again.
@@ -183,6 +184,42 @@ fn verify_has_files_mended_that_were_overwritten_in_place() {
     lab.control("kill b-node-0").succeeds();
     lab.control("start b-node-0").succeeds();
     lab.expect_mirrored("g", "v", &data);
+}
+
+#[test]
+fn verify_has_maps_mended_that_were_overwritten_in_place() {
+    let lab = Lab::unstarted();
+    lab.control("up --detach --lanes 1 --journal-size 16MiB").succeeds();
+    lab.add_volume("v", "g", "a", "1024GiB");
+    let data = lab.fill("a", "v", 0, 4096);
+    let maps = || {
+        let files = fs::read_dir(&lab.lanes("a-node-0")[0]).unwrap().map(|it| it.unwrap().path());
+        let maps = files.filter(|it| it.file_name().unwrap().to_str().unwrap().starts_with("map-"));
+        Vec::from_iter(maps.filter(|it| it.metadata().is_ok_and(|it| it.len() > 0)))
+    };
+    let (mut host, mut blocks) = (lab.connect("a", "v"), 1..1_u64 << 17);
+    while maps().is_empty() {
+        for _ in 0..256 {
+            let block =
+                1 + blocks.next().expect("no map is written") * 0x9e37_79b9 % ((1 << 28) - 1);
+            host.send(WRITE, block * 4096, 4096, &data).unwrap();
+        }
+        (0..256).for_each(|_| assert_eq!(host.reply().unwrap().1, 0));
+    }
+    // A start ends with a checkpoint, and leaves none to come that would write the maps anyway.
+    lab.control("stop a-node-0").succeeds();
+    lab.control("start a-node-0").succeeds();
+    lab.wait_in_sync();
+    maps().iter().for_each(|it| overwrite(it));
+    lab.admin("group verify g").succeeds();
+    for command in
+        ["kill a-node-0", "kill b-node-0", "wipe b-node-0", "start a-node-0", "start b-node-0"]
+    {
+        lab.control(command).succeeds();
+    }
+    eventually("the data is there", || {
+        lab.try_connect("a", "v").and_then(|mut it| it.read(0, 4096)).is_ok_and(|it| it == data)
+    });
 }
 
 #[test]

@@ -49,6 +49,9 @@ const OVERHEAD_MAX: f64 = 0.5;
 const SCRUB_BYTES: u64 = 128 << 10;
 const REST_BETWEEN_LAPS: Duration = Duration::from_secs(60);
 
+/// A lap that `group verify` waits for reads this much at a time, and does not rest.
+const VERIFY_BYTES: u64 = 1 << 20;
+
 pub(super) struct Checkpointer {
     pub(super) store: Arc<Mutex<Store>>,
     pub(super) frozen: Receiver<(FrozenStore, Unencoded)>,
@@ -80,7 +83,7 @@ impl Checkpointer {
                 context.glance_at_files();
                 glanced_at = Instant::now();
             }
-            if Instant::now() >= scrub_at || context.files.holds_any() {
+            if Instant::now() >= scrub_at || context.files.holds_any() || context.files.owes_lap() {
                 let pause = self.scrub(&mut context, &mut lap)?;
                 scrub_at = Instant::now() + pause;
             }
@@ -109,6 +112,9 @@ impl Checkpointer {
                 Some(()) if now - changed_at >= POLL_INTERVAL => Duration::ZERO,
                 Some(()) => now.elapsed() * REST_BESIDE_WRITES,
             };
+            if context.files.owes_lap() {
+                rest = Duration::ZERO;
+            }
         }
         Ok(())
     }
@@ -118,8 +124,12 @@ impl Checkpointer {
         if context.check_files()? {
             lock(&self.store).has_damaged_file = true;
         }
+        if context.files.begin_lap() {
+            *lap = FileScrub::default();
+        }
+        let bytes = if context.files.owes_lap() { VERIFY_BYTES } else { SCRUB_BYTES };
         let mut files = SavedFiles::of(&lock(&self.store));
-        lap.step(&mut context.disk, &mut files, SCRUB_BYTES)?;
+        lap.step(&mut context.disk, &mut files, bytes)?;
         if files.report_to(&mut lock(&self.store)) {
             context.files.set_saved(None);
             tracing::warn!(
@@ -130,6 +140,10 @@ impl Checkpointer {
             return Ok(POLL_INTERVAL);
         }
         *lap = FileScrub::default();
+        context.files.end_lap();
+        if context.files.holds_any() {
+            context.check_files()?;
+        }
         Ok(REST_BETWEEN_LAPS)
     }
 

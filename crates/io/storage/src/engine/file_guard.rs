@@ -5,6 +5,9 @@
 //! in place. Those of the checkpoint are written anew from memory. Any other is **lost**, and only a
 //! restart can have it repaired. The node is told so before it gets the answers. It does not stop by itself, and its scrub
 //! goes on, since that file may have the last good copy of a block.
+//!
+//! Only reading a map shows that it has been overwritten in place. So for `group verify` the answers also wait for
+//! a whole lap of the [`FileScrub`](crate::FileScrub) that began after the request.
 
 use std::sync::{Mutex, OnceLock};
 use std::time::SystemTime;
@@ -21,12 +24,21 @@ use crate::journal::Superblock;
 pub(super) struct FileGuard {
     /// The checkpoint's files with their least lengths, unless one is being mended.
     saved: Mutex<Option<Vec<(FileId, u64)>>>,
-    /// A view asks for no further step until it has its answer.
-    held: Mutex<Vec<NodeInput>>,
+    /// Each with the lap that it waits for. A view asks for no further step until it has its answer.
+    held: Mutex<Vec<(u64, NodeInput)>>,
+    laps: Mutex<Laps>,
     /// When each copy of the checkpoint had last been changed when it was found intact.
     intact_as_of: Mutex<[Option<SystemTime>; 2]>,
     pub(super) ring_len: OnceLock<u64>,
     loss: Mutex<Loss>,
+}
+
+/// The numbers of the last laps that have been asked for, begun and ended. Other laps are not counted.
+#[derive(Default)]
+struct Laps {
+    wanted: u64,
+    begun: u64,
+    ended: u64,
 }
 
 #[derive(Default)]
@@ -43,7 +55,31 @@ impl FileGuard {
     }
 
     pub(super) fn hold(&self, answer: NodeInput) {
-        lock(&self.held).push(answer);
+        let lap = lock(&self.laps).wanted;
+        lock(&self.held).push((lap, answer));
+    }
+
+    pub(super) fn want_lap(&self) {
+        let mut laps = lock(&self.laps);
+        laps.wanted = laps.begun + 1;
+    }
+
+    /// Returns whether a lap that has been asked for is to begin now.
+    pub(super) fn begin_lap(&self) -> bool {
+        let mut laps = lock(&self.laps);
+        let is_due = laps.begun == laps.ended && laps.wanted > laps.begun;
+        laps.begun += u64::from(is_due);
+        is_due
+    }
+
+    pub(super) fn end_lap(&self) {
+        let mut laps = lock(&self.laps);
+        laps.ended = laps.begun;
+    }
+
+    pub(super) fn owes_lap(&self) -> bool {
+        let laps = lock(&self.laps);
+        laps.wanted > laps.ended
     }
 
     pub(super) fn holds_any(&self) -> bool {
@@ -55,9 +91,10 @@ impl Context {
     /// Looks for the files, and delivers the answers that are held unless one is being mended. Returns whether
     /// the journal has forgotten the checkpoint, which the next one mends.
     pub(super) fn check_files(&mut self) -> Result<bool, DiskError> {
-        let mut answers = std::mem::take(&mut *lock(&self.files.held));
+        let ended = lock(&self.files.laps).ended;
+        let mut answers = Vec::from_iter(lock(&self.files.held).extract_if(.., |it| it.0 <= ended));
         if self.report_lost_file(&mut self.disk.clone())? {
-            answers.into_iter().for_each(|answer| self.deliver(answer));
+            answers.into_iter().for_each(|(_, answer)| self.deliver(answer));
             return Ok(false);
         }
         let saved = lock(&self.files.saved).clone();
@@ -68,7 +105,7 @@ impl Context {
             are_whole &= self.disk.size(file)? >= Some(len);
         }
         match are_whole {
-            true => answers.into_iter().for_each(|answer| self.deliver(answer)),
+            true => answers.into_iter().for_each(|(_, answer)| self.deliver(answer)),
             false => lock(&self.files.held).append(&mut answers),
         }
         Ok(is_wiped)

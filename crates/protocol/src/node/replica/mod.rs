@@ -69,6 +69,10 @@ impl Purpose {
     pub(super) fn is_scrub_step(&self) -> bool {
         matches!(self, Purpose::View(_, ViewQuery::Compare(..)))
     }
+
+    pub(super) fn begins_verify(&self) -> bool {
+        matches!(self, Purpose::View(_, ViewQuery::Compare(.., true)))
+    }
 }
 
 pub(super) struct Replica {

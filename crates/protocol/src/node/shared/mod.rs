@@ -233,6 +233,7 @@ impl Cx<'_> {
             Purpose::DivergedExport(_) | Purpose::BlockSearch(_) => Asker::Export,
             Purpose::Source(..) | Purpose::LayerSearch(_) => Asker::Source,
             _ if matches!(query, Query::SplitsShared { .. }) => Asker::Host,
+            _ if purpose.begins_verify() => Asker::Verify,
             _ if purpose.is_scrub_step() => Asker::Scrub,
             _ => Asker::Node,
         };

@@ -69,8 +69,8 @@ const FORWARDED_MAX: usize = 1 << 15;
 /// Why a view sent a query to the store.
 pub(super) enum ViewQuery {
     Fetch(NodeId, FetchId, VolumeId),
-    /// A step of the scrub, with its first block.
-    Compare(Index, VolumeId, u64),
+    /// A step of the scrub, with its first block, and whether it is this view's first of a requested pass.
+    Compare(Index, VolumeId, u64, bool),
     /// Whether the trim with this ticket needs room.
     Trim(u64),
 }
@@ -391,7 +391,8 @@ impl OpenView {
             }
         }
         if let Some((index, volume, parent, from)) = comparison {
-            let purpose = Purpose::View(self.id, ViewQuery::Compare(index, volume, from));
+            let is_first = self.verifier.note_step(&cx.durable.log);
+            let purpose = Purpose::View(self.id, ViewQuery::Compare(index, volume, from, is_first));
             cx.query(verify::digest_query(cx, volume, parent, from), purpose);
         }
     }
@@ -520,7 +521,7 @@ impl OpenView {
                 }
                 self.send(cx, node, ViewMessage::Fetched(id, pieces));
             }
-            (ViewQuery::Compare(index, volume, from), Answer::Digest(digests)) => {
+            (ViewQuery::Compare(index, volume, from, _), Answer::Digest(digests)) => {
                 cx.note_scrubbed(volume, from, &digests);
                 self.repair_blocks(cx, volume, &digests, written);
                 // The answer to a step that has been abandoned may come after that to a later one.

@@ -93,6 +93,8 @@ pub(super) struct Verifier {
     is_in_lap: bool,
     /// No step is chosen until this entry has committed, since it may add a volume at the cursor.
     waits_for: Index,
+    /// At every member, the last request for which it has taken a step.
+    answered_request: u64,
 }
 
 impl Verifier {
@@ -120,7 +122,14 @@ impl Verifier {
             schedule: None,
             is_in_lap: false,
             waits_for: Index(0),
+            answered_request: 0,
         }
+    }
+
+    /// Returns whether the step that has just been applied is this member's first for a request.
+    pub(super) fn note_step(&mut self, log: &Log) -> bool {
+        let request = log.scrub().findings.request;
+        request != 0 && std::mem::replace(&mut self.answered_request, request) != request
     }
 
     /// Adds a step to the findings, as far as the first block that has to be compared again.
@@ -212,7 +221,11 @@ impl OpenView {
         if state.accept_request(cx.durable.layout.verify) {
             damaged.clear();
             *waits_for = cx.durable.log.end().index;
+            // Every member must know of the request by its first step.
+            let accepted = Entry::Scrubbed(state.clone());
+            self.append(cx, accepted);
         }
+        let Verifier { state, damaged, .. } = &self.verifier;
         if state.is_urgent() || in_lap || !damaged.is_empty() || self.verifier.needs_whole_image {
             match may_serve {
                 true => self.begin_step(cx),

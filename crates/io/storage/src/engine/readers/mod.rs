@@ -130,7 +130,10 @@ impl Pool {
                 // No pass ends without such a step, and the others may lead to repairs.
                 let ends_image = matches!(&answer, Answer::Digest(it) if it.next == Digests::END);
                 let answer = NodeInput::Answer(id, answer);
-                if asker != Asker::Scrub || !ends_image {
+                if asker == Asker::Verify {
+                    context.files.want_lap();
+                }
+                if !(matches!(asker, Asker::Scrub | Asker::Verify) && ends_image) {
                     return context.deliver(answer);
                 }
                 context.files.hold(answer);
