@@ -14,6 +14,7 @@ use twinsite_api::Name;
 use twinsite_api::admin::CatalogState;
 use twinsite_formats::InForce;
 use twinsite_identity::Credential;
+use twinsite_protocol::types::time::WallTime;
 use twinsite_settings::NodeEntry;
 
 use crate::COMMAND_TIMEOUT;
@@ -41,6 +42,8 @@ pub(crate) struct Manager {
     shared: Arc<Shared>,
     /// The command for which this handle acts. `None` for the manager's own actions.
     command: Option<Arc<Command>>,
+    /// The date by the clock of that command's caller, and when it arrived.
+    callers_date: Option<(WallTime, Instant)>,
 }
 
 struct Shared {
@@ -93,16 +96,26 @@ impl Manager {
             unreconciled: Notify::new(),
             is_stopping: false.into(),
         });
-        Ok(Manager { shared, command: None })
+        Ok(Manager { shared, command: None, callers_date: None })
     }
 
     /// Returns a handle whose actions are those of the command, or else the manager's own.
     pub(crate) fn acting_for(&self, command: Option<Arc<Command>>) -> Manager {
-        Manager { shared: self.shared.clone(), command }
+        Manager { shared: self.shared.clone(), command, callers_date: None }
     }
 
     pub(crate) fn command(&self) -> Option<&Command> {
         self.command.as_deref()
+    }
+
+    pub(crate) fn with_callers_date(self, date: Option<WallTime>) -> Manager {
+        Manager { callers_date: date.map(|it| (it, Instant::now())), ..self }
+    }
+
+    /// The date by the clock of the command's caller, if that has given it.
+    pub(crate) fn callers_date(&self) -> Option<WallTime> {
+        let (date, arrived) = self.callers_date?;
+        Some(crate::clock::after(date, arrived.elapsed()))
     }
 
     pub(crate) fn operator(&self) -> Option<&str> {

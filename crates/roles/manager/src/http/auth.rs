@@ -119,6 +119,10 @@ impl FromRequestParts<Manager> for Acting {
     async fn from_request_parts(parts: &mut Parts, manager: &Manager) -> Result<Acting, Error> {
         // A route that only looks has no command, so it cannot act by mistake.
         let command = parts.extensions.remove::<Arc<Command>>().ok_or(Error::MayOnlyLook)?;
-        command.check(manager.now()).map(|()| Acting(manager.acting_for(Some(command))))
+        command.check(manager.now())?;
+        let date = parts.headers.get("date").and_then(|it| it.to_str().ok());
+        let date = date.and_then(|it| httpdate::parse_http_date(it).ok());
+        let acting = manager.acting_for(Some(command));
+        Ok(Acting(acting.with_callers_date(date.map(crate::clock::wall_time_of))))
     }
 }

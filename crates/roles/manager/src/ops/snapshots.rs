@@ -42,8 +42,9 @@ pub(crate) async fn create(
             state.wanted.find(&group).and_then(Group::ordered_snapshot).is_none().then_some(())
         };
         manager.wait_until(left(), has_turn).await;
-        let (of, planned) = (group.clone(), name.clone());
-        match manager.edit(move |state| order(state, &of, planned, lock)).await {
+        let (of, planned, caller) = (group.clone(), name.clone(), manager.clone());
+        let plan = move |state: &State| order(state, &of, planned, lock, caller.callers_date());
+        match manager.edit(plan).await {
             Ok((id, order)) if settle(&manager, id, order, left()).await? => break (id, order),
             Ok(_) if left().is_zero() => {
                 return Err(Error::SnapshotNotTaken { reason: reason(&manager, &group), group });
@@ -81,11 +82,14 @@ fn order(
     group: &Name,
     name: Name,
     lock: Option<WallTime>,
+    callers_date: Option<WallTime>,
 ) -> Planned<(GroupId, SnapshotOrder)> {
     let mut group = revisions::next(state, state.wanted.founded_group(group)?)?;
     let id = group.id;
     let snapshot = add_order(state, &mut group, name)?;
-    lock.into_iter().for_each(|until| snapshot.lock_until(until, state.steady_time()));
+    if let Some(until) = lock {
+        snapshot.lock_until(until, state.start_of_lock(callers_date)?);
+    }
     let order = snapshot.order;
     Ok((vec![group.into()], (id, order)))
 }
@@ -188,7 +192,7 @@ pub(crate) async fn lock(
     name: Name,
     until: String,
 ) -> Result<SnapshotView, Error> {
-    let until = parse_lock(&until)?;
+    let (until, caller) = (parse_lock(&until)?, manager.clone());
     let extend = move |state: &State, group: &mut Group, at: usize| {
         let lock = group.snapshots[at].lock_end(group);
         let snapshot = &mut group.snapshots[at];
@@ -204,7 +208,7 @@ pub(crate) async fn lock(
             }),
             _ => {
                 snapshot.lock_ends = lock.map(|end| end.counted);
-                snapshot.lock_until(until, state.steady_time());
+                snapshot.lock_until(until, state.start_of_lock(caller.callers_date())?);
                 Ok(())
             }
         }

@@ -8,6 +8,7 @@ use twinsite_protocol::types::time::WallTime;
 use super::State;
 use crate::catalog::{Edit, Group, Record, Roster};
 use crate::clock::{self, Counted, Reading};
+use crate::error::Error;
 
 /// How often the count is saved while something waits for it, and otherwise. A manager that stops
 /// loses what it has not saved, and data is kept that much longer.
@@ -16,6 +17,12 @@ const IDLE_SAVE_PERIOD: Duration = Duration::from_secs(3600);
 
 /// The manager's own clock counts as right within this many milliseconds, since a call takes a while.
 const TOLERANCE_MS: u64 = 500;
+
+/// The same for a caller's, which gives whole seconds.
+const CALLERS_TOLERANCE: Duration = Duration::from_secs(2);
+
+/// A clock that is behind makes a lock longer, which nobody can take back. Beyond this it is refused.
+const DISAGREEMENT_MAX: Duration = Duration::from_secs(24 * 3600);
 
 /// When this manager started, by a node's clock at its first call and at its latest.
 pub(super) struct Start {
@@ -53,18 +60,39 @@ impl State {
         Reading { wall: dates[1], counted }
     }
 
-    /// A site's clock is the middle one of its nodes'. If only one site has been heard, the clock that is
+    /// The moment from which a lock is measured that an operator asks for. Most clocks may be ahead, so the
+    /// caller's counts if it is earlier. If the caller has given none, the earliest of all does.
+    pub(crate) fn start_of_lock(&self, callers: Option<WallTime>) -> Result<Reading, Error> {
+        let now = self.steady_time();
+        let sites = Site::BOTH.into_iter().filter_map(|site| self.date_at(site, |it| it.latest));
+        let earliest = callers.unwrap_or_else(|| sites.fold(clock::wall_time(), Ord::min));
+        match Duration::from_millis(now.wall.0.saturating_sub(earliest.0)) {
+            behind if behind <= CALLERS_TOLERANCE => Ok(now),
+            behind if behind <= DISAGREEMENT_MAX => Ok(Reading { wall: earliest, ..now }),
+            _ => Err(Error::Malformed(format!(
+                "nothing was changed: a lock could get the wrong length, since most of the deployment's \
+                 clocks say {} and {} says {}; correct the clocks",
+                clock::rfc3339(now.wall),
+                if callers.is_some() { "yours" } else { "one" },
+                clock::rfc3339(earliest)
+            ))),
+        }
+    }
+
+    /// A site's clock is the middle one of its nodes'.
+    fn date_at(&self, site: Site, start: fn(&Start) -> WallTime) -> Option<WallTime> {
+        let nodes = self.fleet.present().filter(|node| node.site == site);
+        let starts = nodes.filter_map(|node| self.reports.starts.get(&node.id));
+        let mut dates = Vec::from_iter(starts.map(|it| clock::after(start(it), self.now)));
+        dates.sort();
+        dates.get(dates.len() / 2).copied()
+    }
+
+    /// If only one site has been heard, the clock that is
     /// nearer to the count wins.
     fn median(&self, own: WallTime, start: fn(&Start) -> WallTime) -> WallTime {
-        let of_site = |site| {
-            let nodes = self.fleet.present().filter(|node| node.site == site);
-            let starts = nodes.filter_map(|node| self.reports.starts.get(&node.id));
-            let mut dates = Vec::from_iter(starts.map(|it| clock::after(start(it), self.now)));
-            dates.sort();
-            dates.get(dates.len() / 2).copied()
-        };
         let count = self.count_at_start.map_or(own, |it| WallTime(it.after(self.now).0));
-        let median = match Site::BOTH.map(of_site) {
+        let median = match Site::BOTH.map(|site| self.date_at(site, start)) {
             [Some(a), Some(b)] => own.clamp(a.min(b), a.max(b)),
             [a, b] => {
                 std::cmp::min_by_key(own, a.or(b).unwrap_or(own), |it| it.0.abs_diff(count.0))
@@ -164,6 +192,20 @@ fn with_four_nodes() -> State {
     let mut state = State::new(Vec::new(), Vec::new());
     state.fleet = super::Fleet::new((0..4).map(node).collect());
     state
+}
+
+#[test]
+fn a_lock_is_measured_from_the_callers_clock_or_else_the_earliest() {
+    let (now, mut state) = (clock::wall_time(), with_four_nodes());
+    let hours_ago = |hours: u64| WallTime(now.0 - hours * 3_600_000);
+    (0..)
+        .zip([now, now, now, hours_ago(5)])
+        .for_each(|(id, date)| state.hear_date(NodeId(id), date));
+    let start = |callers: Option<u64>| {
+        let start = state.start_of_lock(callers.map(hours_ago)).ok()?;
+        Some((now.0 + 1_800_000 - start.wall.0) / 3_600_000)
+    };
+    assert_eq!([None, Some(0), Some(2), Some(25)].map(start), [Some(5), Some(0), Some(2), None]);
 }
 
 #[test]

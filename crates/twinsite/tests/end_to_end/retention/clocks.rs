@@ -4,14 +4,22 @@ use super::{await_housekeeping, column, lab_with_own_catalog};
 use crate::harness::{Expect, Lab, MIB, eventually};
 
 fn set_clock(lab: &Lab, days_ahead: i64) {
-    std::os::unix::fs::symlink((days_ahead * 86_400).to_string(), lab.path("next")).unwrap();
+    set_clock_in_seconds(lab, days_ahead * 86_400);
+}
+
+fn set_clock_in_seconds(lab: &Lab, ahead: i64) {
+    std::os::unix::fs::symlink(ahead.to_string(), lab.path("next")).unwrap();
     std::fs::rename(lab.path("next"), lab.path("offset")).unwrap();
 }
 
 /// Starts the manager on the clock that [`set_clock`] sets, after these commands of the lab.
 fn restart_manager(lab: &Lab, verbs: &[&str]) {
-    verbs.iter().for_each(|verb| drop(lab.control(&format!("{verb} manager-0")).succeeds()));
-    let mut start = lab.control("start manager-0");
+    restart(lab, "manager-0", verbs);
+}
+
+fn restart(lab: &Lab, process: &str, verbs: &[&str]) {
+    verbs.iter().for_each(|verb| drop(lab.control(&format!("{verb} {process}")).succeeds()));
+    let mut start = lab.control(&format!("start {process}"));
     start.env("LD_PRELOAD", lab.path("wall_clock.so")).env("WALL_CLOCK_OFFSET", lab.path("offset"));
     start.succeeds();
 }
@@ -152,4 +160,20 @@ fn a_clock_that_is_ahead_does_not_date_a_schedules_lock() {
     });
     let until = latest("locked_until");
     assert!(until < soon, "it is locked until {until}");
+}
+
+#[test]
+fn clocks_that_have_been_ahead_from_the_start_shorten_no_lock() {
+    let lab = lab_with_false_clock();
+    let restart_ahead = |hours: i64| {
+        set_clock_in_seconds(&lab, hours * 3600);
+        ["a-node-0", "b-node-0", "manager-0"].iter().for_each(|it| restart(&lab, it, &["stop"]));
+        lab.wait_in_sync();
+    };
+    restart_ahead(10);
+    lab.admin("snapshot create s --group g --lock-until 750m").succeeds();
+    set_clock(&lab, 1);
+    lab.admin("snapshot delete s --group g").fails_saying("has yet to see 12h");
+    restart_ahead(48);
+    lab.admin("snapshot lock s --group g --until 9d").fails_saying("correct the clocks");
 }

@@ -236,6 +236,7 @@ impl Client {
             .method(method)
             .uri(format!("{url}{path}"))
             .header("content-type", "application/json")
+            .header("date", httpdate::fmt_http_date(std::time::SystemTime::now()))
             .body(body)
             .map_err(|reason| unreachable(reason.into()))?;
         let request = self.agent.configure_request(request).timeout_global(timeout).build();
