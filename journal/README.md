@@ -10,6 +10,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 
 ## Snapshots
 - [snapshots](snapshots.md): layers that are renamed, and one instant across shards.
+- [snapshots-on-facts](snapshots-on-facts.md): what gives way for space, what the shards report of a snapshot, places, and erasing the journal.
 - [rollback-and-clones](rollback-and-clones.md): layers that branch in the store alone, and a commit in two phases among the shards.
 - [undelete-and-locks](undelete-and-locks.md): what has to be in the log, and what the manager can keep to itself.
 

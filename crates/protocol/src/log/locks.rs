@@ -1,8 +1,8 @@
-//! Which volumes the locks of a log's snapshots keep from being purged.
+//! Which volumes the locks of a log's snapshots keep from being purged, and what a copy reports of both.
 
 use super::Log;
 use crate::types::ids::VolumeId;
-use crate::types::snapshot::{Locks, SnapshotOrder};
+use crate::types::snapshot::{Locks, SnapshotContents, SnapshotOrder};
 use crate::types::time::WallTime;
 use crate::types::version::Version;
 
@@ -21,14 +21,31 @@ impl Log {
         holders.filter_map(|(_, order)| self.locks.get(&order)).max().copied()
     }
 
-    /// The locks of the snapshots and of their volumes. A manager of version 18 takes only the former.
+    fn volume_locks(&self) -> impl Iterator<Item = (VolumeId, WallTime)> {
+        let volumes = self.volumes.keys().take_while(|_| !self.locks.is_empty());
+        volumes.filter_map(|&it| Some((it, self.lock_of_volume(it)?)))
+    }
+
+    /// The locks of the snapshots. Version 19 has no other place for those of the volumes.
     pub(crate) fn reported_locks(&self) -> Locks {
         let mut locks = self.locks.clone();
-        if !locks.is_empty() && self.version() >= Version::SAFEGUARDS {
-            let entry = |&it| Some((SnapshotOrder::standing_for(it), self.lock_of_volume(it)?));
-            locks.extend(self.volumes.keys().filter_map(entry));
+        if self.version() == Version::SAFEGUARDS {
+            locks.extend(
+                self.volume_locks().map(|(it, end)| (SnapshotOrder::standing_for(it), end)),
+            );
         }
         locks
+    }
+
+    pub(crate) fn reported_contents(&self, in_force: Version) -> SnapshotContents {
+        if in_force.max(self.version()) < Version::TAGGED {
+            return SnapshotContents::default();
+        }
+        SnapshotContents {
+            shards: self.snapshots.shards().collect(),
+            created_after: self.snapshots.created_after(self.volumes.keys().copied()),
+            volume_locks: self.volume_locks().collect(),
+        }
     }
 }
 

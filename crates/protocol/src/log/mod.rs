@@ -31,7 +31,9 @@ use crate::types::ids::{GatewayId, NodeId, VolumeId};
 use crate::types::outcome::{Description, Failure};
 use crate::types::position::{Index, Origin, Position, View};
 use crate::types::scrub::ScrubState;
-use crate::types::snapshot::{Locks, SnapshotMark, SnapshotOrder};
+use crate::types::snapshot::{
+    Locks, Shards, SnapshotMark, SnapshotOrder, SnapshotOrders, snapshots_max,
+};
 use crate::types::summed::Summed;
 use crate::types::time::WallTime;
 use crate::types::validate::{self, RECORD_LEN_MAX, VOLUMES_MAX, Validate, Validity, at_most};
@@ -96,6 +98,8 @@ pub enum Entry {
     },
     /// A site has dropped out, or has returned.
     Sites(SiteRoll),
+    /// A [`Snapshot`](Entry::Snapshot) that names all the shards that are to take it.
+    GroupSnapshot(SnapshotMark, Shards),
 }
 
 /// How many of a shard's members a view needs. See `node/replica/omission.rs`.
@@ -169,6 +173,7 @@ impl Entry {
             | Entry::Format12(volume, _) => *volume == target,
             Entry::Rollback(_) => true,
             Entry::Snapshot(_)
+            | Entry::GroupSnapshot(..)
             | Entry::LockSnapshot(..)
             | Entry::DeleteSnapshot(_)
             | Entry::CompareLayer { .. }
@@ -407,9 +412,20 @@ impl Log {
         })
     }
 
-    pub(crate) fn has_data_that_can_give_way(&self) -> bool {
-        self.snapshots.marks().next().is_some()
+    pub(crate) fn has_data_that_can_give_way(&self, orders: &SnapshotOrders) -> bool {
+        self.snapshots.marks().next().is_some() && !orders.none_gives_way
             || self.fences.values().any(|it| it.policy().presence.is_deleted())
+    }
+
+    pub(crate) fn has_place_for_snapshot(&self) -> bool {
+        self.snapshots.len() < snapshots_max(self.version())
+    }
+
+    fn apply_snapshot(&mut self, mark: SnapshotMark, shards: Shards) -> Option<Applied> {
+        Some(Applied::Moved(match self.has_place_for_snapshot() {
+            true => self.snapshots.take(self.tail.base.index, mark, shards, &self.volumes),
+            false => Vec::new(),
+        }))
     }
 
     pub(crate) fn locks(&self) -> &Locks {
@@ -418,7 +434,7 @@ impl Log {
 
     /// Whether a snapshot for `order` has been committed, or is in the tail.
     pub(crate) fn has_snapshot(&self, order: SnapshotOrder) -> bool {
-        let takes = |entry: &Entry| matches!(entry, Entry::Snapshot(mark) if mark.order == order);
+        let takes = |entry: &Entry| matches!(entry, Entry::Snapshot(mark) | Entry::GroupSnapshot(mark, _) if mark.order == order);
         self.snapshots.has(order) || self.unapplied().any(|(_, entry)| takes(entry))
     }
 
@@ -548,7 +564,7 @@ impl Log {
     /// The entry that must commit before `extents` can be read.
     pub(crate) fn barrier(&self, volume: VolumeId, extents: &[Extent]) -> Index {
         self.last_that(|entry| match entry {
-            Entry::Snapshot(_) => !self.has_image(volume),
+            Entry::Snapshot(_) | Entry::GroupSnapshot(..) => !self.has_image(volume),
             _ => extents.iter().any(|extent| entry.affects(volume, *extent)),
         })
     }
@@ -558,7 +574,7 @@ impl Log {
     pub(crate) fn barrier_of_description(&self, volume: VolumeId, follows_writes: bool) -> Index {
         self.last_that(|entry| match entry {
             Entry::Change(update) => update.volume == volume,
-            Entry::Snapshot(_) => !self.has_image(volume),
+            Entry::Snapshot(_) | Entry::GroupSnapshot(..) => !self.has_image(volume),
             Entry::Write(write) => follows_writes && write.volume == volume,
             _ => entry.affects(volume, Extent { offset: 0, len: 0 }),
         })
@@ -688,9 +704,8 @@ impl Log {
                 let images = self.snapshots.delete_volume(self.tail.base.index, volume);
                 self.volumes.remove(&volume).map(|_| Applied::Deleted(volume, images))
             }
-            Entry::Snapshot(mark) => {
-                Some(Applied::Moved(self.snapshots.take(self.tail.base.index, mark, &self.volumes)))
-            }
+            Entry::Snapshot(mark) => self.apply_snapshot(mark, Shards::new()),
+            Entry::GroupSnapshot(mark, shards) => self.apply_snapshot(mark, shards),
             Entry::LockSnapshot(order, until) => {
                 if self.snapshots.has(order) && self.locks.get(&order) < Some(&until) {
                     self.locks.insert(order, until);

@@ -115,7 +115,7 @@ impl Log {
     /// Whether `image` is the volume's in a snapshot that has been committed, or that the tail takes.
     fn is_image_of(&self, image: VolumeId, volume: VolumeId) -> bool {
         let pending = self.unapplied().filter_map(|(_, entry)| match entry {
-            Entry::Snapshot(mark) => Some(*mark),
+            Entry::Snapshot(mark) | Entry::GroupSnapshot(mark, _) => Some(*mark),
             Entry::Rollback(RollbackStep::Prepare(it)) => Some(it.keeps),
             _ => None,
         });
@@ -124,8 +124,9 @@ impl Log {
 
     /// The size of a snapshot's image. The manager may have heard of it while it is still in our tail.
     pub(crate) fn size_of_origin(&self, image: VolumeId) -> Option<u64> {
-        let takes_it =
-            |(_, entry): &(_, &Entry)| matches!(entry, Entry::Snapshot(_) | Entry::Rollback(_));
+        let takes_it = |(_, entry): &(_, &Entry)| {
+            matches!(entry, Entry::Snapshot(_) | Entry::GroupSnapshot(..) | Entry::Rollback(_))
+        };
         self.snapshots.find(image).map(|it| it.2).or_else(|| {
             let (last, _) = self.unapplied().rfind(takes_it)?;
             let mut ahead = self.clone();
@@ -143,6 +144,7 @@ impl Log {
     }
 
     pub(super) fn apply_rollback(&mut self, step: RollbackStep) -> Option<Applied> {
+        let (has_place, version) = (self.has_place_for_snapshot(), self.version());
         let (index, state) = (self.tail.base.index, &mut self.rollbacks);
         self.last_void = index;
         match step {
@@ -153,12 +155,14 @@ impl Log {
                     || !state.is_news(it.revision)
                     || !it.volumes.is_empty() && self.snapshots.marks().all(|mark| mark != it.to)
                     || self.snapshots.has(mark.order)
-                    || self.snapshots.is_full()
+                    || !has_place
                 {
                     return None;
                 }
+                let shards =
+                    it.shards.iter().copied().filter(|_| version >= Version::TAGGED).collect();
                 state.prepared = Some(it);
-                Some(Applied::Moved(self.snapshots.take(index, mark, &self.volumes)))
+                Some(Applied::Moved(self.snapshots.take(index, mark, shards, &self.volumes)))
             }
             RollbackStep::Abort(mark) => {
                 state.aborted = Some(mark);

@@ -14,8 +14,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::types::ids::VolumeId;
+use crate::types::layout::SHARDS_MAX;
 use crate::types::position::Index;
-use crate::types::snapshot::{SNAPSHOTS_MAX, SnapshotMark, SnapshotOrder};
+use crate::types::snapshot::{SNAPSHOTS_MAX, Shards, SnapshotMark, SnapshotOrder};
 use crate::types::validate::{self, VOLUMES_MAX, Validate, Validity, at_most, require};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +38,9 @@ struct Snapshot {
     index: Index,
     /// With the sizes that they had then.
     volumes: BTreeMap<VolumeId, u64>,
+    /// All that were to take it. It is empty if its entry did not say.
+    #[serde(default, with = "crate::util::since_20")]
+    shards: Shards,
 }
 
 /// The layer of one image of `volume` goes to another, beneath what that has already.
@@ -71,8 +75,30 @@ impl Snapshots {
         self.marks().any(|mark| mark.order == order)
     }
 
-    pub(crate) fn is_full(&self) -> bool {
-        self.taken.len() >= SNAPSHOTS_MAX
+    pub(super) fn len(&self) -> usize {
+        self.taken.len()
+    }
+
+    pub(super) fn shards(&self) -> impl Iterator<Item = (SnapshotOrder, Shards)> {
+        let known = self.taken.iter().filter(|it| !it.shards.is_empty());
+        known.map(|it| (it.mark.order, it.shards.clone()))
+    }
+
+    /// Each of the volumes that is newer than some snapshot, with the last such snapshot.
+    pub(super) fn created_after(
+        &self,
+        volumes: impl Iterator<Item = VolumeId>,
+    ) -> BTreeMap<VolumeId, SnapshotOrder> {
+        // A volume is in every snapshot from its first on, except those that have been released.
+        let filled =
+            Vec::from_iter(self.taken.iter().zip(0..).filter(|it| !it.0.volumes.is_empty()));
+        let last_without = |volume| {
+            let first =
+                filled.get(filled.partition_point(|it| !it.0.volumes.contains_key(&volume)));
+            let older = &self.taken[..first.map_or(self.taken.len(), |it| it.1)];
+            Some((volume, older.last()?.mark.order))
+        };
+        volumes.take_while(|_| !self.taken.is_empty()).filter_map(last_without).collect()
     }
 
     /// Each volume of each snapshot with its size, the oldest snapshot first.
@@ -147,13 +173,14 @@ impl Snapshots {
         &mut self,
         index: Index,
         mark: SnapshotMark,
+        shards: Shards,
         volumes: &BTreeMap<VolumeId, u64>,
     ) -> Vec<Move> {
-        if self.has(mark.order) || self.is_full() {
+        if self.has(mark.order) {
             return Vec::new();
         }
         self.version = index;
-        self.taken.push(Arc::new(Snapshot { mark, index, volumes: volumes.clone() }));
+        self.taken.push(Arc::new(Snapshot { mark, index, volumes: volumes.clone(), shards }));
         let pin = |&volume| Move { volume, from: volume, to: mark.id.image_of(volume) };
         volumes.keys().map(pin).collect()
     }
@@ -212,7 +239,11 @@ impl Snapshots {
         let Some(snapshot) = self.taken.iter_mut().find(|it| it.mark.order == order) else {
             return Vec::new();
         };
-        let empty = Arc::new(Snapshot { volumes: BTreeMap::new(), ..**snapshot });
+        let empty = Arc::new(Snapshot {
+            volumes: BTreeMap::new(),
+            shards: snapshot.shards.clone(),
+            ..**snapshot
+        });
         let gone = std::mem::replace(snapshot, empty);
         let unpin = |&volume| Move {
             volume,
@@ -277,7 +308,8 @@ impl Validate for Snapshots {
         let indexes = [Index(0)].into_iter().chain(taken.iter().map(|it| it.index));
         let ascend = indexes.chain([version.next()]).is_sorted_by(|one, next| one < next);
         require(ascend, "snapshots are out of order")?;
-        for Snapshot { mark: _, index: _, volumes } in taken.iter().map(Arc::as_ref) {
+        for Snapshot { mark: _, index: _, volumes, shards } in taken.iter().map(Arc::as_ref) {
+            at_most(shards.len(), SHARDS_MAX.into())?;
             at_most(volumes.len(), VOLUMES_MAX)?;
             volumes.values().try_for_each(|size| validate::volume_size(*size))?;
         }
@@ -297,7 +329,7 @@ pub(crate) mod tests {
         let mut table = Snapshots::default();
         for &number in numbers {
             let mark = SnapshotMark { order: SnapshotOrder(number), id: SnapshotId(number) };
-            table.take(Index(number), mark, &[(VOLUME, 512)].into());
+            table.take(Index(number), mark, Shards::new(), &[(VOLUME, 512)].into());
         }
         table
     }
@@ -322,6 +354,17 @@ pub(crate) mod tests {
         assert!(early.lead_to(&late));
         assert_eq!(early.delete(Index(3), SnapshotOrder(1)), []);
         assert_eq!(early, late);
+    }
+
+    #[test]
+    fn a_volume_is_reported_with_the_last_snapshot_that_lacks_it() {
+        let (mut table, [late, latest]) = (table(&[1, 2]), [1 << 20, 2 << 20].map(VolumeId));
+        let mark = SnapshotMark { order: SnapshotOrder(3), id: SnapshotId(3) };
+        table.take(Index(3), mark, Shards::new(), &[(VOLUME, 512), (late, 512)].into());
+        let expected = BTreeMap::from([(late, SnapshotOrder(2)), (latest, SnapshotOrder(3))]);
+        assert_eq!(table.created_after([VOLUME, late, latest].into_iter()), expected);
+        table.remove_volume(VOLUME);
+        assert_eq!(table.created_after([late, latest].into_iter()), expected);
     }
 
     #[test]

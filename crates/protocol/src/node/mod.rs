@@ -400,7 +400,10 @@ impl Node {
                     let replicas = || {
                         self.durable_state.groups().filter_map(|it| self.durable_state.replica(it))
                     };
-                    if is && replicas().any(|it| it.log.has_data_that_can_give_way()) {
+                    if is
+                        && replicas()
+                            .any(|it| it.log.has_data_that_can_give_way(&it.layout.snapshots))
+                    {
                         self.shared.space.room_expected_by = now + ROOM_WAIT;
                     }
                     self.wake_all(now);

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::types::extent::{SECTOR, VOLUME_SIZE_MAX};
 use crate::types::fence::FencePolicy;
+use crate::types::fence::NameHash;
 use crate::types::ids::{GroupId, GroupKey, Lane, NodeId, ShardIndex, Site, VolumeId};
 use crate::types::snapshot::SnapshotOrders;
 use crate::util::tables::SmallVec;
@@ -70,7 +71,7 @@ pub struct Layout {
     /// How long the background scrub takes for one pass over the group.
     pub scrub_period: Duration,
     pub resync: ResyncPolicy,
-    pub snapshots: SnapshotOrders,
+    pub snapshots: Box<SnapshotOrders>,
 }
 
 /// The operator's settings for one group's resync.
@@ -130,6 +131,8 @@ pub struct LayoutSettings {
     pub verify: u64,
     pub scrub_period: Duration,
     pub resync: ResyncPolicy,
+    #[serde(default, with = "crate::util::since_20")]
+    pub schedules: Option<BTreeSet<NameHash>>,
 }
 
 /// Why no node could carry out a layout.
@@ -208,7 +211,7 @@ impl Layout {
             deleted_volumes: _,
             given_up_volumes: _,
             fences: _,
-            snapshots: _,
+            ref snapshots,
         } = *self;
         let (placements, vacating) =
             (SmallVec::from_slice(placements), SmallVec::from_slice(vacating));
@@ -221,6 +224,7 @@ impl Layout {
             verify,
             scrub_period,
             resync,
+            schedules: snapshots.schedules.clone(),
         }
     }
 

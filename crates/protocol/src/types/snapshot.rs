@@ -4,14 +4,25 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::types::config::ConfigId;
+use crate::types::config::{ConfigId, Timeline};
+use crate::types::fence::NameHash;
 use crate::types::ids::{ShardIndex, VolumeId, newtype};
 use crate::types::position::Position;
 use crate::types::time::WallTime;
+use crate::types::version::Version;
 use crate::util::since_20;
+use crate::util::tables::SmallVec;
 
 /// The most snapshots that a shard holds. A read may have to search a layer for each.
-pub const SNAPSHOTS_MAX: usize = 64;
+pub const SNAPSHOTS_MAX: usize = 256;
+
+/// The same under the rules of one version.
+pub fn snapshots_max(version: Version) -> usize {
+    if version >= Version::TAGGED { SNAPSHOTS_MAX } else { 64 }
+}
+
+/// The shards that take one snapshot, in order.
+pub type Shards = SmallVec<ShardIndex, 4>;
 
 newtype! {
     /// One order of the manager to take a snapshot. Drawn at random and never reused.
@@ -38,8 +49,8 @@ pub struct LogDate {
 }
 
 impl SnapshotOrder {
-    /// The key under which a copy reports, among its [`Locks`], until when it will not purge a volume.
-    pub fn standing_for(volume: VolumeId) -> SnapshotOrder {
+    /// The key under which version 19 reports, among a copy's [`Locks`], until when it will not purge a volume.
+    pub(crate) fn standing_for(volume: VolumeId) -> SnapshotOrder {
         SnapshotOrder(!volume.0)
     }
 }
@@ -93,6 +104,17 @@ impl Bitmaps {
 /// Until when each snapshot is locked. A date only ever gets later.
 pub type Locks = BTreeMap<SnapshotOrder, WallTime>;
 
+/// What a copy's log says of the shards and volumes that its snapshots have.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotContents {
+    /// Those of each snapshot that was taken under version 20 or later.
+    pub shards: Vec<(SnapshotOrder, Shards)>,
+    /// Each volume that some snapshot lacks, with the newest that does. All later ones have it.
+    pub created_after: BTreeMap<VolumeId, SnapshotOrder>,
+    /// Until when each volume is in a locked snapshot.
+    pub volume_locks: BTreeMap<VolumeId, WallTime>,
+}
+
 /// What the manager wants of a group's snapshots. One that it does not mention stays.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SnapshotOrders {
@@ -104,32 +126,55 @@ pub struct SnapshotOrders {
     /// The last rollback that was ordered. It is wanted only while `take` names its snapshot.
     pub rollback: Option<Box<RollbackOrder>>,
     /// The volumes that begin as a snapshot's image instead of zeros, each with that image.
-    /// A clone is at least as large as its image. See also [`SnapshotOrders::withhold`].
+    /// A clone is at least as large as its image.
     pub clones: BTreeMap<VolumeId, VolumeId>,
     /// Each sequencer that finds a new one here pauses its writes for a moment, and reports a [`LogDate`].
     #[serde(default, with = "since_20")]
     pub pause: Option<PauseId>,
+    /// Where `take` may be carried out. Without it, in any timeline and by the shards that have volumes.
+    #[serde(default, with = "since_20")]
+    pub scope: Option<Box<Scope>>,
+    /// The snapshots that the nodes keep, but treat as deleted towards hosts.
+    #[serde(default, with = "since_20")]
+    pub withheld: BTreeSet<SnapshotId>,
+    /// The shards that had no volume when a snapshot was taken. Their logs cannot tell such a snapshot
+    /// from one that has been deleted.
+    #[serde(default, with = "since_20")]
+    pub predating: BTreeSet<(SnapshotId, ShardIndex)>,
+    /// The group's schedules. Nodes only report them, so that an old catalog revives none.
+    #[serde(default, with = "since_20")]
+    pub schedules: Option<BTreeSet<NameHash>>,
+    /// Whether no snapshot will be deleted for its space, so that a full node need not wait for that.
+    #[serde(default, with = "since_20")]
+    pub none_gives_way: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scope {
+    pub shards: Shards,
+    /// After a promotion the order would name an older image than was meant.
+    pub timeline: Timeline,
 }
 
 impl SnapshotOrders {
-    /// Has the nodes keep a snapshot, but treat it as deleted towards hosts. Its id is listed among the
-    /// clones, where it names no volume, so a release that does not know this order ignores it.
-    pub fn withhold(&mut self, SnapshotId(id): SnapshotId) {
-        self.clones.insert(VolumeId(id), VolumeId(id));
+    /// Leaves out the fields of version 20. Version 19 lists two of them among the clones, where they name no volume.
+    pub fn convert_to_19(&mut self) {
+        for SnapshotId(id) in std::mem::take(&mut self.withheld) {
+            self.clones.insert(VolumeId(id), VolumeId(id));
+        }
+        for (id, shard) in std::mem::take(&mut self.predating) {
+            self.clones.insert(id.image_of_empty(shard), VolumeId(id.0));
+        }
+        (self.scope, self.schedules, self.none_gives_way) = (None, None, false);
     }
 
-    pub(crate) fn withholds(&self, SnapshotId(id): SnapshotId) -> bool {
-        self.clones.get(&VolumeId(id)) == Some(&VolumeId(id))
-    }
-
-    /// Tells a shard that it had no volume when a snapshot was taken. Its log cannot tell such a snapshot
-    /// from one that has been deleted. This too is listed among the clones.
-    pub fn note_predates(&mut self, id: SnapshotId, shard: ShardIndex) {
-        self.clones.insert(id.image_of_empty(shard), VolumeId(id.0));
+    pub(crate) fn withholds(&self, id: SnapshotId) -> bool {
+        self.withheld.contains(&id) || self.clones.get(&VolumeId(id.0)) == Some(&VolumeId(id.0))
     }
 
     pub(crate) fn predates(&self, id: SnapshotId, shard: ShardIndex) -> bool {
-        self.clones.get(&id.image_of_empty(shard)) == Some(&VolumeId(id.0))
+        self.predating.contains(&(id, shard))
+            || self.clones.get(&id.image_of_empty(shard)) == Some(&VolumeId(id.0))
     }
 
     /// The rollback that is wanted now.

@@ -8,7 +8,7 @@ use crate::types::ids::{GroupId, GroupKey, NodeId, ShardIndex, VolumeId};
 use crate::types::layout::{LayoutSettings, Placement};
 use crate::types::position::Index;
 use crate::types::scrub::Completeness;
-use crate::types::snapshot::{Locks, LogDate, SnapshotMark};
+use crate::types::snapshot::{Locks, LogDate, SnapshotContents, SnapshotMark, SnapshotOrder};
 use crate::types::store::KeptId;
 use crate::types::time::WallTime;
 use crate::types::version::Version;
@@ -92,6 +92,24 @@ pub struct ReplicaStatus {
     /// Only a sequencer has one, from a pause until the next write.
     #[serde(default, with = "crate::util::since_20")]
     pub date: Option<LogDate>,
+    #[serde(default, with = "crate::util::since_20")]
+    pub contents: SnapshotContents,
+}
+
+impl ReplicaStatus {
+    /// Until when the copy will not purge the volume.
+    pub fn lock_of_volume(&self, volume: VolumeId) -> Option<WallTime> {
+        let of_version_19 = || self.locks.get(&SnapshotOrder::standing_for(volume));
+        self.contents.volume_locks.get(&volume).or_else(of_version_19).copied()
+    }
+
+    /// Whether the copy has the snapshot, and says that the volume is not in it.
+    pub fn has_snapshot_without(&self, mark: SnapshotMark, volume: VolumeId) -> bool {
+        self.contents.created_after.get(&volume).is_some_and(|last| {
+            let mut later = self.snapshots.iter().skip_while(|it| it.order != *last).skip(1);
+            self.snapshots.contains(&mark) && !later.any(|it| *it == mark)
+        })
+    }
 }
 
 /// Sectors that a copy should save as diverged data, and keeps on its disk until it can read them.

@@ -19,6 +19,7 @@ use crate::types::extent::{BLOCK, Content, Piece};
 use crate::types::fence::Authority;
 use crate::types::ids::{NodeId, Peer};
 use crate::types::layout::PLACEMENTS_MAX;
+use crate::types::layout::SHARDS_MAX;
 use crate::types::outcome::Outcome;
 use crate::types::resync::{Basis, ChunkId, ResumePoint};
 use crate::types::snapshot::Bitmaps;
@@ -307,6 +308,7 @@ impl Validate for Entry {
             }
             Entry::Rollback(RollbackStep::Prepare(rollback)) => rollback.validate(),
             Entry::Rollback(RollbackStep::Commit(_) | RollbackStep::Abort(_)) => Ok(()),
+            Entry::GroupSnapshot(_, shards) => at_most(shards.len(), SHARDS_MAX.into()),
             Entry::Snapshot(_) | Entry::DeleteSnapshot(_) | Entry::LockSnapshot(..) => Ok(()),
             Entry::Compare { volume: _, from }
             | Entry::CompareLayer { image: _, parent: _, from } => block_or_end(*from),

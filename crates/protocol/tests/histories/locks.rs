@@ -1,7 +1,8 @@
 //! A snapshot's lock outlasts a manager that has forgotten it.
 
 use twinsite_protocol::node::NodeInput;
-use twinsite_protocol::types::snapshot::{Locks, SnapshotOrder};
+use twinsite_protocol::types::config::Timeline;
+use twinsite_protocol::types::snapshot::{Locks, Scope, Shards, SnapshotOrder};
 use twinsite_protocol::types::time::WallTime;
 use twinsite_protocol::types::version::Version;
 
@@ -38,10 +39,7 @@ fn no_order_erases_what_is_locked_before_its_date() {
     cluster.tell(B, NodeInput::DeleteGroup(group, vec![volume]));
     cluster.run_for(1000);
     assert_eq!(kept(&cluster), Some((1, 1)));
-    assert_eq!(
-        cluster.status(B).unwrap().locks[&SnapshotOrder::standing_for(volume)],
-        WallTime(20)
-    );
+    assert_eq!(cluster.status(B).unwrap().lock_of_volume(volume), Some(WallTime(20)));
 
     set_clocks(&mut cluster, 20);
     cluster.run_until("the space is freed", |it| kept(it) == Some((0, 0)));
@@ -58,12 +56,30 @@ fn a_snapshot_is_deleted_only_by_a_layout_that_knows_its_lock() {
             (orders.take, orders.locks, orders.deleted) = (None, locks, deleted.to_vec());
         });
         cluster.run_for(1000);
-        let mut status = cluster.status(B).unwrap();
-        status.locks.remove(&SnapshotOrder::standing_for(status.volumes[0].0));
+        let status = cluster.status(B).unwrap();
         (status.snapshots.len(), status.locks)
     };
     assert_eq!(kept_after(lock(20), &[]), (1, lock(20)));
     assert_eq!(kept_after(Locks::new(), &[order]), (1, lock(20)));
     assert_eq!(kept_after(lock(10), &[order]), (1, lock(20)));
     assert_eq!(kept_after(lock(20), &[order]), (0, Locks::new()));
+}
+
+#[test]
+fn a_snapshot_is_taken_only_in_its_timeline_and_names_its_shards() {
+    let (mut cluster, _) = with_snapshot();
+    let status = cluster.status(A).unwrap();
+    let (ours, shards) =
+        (status.config.unwrap().id.timeline, Shards::from_slice(&[status.placement.shard]));
+    let mut named_after = |order, timeline| {
+        cluster.change_layout(|layout| {
+            layout.snapshots.take = Some(order);
+            layout.snapshots.scope = Some(Box::new(Scope { shards: shards.clone(), timeline }));
+        });
+        cluster.run_for(1000);
+        let status = cluster.status(B).unwrap();
+        (status.snapshots.len(), status.contents.shards)
+    };
+    assert_eq!(named_after(SnapshotOrder(2), Timeline { promotions: 1, ..ours }), (1, vec![]));
+    assert_eq!(named_after(SnapshotOrder(3), ours), (2, vec![(SnapshotOrder(3), shards.clone())]));
 }

@@ -4,7 +4,6 @@ use twinsite_api::Name;
 use twinsite_api::admin::Preference;
 use twinsite_protocol::types::extent::{SECTOR, VOLUME_SIZE_MAX};
 use twinsite_protocol::types::ids::Site;
-use twinsite_protocol::types::snapshot::SNAPSHOTS_MAX;
 use twinsite_protocol::witness::PromotionRefused;
 
 use crate::catalog::CatalogError;
@@ -457,8 +456,11 @@ pub(crate) enum Error {
     RollbackUndecided { group: Name, kept_as: Name, reason: String },
     #[error("group {0} has no volumes, so a snapshot would hold nothing")]
     NothingToSnapshot(Name),
-    #[error("group {0} has {SNAPSHOTS_MAX} snapshots, which is the most; delete one first")]
-    TooManySnapshots(Name),
+    #[error(
+        "group {group} has {count} snapshots, which is the most, since {kept} of its places are kept \
+         for schedules, backups and rollbacks; delete one first"
+    )]
+    TooManySnapshots { group: Name, count: usize, kept: usize },
     #[error("snapshot {snapshot} of group {group} is still being taken; try again, or delete it")]
     SnapshotUnderWay { group: Name, snapshot: Name },
     #[error(
@@ -482,6 +484,11 @@ pub(crate) enum Error {
          is lost or goes back could revive the former schedule unnoticed; run `twinsite catalog backup`"
     )]
     ScheduleUnconfirmed(Name),
+    #[error(
+        "nothing was changed: no node of group {0} is heard, and only its nodes keep a catalog that \
+         goes back from reviving the former schedule; repeat this once one of them runs"
+    )]
+    ScheduleUnheard(Name),
     #[error(
         "nothing was changed: group {group} has no schedule {schedule}; see `twinsite snapshot \
          schedule list`"

@@ -15,6 +15,19 @@ pub struct CreateSnapshot {
     pub locked_until: Option<String>,
 }
 
+impl CreateSnapshot {
+    /// The name of a backup's snapshot. Those may take places that are kept from others.
+    pub fn name_for_backup(random: u64) -> Name {
+        format!("backup-{random:016x}").parse().expect("the name is valid")
+    }
+
+    pub fn is_of_backup(name: &Name) -> bool {
+        let number =
+            name.as_str().strip_prefix("backup-").and_then(|it| u64::from_str_radix(it, 16).ok());
+        number.is_some_and(|it| Self::name_for_backup(it) == *name)
+    }
+}
+
 /// A request to lock a snapshot, or to make its lock last longer.
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct LockSnapshot {

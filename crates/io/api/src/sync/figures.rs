@@ -1,9 +1,12 @@
 //! What a node tells the manager about space besides the size of each volume and snapshot.
 
+use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::ids::VolumeId;
 
-/// An estimate in bytes, by which the manager judges what a deletion frees. Version 18 sends none.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+use super::CopyUsage;
+
+/// An estimate in bytes, by which the manager judges what a deletion frees.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Figure {
     /// What resyncs have staged or set aside.
     Staged,
@@ -13,9 +16,21 @@ pub enum Figure {
     Returning,
 }
 
+impl CopyUsage {
+    pub fn figure(&self, figure: Figure) -> Option<u64> {
+        self.figures.get(&figure).or_else(|| self.volumes.get(&figure.key_in_19())).copied()
+    }
+
+    /// Version 19 lists the figures among the volumes.
+    pub fn convert_to_19(&mut self) {
+        let figures = std::mem::take(&mut self.figures).into_iter();
+        self.volumes.extend(figures.map(|(figure, bytes)| (figure.key_in_19(), bytes)));
+    }
+}
+
 impl Figure {
-    /// Its key in [`CopyUsage::volumes`](super::CopyUsage::volumes). Ids are random, so no volume has it.
-    pub fn key(self) -> VolumeId {
+    /// Ids are random, so no volume has it.
+    fn key_in_19(self) -> VolumeId {
         let (kind, id) = match self {
             Figure::Staged => (1, 0),
             Figure::Unshared(volume) => (4, volume.0),

@@ -4,7 +4,8 @@ use std::time::{Duration, SystemTime};
 
 use twinsite_protocol::types::fence::{FencePolicy, FenceStatus};
 use twinsite_protocol::types::layout::LayoutSettings;
-use twinsite_protocol::types::snapshot::SNAPSHOTS_MAX;
+use twinsite_protocol::types::layout::SHARDS_MAX;
+use twinsite_protocol::types::snapshot::{SNAPSHOTS_MAX, SnapshotContents};
 use twinsite_protocol::types::status::{
     Arbitration, GroupStatus, ReplicaState, ReplicaStatus, Wait,
 };
@@ -93,6 +94,11 @@ pub fn validate_copy(status: &ReplicaStatus) -> Validity {
     let LayoutSettings { placements, vacating, verify, .. } = settings;
     placement.validate().and(config.validate())?;
     at_most(status.locks.len(), SNAPSHOTS_MAX + volumes.len())?;
+    let SnapshotContents { shards, created_after, volume_locks } = &status.contents;
+    at_most(shards.len(), SNAPSHOTS_MAX)?;
+    shards.iter().try_for_each(|(_, shards)| at_most(shards.len(), SHARDS_MAX.into()))?;
+    at_most(created_after.len().max(volume_locks.len()), volumes.len())?;
+    at_most(settings.schedules.as_ref().map_or(0, |it| it.len()), SNAPSHOTS_MAX)?;
     validate::counters([*layout_revision, *verify])?;
     per_copy(placements).and(per_copy(vacating)).and(per_copy(omitted)).and(per_copy(resyncs))?;
     validate::placements(placements.iter().chain(vacating).copied())?;

@@ -119,12 +119,13 @@ pub struct LaneReport {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CopyUsage {
     pub group: GroupId,
-    /// It also has each [`Figure`](super::Figure), which a manager of version 18 ignores.
     pub volumes: BTreeMap<VolumeId, u64>,
     /// What each snapshot is the last to have. The volumes' figures leave that out.
     pub snapshots: BTreeMap<SnapshotId, u64>,
     /// Whether it has snapshots, and its lane has yet to free some space.
     pub is_freeing: bool,
+    #[serde(default, with = "twinsite_protocol::util::since_20")]
+    pub figures: BTreeMap<super::Figure, u64>,
 }
 
 /// The space in the file system that holds a node's folder.

@@ -236,6 +236,7 @@ impl Replica {
             is_rolling_back: durable.log.is_rolling_back(),
             date: self.view.as_ref().and_then(|view| view.date()),
             locks: durable.log.reported_locks(),
+            contents: durable.log.reported_contents(shared.in_force),
         };
         version_19::status(shared.in_force, status)
     }

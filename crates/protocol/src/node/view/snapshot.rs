@@ -19,6 +19,7 @@ use crate::node::shared::Cx;
 use crate::types::ids::{NodeId, Peer};
 use crate::types::snapshot::{SnapshotId, SnapshotMark, SnapshotOrder};
 use crate::types::time::{Instant, TICK};
+use crate::types::version::Version;
 use crate::wire::message::{Forward, GroupMessage, SnapshotMessage};
 
 /// A hold lasts at most this long and two round trips, and then until the next tick.
@@ -59,11 +60,13 @@ pub(super) fn send(cx: &mut Cx, to: &[NodeId], mark: SnapshotMark, message: Snap
     }
 }
 
-/// The other sequencers of the shards that have volumes, if this node is the first and all have one.
+/// The other sequencers of the shards that take part, if this node is the first and all have one.
 fn followers(cx: &Cx) -> Option<Vec<NodeId>> {
-    let shards = match cx.durable.layout.snapshots.wanted_rollback() {
-        Some(rollback) => rollback.shards.clone(),
-        None => cx.durable.layout.volumes.iter().map(|volume| volume.shard).collect(),
+    let orders = &cx.durable.layout.snapshots;
+    let shards = match (orders.wanted_rollback(), &orders.scope) {
+        (Some(rollback), _) => rollback.shards.clone(),
+        (None, Some(scope)) => scope.shards.iter().copied().collect(),
+        (None, None) => cx.durable.layout.volumes.iter().map(|volume| volume.shard).collect(),
     };
     let mut sequencers = shards.into_iter().map(|shard| cx.membership()?.sequencer(shard));
     (sequencers.next()?? == cx.shared.id).then(|| sequencers.collect())?
@@ -93,13 +96,14 @@ impl OpenView {
 
     /// The layout's volumes must be in the log first.
     fn may_take(&self, cx: &Cx, order: SnapshotOrder) -> bool {
-        let log = &cx.durable.log;
+        let (log, scope) = (&cx.durable.log, &cx.durable.layout.snapshots.scope);
         self.sequencer == cx.shared.id
             && self.established
             && self.follows_layout
             && cx.durable.layout.snapshots.take == Some(order)
             && !log.has_snapshot(order)
-            && !log.snapshots().is_full()
+            && log.has_place_for_snapshot()
+            && scope.as_ref().is_none_or(|it| it.timeline == cx.durable.timeline)
             && !log.is_rolling_back()
             && cx
                 .durable
@@ -199,9 +203,14 @@ impl OpenView {
         if is_held || mutants::active(Mutant::TakeAfterHold) {
             // An order that has been withdrawn meanwhile would not be deleted again.
             if cx.durable.layout.snapshots.take == Some(mark.order) {
-                let wanted = cx.durable.layout.snapshots.wanted_rollback();
-                let entry =
-                    wanted.map_or(Entry::Snapshot(mark), |it| rollback::preparation(cx, it, mark));
+                let orders = &cx.durable.layout.snapshots;
+                let scope =
+                    orders.scope.as_ref().filter(|_| cx.durable.log.version() >= Version::TAGGED);
+                let entry = match (orders.wanted_rollback(), scope) {
+                    (Some(order), _) => rollback::preparation(cx, order, mark),
+                    (None, Some(scope)) => Entry::GroupSnapshot(mark, scope.shards.clone()),
+                    (None, None) => Entry::Snapshot(mark),
+                };
                 self.append(cx, entry);
             }
             self.end_hold(cx);

@@ -56,6 +56,7 @@ pub const ADDITIONS: &[Addition] = &[
     (Version::TAGGED, "FenceChange", "Occupy"),
     (Version::TAGGED, "FenceChange", "Present"),
     (Version::TAGGED, "FenceChange", "EndHandovers"),
+    (Version::TAGGED, "Entry", "GroupSnapshot"),
 ];
 
 /// What to tell an operator who tries to run this build beside one from before [`Version::OLDEST`].

@@ -143,7 +143,7 @@ fn begin(
     let point = Point {
         number: folder.newest_number() + 1,
         created: humantime::format_rfc3339_millis(SystemTime::now()).to_string(),
-        snapshot: format!("backup-{:016x}", rand::random::<u64>()).parse()?,
+        snapshot: CreateSnapshot::name_for_backup(rand::random()),
         volumes: volumes.iter().map(image).collect(),
         ids: volumes.iter().map(|it| (it.name.clone(), it.id.clone())).collect(),
     };

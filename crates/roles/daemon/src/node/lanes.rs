@@ -62,7 +62,11 @@ impl Lanes {
         self.running.push(LaneHandle {
             sender,
             diverged_data: diverged_data.clone(),
-            usage: UsageMeter::start(engine.usage_reader(), self.space.space())?,
+            usage: UsageMeter::start(
+                engine.usage_reader(),
+                self.space.space(),
+                self.manager.in_force.clone(),
+            )?,
         });
         let set_short = engine.shortage_setter();
         let environment = NodeEnvironment {

@@ -6,8 +6,10 @@ use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::{Duration, Instant};
 
 use twinsite_api::sync::{CopyUsage, Figure};
+use twinsite_formats::InForce;
 use twinsite_protocol::types::ids::GroupId;
 use twinsite_protocol::types::snapshot::SnapshotId;
+use twinsite_protocol::types::version::Version;
 use twinsite_storage::Usage;
 
 use super::space::Space;
@@ -36,6 +38,7 @@ impl UsageMeter {
     pub(super) fn start(
         read: impl Fn() -> Usage + Send + 'static,
         space: Space,
+        in_force: InForce,
     ) -> io::Result<UsageMeter> {
         let ((ask, asked), (answer, results)) = (sync_channel(1), sync_channel(1));
         let disk = space.clone();
@@ -44,7 +47,10 @@ impl UsageMeter {
             let mut first = None;
             for is_short in asked {
                 let began = Instant::now();
-                let copies = measure(&read(), first);
+                let mut copies = measure(&read(), first);
+                if in_force.get() < Version::TAGGED {
+                    copies.iter_mut().for_each(CopyUsage::convert_to_19);
+                }
                 first = copies.first().map(|it| it.group);
                 let factor = if is_short { IDLE_FACTOR_WHEN_SHORT } else { IDLE_FACTOR };
                 let due = began + PERIOD_MIN.max(began.elapsed() * factor);
@@ -100,11 +106,17 @@ struct Copies(BTreeMap<GroupId, CopyUsage>);
 
 impl Copies {
     fn of(&mut self, group: GroupId) -> &mut CopyUsage {
-        let (volumes, snapshots) = Default::default();
-        self.0.entry(group).or_insert(CopyUsage { group, volumes, snapshots, is_freeing: false })
+        let (volumes, snapshots, figures) = Default::default();
+        self.0.entry(group).or_insert(CopyUsage {
+            group,
+            volumes,
+            snapshots,
+            is_freeing: false,
+            figures,
+        })
     }
 
     fn add(&mut self, group: GroupId, figure: Figure, bytes: u64) {
-        *self.of(group).volumes.entry(figure.key()).or_default() += bytes;
+        *self.of(group).figures.entry(figure).or_default() += bytes;
     }
 }

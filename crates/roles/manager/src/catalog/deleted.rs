@@ -89,6 +89,14 @@ impl Volume {
         self.has_returned = false;
     }
 
+    /// Records it as deleted without waiting for its shard, for one that gateways have been told is gone.
+    pub(crate) fn delete_at_once(&mut self, revision: u64, now: Reading) {
+        if !self.fence.presence.is_deleted() {
+            (self.fence.presence, self.fence_pending) = (self.next_presence(None), true);
+        }
+        self.note_deletion(revision, now);
+    }
+
     /// Frees the name, once the shard has committed the deletion.
     pub(crate) fn note_deletion(&mut self, revision: u64, now: Reading) {
         let handle = format!("deleted-{:016x}", self.spec.id.0).parse().expect("the name is valid");

@@ -386,7 +386,7 @@ impl Group {
             scrub_period: self.scrub_period(),
             resync: ResyncPolicy { priority: self.priority, paused: self.resync_paused },
             vacating: self.vacating.clone(),
-            snapshots: self.withholding_deferred(self.snapshot_orders()),
+            snapshots: self.withholding_deferred(self.snapshot_orders()).into(),
         }
     }
 

@@ -99,7 +99,7 @@ impl Group {
         for mark in
             origins.filter(|mark| self.deferred_snapshots().any(|it| it.order == mark.order))
         {
-            orders.withhold(mark.id);
+            orders.withheld.insert(mark.id);
         }
         orders
     }

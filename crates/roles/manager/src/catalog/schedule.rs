@@ -34,6 +34,9 @@ pub(crate) struct Schedule {
     pub rule: ScheduleRule,
     /// When its latest snapshot was ordered, or else when it was set.
     pub served_at: WallTime,
+    /// The group's revision in which it was last set, or zero.
+    #[serde(default)]
+    pub set_in: u64,
 }
 
 /// The turn of a schedule in which a snapshot was taken.
@@ -94,7 +97,7 @@ mod tests {
             lock_seconds: 0,
             gives_way: false,
         };
-        Schedule { rule, served_at: WallTime(served_at) }
+        Schedule { rule, served_at: WallTime(served_at), set_in: 0 }
     }
 
     #[test]

@@ -6,8 +6,12 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use twinsite_api::Name;
 use twinsite_api::sync::SnapshotNames;
+use twinsite_protocol::types::config::Timeline;
+use twinsite_protocol::types::fence::NameHash;
 use twinsite_protocol::types::ids::ShardIndex;
-use twinsite_protocol::types::snapshot::{SnapshotId, SnapshotMark, SnapshotOrder, SnapshotOrders};
+use twinsite_protocol::types::snapshot::{
+    Scope, SnapshotId, SnapshotMark, SnapshotOrder, SnapshotOrders,
+};
 use twinsite_protocol::types::time::WallTime;
 
 use super::{Group, Turn, Volume};
@@ -38,6 +42,9 @@ pub(crate) struct Snapshot {
     pub ordered_at: WallTime,
     /// The group's revision in which it was ordered.
     pub ordered_in: u64,
+    /// The only one in which it may be taken.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub timeline: Option<Timeline>,
     /// Those that had volumes then.
     pub shards: BTreeSet<ShardIndex>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -81,6 +88,7 @@ impl Snapshot {
             is_spared: false,
             ordered_at: WallTime::default(),
             ordered_in,
+            timeline: None,
             shards,
             locked_until: None,
             lock_ends: None,
@@ -93,6 +101,10 @@ impl Snapshot {
     pub(crate) fn mark(&self) -> Option<SnapshotMark> {
         let Phase::Taken(id) = self.phase else { return None };
         Some(SnapshotMark { order: self.order, id })
+    }
+
+    fn scope(&self) -> Option<Scope> {
+        Some(Scope { shards: self.shards.iter().copied().collect(), timeline: self.timeline? })
     }
 
     pub(crate) fn is_deleted(&self) -> bool {
@@ -167,12 +179,16 @@ impl Group {
             take: self.ordered_snapshot().map(|it| it.order).filter(|_| !is_withdrawn),
             deleted: deleted.filter(|it| !self.restores.defer_deletion(*it)).collect(),
             locks: taken.filter_map(|it| Some((it.order, it.locked_until?))).collect(),
+            scope: self.ordered_snapshot().and_then(Snapshot::scope).map(Box::new),
+            schedules: Some(self.schedules.keys().map(|it| NameHash::of(it.as_str())).collect()),
+            none_gives_way: !self.schedules.values().any(|it| it.rule.gives_way),
+            ..SnapshotOrders::default()
         };
         // Of one that was found on the nodes, it is not known which shards have only deleted it.
         let known = self.snapshots.iter().filter(|it| it.ordered_at != WallTime::default());
         let in_use = BTreeSet::from_iter(self.volumes.iter().map(|it| it.spec.shard));
         for (mark, shards) in known.filter_map(|it| Some((it.mark()?, &it.shards))) {
-            in_use.difference(shards).for_each(|shard| orders.note_predates(mark.id, *shard));
+            orders.predating.extend(in_use.difference(shards).map(|shard| (mark.id, *shard)));
         }
         orders
     }

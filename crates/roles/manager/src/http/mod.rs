@@ -177,7 +177,7 @@ fn status_of(error: &Error) -> StatusCode {
         | RollbackUnderWay(_)
         | RollbackWhileHeld(_)
         | NothingToSnapshot(_)
-        | TooManySnapshots(_)
+        | TooManySnapshots { .. }
         | SnapshotUnderWay { .. }
         | NodeNotEmpty { .. }
         | NodeKeepsDiverged { .. }
@@ -208,6 +208,7 @@ fn status_of(error: &Error) -> StatusCode {
         | Uncommitted { .. }
         | LockUncommitted { .. }
         | ScheduleUnconfirmed(_)
+        | ScheduleUnheard(_)
         | MembersUnheard(_)
         | DetachUncommitted { .. }
         | AttachmentWithheld { .. }

@@ -133,6 +133,11 @@ fn plan(state: &State, options: Adopt) -> (Vec<Edit>, (Restored, Vec<GroupId>)) 
             volume.spec.shard = volume.spec.shard.min(ShardIndex(group.options.shards - 1));
             volume.mark_unconfirmed();
             merge_reported_fences(state, group.id, &mut volume);
+            // A lock has outranked the group's tombstone.
+            if state.orders.deleted_volumes(group.id).is_some_and(|it| it.contains(&volume.spec.id))
+            {
+                volume.delete_at_once(group.revision, state.time());
+            }
             group.ignored.remove(&volume.spec.id);
             group.volumes.push(volume);
         }

@@ -15,6 +15,7 @@ use crate::catalog::{Edit, Group};
 use crate::clock::{self, Reading};
 use crate::error::Error;
 use crate::manager::Manager;
+use crate::rules::places::Taker;
 use crate::rules::room::{self, Needed, Rounds};
 use crate::rules::{deleted, erasure, revisions, schedules};
 use crate::state::State;
@@ -115,8 +116,13 @@ fn take_due_snapshot(state: &State, group: &mut Group) -> Option<()> {
     let (schedule, now) = (schedules::due(state, group)?.1.clone(), state.time());
     let lock = Duration::from_secs(group.schedules[&schedule].rule.lock_seconds);
     let turn = group.schedules[&schedule].turn_at(group.id, now);
-    let snapshot =
-        add_order(state, group, schedules::snapshot_name(&schedule, now.wall).ok()?).ok()?;
+    let snapshot = add_order(
+        state,
+        group,
+        schedules::snapshot_name(&schedule, now.wall).ok()?,
+        Taker::Schedule,
+    )
+    .ok()?;
     if !lock.is_zero() {
         let wall = state.agreed_date();
         snapshot.lock_until(clock::after(wall, lock), Reading { wall, ..now });

@@ -17,6 +17,7 @@ use crate::catalog::{Group, Origin, Phase, Rollback, Snapshot, Volume};
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::attachments::Inheritance;
+use crate::rules::places::Taker;
 use crate::rules::{names, restores, revisions, snapshots};
 use crate::state::State;
 
@@ -138,7 +139,7 @@ fn order(
     let kept_as = check(state, name, request)?;
     let mut group = revisions::next(state, state.wanted.founded_group(name)?)?;
     let config = state.config(group.id).ok_or_else(|| Error::MembersUnheard(name.clone()))?;
-    let kept = add_order(state, &mut group, kept_as.clone())?;
+    let kept = add_order(state, &mut group, kept_as.clone(), Taker::Rollback)?;
     kept.before_rollback_to = Some(request.snapshot.clone());
     let (keeps, shards) = (kept.order, kept.shards.clone());
     let (target, to) = ready(state, &group, &request.snapshot)?;

@@ -5,25 +5,23 @@ use std::time::Duration;
 use twinsite_api::Name;
 use twinsite_api::admin::{Bulk, Outcomes, ScheduleView, SetSchedule};
 use twinsite_api::words::some_of;
-use twinsite_protocol::types::snapshot::SNAPSHOTS_MAX;
+use twinsite_protocol::types::version::Version;
 
 use super::{bulk, record};
-use crate::catalog::{Edit, Schedule, check_rule};
+use crate::catalog::{Edit, Group, Schedule, check_rule};
 use crate::clock;
 use crate::error::Error;
 use crate::manager::Manager;
+use crate::rules::places::Places;
 use crate::rules::{revisions, schedules};
 use crate::state::{REPORT_TTL, State};
-
-/// What a group's schedules may keep between them. The rest is for their next, and for backups.
-const KEPT_MAX: usize = SNAPSHOTS_MAX - 4;
 
 pub(crate) fn list(state: &State, group: Option<&Name>) -> Result<Vec<ScheduleView>, Error> {
     Ok(state.wanted.one_or_all(group)?.into_iter().flat_map(schedules::views).collect())
 }
 
 /// Changes all the groups or none. They need not serve. But only its nodes can reveal a catalog that has
-/// lost the end of a rule, so that is confirmed only once a node has a new revision.
+/// lost the end of a rule, so that needs a node that is heard, and is confirmed only once one has a new revision.
 pub(crate) async fn set(manager: Manager, bulk: Bulk<SetSchedule>) -> Result<Outcomes, Error> {
     let SetSchedule { name, rule } = bulk.request;
     if rule.is_some_and(|it| it.gives_way) {
@@ -46,9 +44,13 @@ pub(crate) async fn set(manager: Manager, bulk: Bulk<SetSchedule>) -> Result<Out
     let event = format!("schedule {name} {deed} for {}", some_of(done.iter().map(Name::as_str)));
     let edit = move |state: &State, group: &Name| {
         let known = state.wanted.founded_group(group)?;
-        let next = revisions::next(state, known).ok();
-        let raised = (known.name.clone(), next.as_ref().map(|it| it.revision));
-        let mut group = next.unwrap_or_else(|| known.clone());
+        if known.schedules.get(&name).is_some_and(|it| Some(it.rule) != rule)
+            && !is_heard(state, known)
+        {
+            return Err(Error::ScheduleUnheard(known.name.clone()));
+        }
+        let mut group = revisions::next(state, known)?;
+        let (raised, before) = ((known.name.clone(), group.revision), Places::of(state, &group));
         let own = group.snapshots.iter_mut().filter(|it| it.schedule.as_ref() == Some(&name));
         own.for_each(|it| it.is_spared = false);
         match (rule, group.schedules.remove(&name)) {
@@ -58,23 +60,23 @@ pub(crate) async fn set(manager: Manager, bulk: Bulk<SetSchedule>) -> Result<Out
             (None, Some(_)) => {}
             (Some(rule), old) => {
                 let served_at = old.map_or_else(clock::wall_time, |it| it.served_at);
-                group.schedules.insert(name.clone(), Schedule { rule, served_at });
+                group
+                    .schedules
+                    .insert(name.clone(), Schedule { rule, served_at, set_in: group.revision });
             }
         }
-        match group.schedules.values().map(|it| usize::from(it.rule.keep)).sum() {
-            ..=KEPT_MAX => Ok((Edit::from(group), raised)),
-            kept => Err(Error::Malformed(format!(
-                "the schedules of group {} would keep {kept} snapshots, and {KEPT_MAX} is the most",
-                group.name
-            ))),
-        }
+        Places::of(state, &group).require_for_schedules(&before, &group.name)?;
+        Ok((Edit::from(group), raised))
     };
     let groups = done.clone();
     let plan = move |state: &State| groups.iter().map(|group| edit(state, group)).collect();
     let _fast_reports = manager.request_fast_reports();
     let can_raise = |state: &State| {
-        let mut groups = replaced.iter().filter_map(|it| state.wanted.find(it));
-        groups.all(|it| revisions::current(state, it).is_ok()).then_some(())
+        let is_ready = |it: &Group| {
+            revisions::current(state, it).is_ok()
+                && (is_heard(state, it) || !replaced.contains(&it.name))
+        };
+        done.iter().filter_map(|it| state.wanted.find(it)).all(is_ready).then_some(())
     };
     manager.wait_until(manager.command_timeout(), can_raise).await;
     let mut raised: Vec<Raised> = manager.edit(plan).await?;
@@ -87,19 +89,22 @@ pub(crate) async fn set(manager: Manager, bulk: Bulk<SetSchedule>) -> Result<Out
     Ok(Outcomes { done, failed: Vec::new() })
 }
 
-/// A group, with its new revision if it has got one.
-type Raised = (Name, Option<u64>);
+fn is_heard(state: &State, group: &Group) -> bool {
+    state.reports.copies(group).any(|it| it.is_fresh(state.now))
+}
+
+/// A group, with its new revision.
+type Raised = (Name, u64);
 
 /// Returns the first group of which no node has the new revision in time.
 async fn await_nodes(manager: &Manager, groups: &[Raised], patience: Duration) -> Option<Name> {
     let is_at_a_node = |state: &State, (name, revision): &Raised| {
         let mut copies =
             state.wanted.find(name).into_iter().flat_map(|it| state.reports.copies(it));
-        revision.is_some_and(|new| copies.any(|it| it.status.layout_revision >= new))
+        copies.any(|it| it.status.layout_revision >= *revision)
     };
-    let are_all_sent = |state: &State| {
-        groups.iter().all(|it| it.1.is_none() || is_at_a_node(state, it)).then_some(())
-    };
+    let are_all_sent =
+        |state: &State| groups.iter().all(|it| is_at_a_node(state, it)).then_some(());
     manager.wait_until(patience, are_all_sent).await;
     let state = manager.state();
     groups.iter().find(|it| !is_at_a_node(&state, it)).map(|(name, _)| name.clone())

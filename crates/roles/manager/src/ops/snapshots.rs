@@ -14,6 +14,7 @@ use crate::catalog::{Edit, Group, LOCK_MAX, Phase, Snapshot};
 use crate::clock;
 use crate::error::Error;
 use crate::manager::Manager;
+use crate::rules::places::{Places, Taker};
 use crate::rules::{erasure, revisions, snapshots, unlisted};
 use crate::state::State;
 
@@ -86,7 +87,8 @@ fn order(
 ) -> Planned<(GroupId, SnapshotOrder)> {
     let mut group = revisions::next(state, state.wanted.founded_group(group)?)?;
     let id = group.id;
-    let snapshot = add_order(state, &mut group, name)?;
+    let taker = if CreateSnapshot::is_of_backup(&name) { Taker::Backup } else { Taker::Operator };
+    let snapshot = add_order(state, &mut group, name, taker)?;
     if let Some(until) = lock {
         snapshot.lock_until(until, state.start_of_lock(callers_date)?);
     }
@@ -99,11 +101,10 @@ pub(super) fn add_order<'a>(
     state: &State,
     group: &'a mut Group,
     name: Name,
+    taker: Taker,
 ) -> Result<&'a mut Snapshot, Error> {
     check_new(group, &name)?;
-    if snapshots::is_full(state, group) {
-        return Err(Error::TooManySnapshots(group.name.clone()));
-    }
+    Places::of(state, group).require_one(taker, &group.name)?;
     if group.rollback_under_way().is_some() {
         return Err(Error::RollbackUnderWay(group.name.clone()));
     }
@@ -122,7 +123,8 @@ pub(super) fn add_order<'a>(
     }
     let shards = group.layout().volumes.iter().map(|volume| volume.shard).collect();
     let snapshot = Snapshot::new(name, SnapshotOrder(rand::random()), group.revision, shards);
-    group.snapshots.push(Snapshot { ordered_at: clock::wall_time(), ..snapshot });
+    let timeline = state.config(group.id).map(|config| config.id.timeline);
+    group.snapshots.push(Snapshot { ordered_at: clock::wall_time(), timeline, ..snapshot });
     Ok(group.snapshots.last_mut().expect("it has just been added"))
 }
 

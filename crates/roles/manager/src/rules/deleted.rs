@@ -4,8 +4,9 @@ use twinsite_api::Name;
 use twinsite_api::admin::DeletedVolume;
 use twinsite_protocol::types::fence::{NameHash, Presence};
 use twinsite_protocol::types::ids::VolumeId;
+use twinsite_protocol::types::layout::VolumeSpec;
 
-use super::{erasure, room, unlisted};
+use super::{erasure, revisions, room, snapshots, unlisted};
 use crate::catalog::{Deleted, Group, Volume};
 use crate::clock;
 use crate::error::Error;
@@ -48,6 +49,34 @@ pub(super) fn list_survivors(state: &State, group: &Group) -> Option<Group> {
     Some(next)
 }
 
+/// Lists the volumes as deleted that the record has as purged, and that a shard keeps for a lock. Only a
+/// catalog that has been tampered with says so, since a purge is recorded once the shard has carried it out.
+pub(super) fn list_locked(state: &State, group: &Group) -> Option<Group> {
+    let (mut next, now) = (None::<Group>, state.agreed_date());
+    for copy in state.reports.serving_copies(group.id).filter(|it| !it.locks.is_empty()) {
+        let ids = group.deleted_volumes.iter().map(|it| it.0);
+        let locked = ids.filter(|id| copy.lock_of_volume(*id) > Some(now));
+        for &(id, size) in locked.filter_map(|id| copy.volumes.iter().find(|it| it.0 == id)) {
+            let purged = &next.as_ref().unwrap_or(group).deleted_volumes;
+            let Some(at) = purged.iter().position(|it| it.0 == id) else { continue };
+            if group.given_up.contains(&id) || !revisions::is_current(state, group) {
+                continue;
+            }
+            let next = next.get_or_insert_with(|| revisions::raised(group));
+            let spec = VolumeSpec { id, shard: copy.placement.shard, size };
+            let mut volume = Volume::new(next.deleted_volumes.remove(at).1, spec);
+            copy.fences
+                .iter()
+                .filter(|it| it.0 == id)
+                .for_each(|it| volume.fence.merge(&it.1.policy));
+            volume.committed = Some(size);
+            volume.delete_at_once(next.revision, state.time());
+            next.volumes.push(volume);
+        }
+    }
+    next.filter(|it| it.check().is_ok())
+}
+
 /// Finds a deleted volume by its former name, or by its handle.
 pub(crate) fn find<'a>(state: &'a State, name: &Name) -> Result<(&'a Group, &'a Volume), Error> {
     let mut found = state.wanted.groups().flat_map(|group| {
@@ -67,8 +96,8 @@ pub(crate) fn views(state: &State, group: &Group) -> impl Iterator<Item = Delete
         let locks = group
             .snapshots
             .iter()
-            .filter(|it| it.has(volume))
-            .filter_map(|it| it.lock(group, state.time()));
+            .filter(|it| it.locked_until.is_some() && snapshots::may_have(state, group, it, volume))
+            .filter_map(|it| snapshots::lock(state, group, it));
         DeletedVolume {
             name: deleted.former_name.clone(),
             handle: volume.name.clone(),

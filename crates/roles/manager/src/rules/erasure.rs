@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use twinsite_api::words::some_of;
 use twinsite_protocol::types::ids::NodeId;
-use twinsite_protocol::types::snapshot::SnapshotOrder;
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 
+use super::snapshots;
 use crate::catalog::{Group, Snapshot, Volume};
 use crate::clock;
 use crate::error::Error;
@@ -55,11 +55,12 @@ pub(crate) fn require_purgeable(
     volume: &Volume,
 ) -> Result<(), Error> {
     // The shard would refuse, whatever the record says of the volume's age.
-    let key = SnapshotOrder::standing_for(volume.spec.id);
-    let serving = super::snapshots::serving(state, group);
-    let logged = serving.iter().filter_map(|copy| copy.locks.get(&key)).max().copied();
+    let serving = snapshots::serving(state, group);
+    let logged = serving.iter().filter_map(|copy| copy.lock_of_volume(volume.spec.id)).max();
     let is_logged = |it: &Snapshot| logged > Some(state.time().wall) && it.locked_until >= logged;
-    let holders = group.snapshots.iter().filter(|it| it.has(volume) || is_logged(it));
+    let locked = group.snapshots.iter().filter(|it| it.locked_until.is_some());
+    let holders =
+        locked.filter(|it| snapshots::may_have(state, group, it, volume) || is_logged(it));
     require_unlocked(state, group, holders)
 }
 
@@ -96,7 +97,8 @@ fn require_unlocked<'a>(
     snapshots: impl IntoIterator<Item = &'a Snapshot>,
 ) -> Result<(), Error> {
     let now = state.time();
-    let ends = snapshots.into_iter().filter_map(|it| Some((it, it.lock_end(group)?)));
+    let whole = snapshots.into_iter().filter(|it| !snapshots::is_gone(state, group, it));
+    let ends = whole.filter_map(|it| Some((it, it.lock_end(group)?)));
     let last = ends.filter(|(_, end)| !now.has_reached(*end)).max_by_key(|(_, end)| end.wall);
     let Some((snapshot, end)) = last else { return Ok(()) };
     let mut until = clock::rfc3339(end.wall);

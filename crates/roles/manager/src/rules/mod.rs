@@ -15,6 +15,7 @@ pub(crate) mod health;
 pub(crate) mod maintenance;
 pub(crate) mod names;
 pub(crate) mod placement;
+pub(crate) mod places;
 pub(crate) mod preference;
 pub(crate) mod reconcile;
 pub(crate) mod relocation;

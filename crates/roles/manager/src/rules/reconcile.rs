@@ -46,6 +46,7 @@ fn advance(state: &State, group: &Group) -> Option<Group> {
         .or_else(|| confirm_volumes(state, group))
         .or_else(|| fences::follow(state, group))
         .or_else(|| deleted::list_survivors(state, group))
+        .or_else(|| deleted::list_locked(state, group))
         .or_else(|| snapshots::follow(state, group))
         .or_else(|| rollback::follow(state, group))
         .or_else(|| restores::follow(state, group))

@@ -10,6 +10,7 @@
 
 use twinsite_api::admin::ResumeMode;
 use twinsite_protocol::types::config::Config;
+use twinsite_protocol::types::fence::NameHash;
 use twinsite_protocol::types::ids::ShardIndex;
 use twinsite_protocol::types::layout::{LayoutSettings, Resume};
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
@@ -106,6 +107,7 @@ pub(super) fn with_layout_of(
         verify,
         scrub_period,
         resync,
+        schedules,
     } = copy.settings.clone();
     let mut group = Group {
         revision: copy.layout_revision,
@@ -120,6 +122,11 @@ pub(super) fn with_layout_of(
     if group.scrub_period() != scrub_period {
         group.scrub_period_seconds = Some(scrub_period.as_secs());
     }
+    group.schedules.retain(|name, it| {
+        let is_removed =
+            schedules.as_ref().is_some_and(|all| !all.contains(&NameHash::of(name.as_str())));
+        !is_removed || it.set_in > copy.layout_revision
+    });
     group.options.when_stale = when_stale;
     (group.options.resume, group.acknowledged) = match resume {
         Resume::Auto => (ResumeMode::Auto, [0; 2]),

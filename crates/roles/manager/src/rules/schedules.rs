@@ -5,10 +5,11 @@ use std::time::Duration;
 use twinsite_api::Name;
 use twinsite_api::admin::ScheduleView;
 use twinsite_protocol::types::ids::Site;
-use twinsite_protocol::types::snapshot::{SNAPSHOTS_MAX, SnapshotOrder};
+use twinsite_protocol::types::snapshot::SnapshotOrder;
 use twinsite_protocol::types::status::ResyncState;
 use twinsite_protocol::types::time::WallTime;
 
+use super::places::{Places, is_from_old_catalog};
 use super::{erasure, snapshots};
 use crate::catalog::{Group, Schedule, Snapshot};
 use crate::clock::{self};
@@ -37,19 +38,17 @@ pub(crate) fn due<'a>(state: &State, group: &'a Group) -> Option<(WallTime, &'a 
     let awake = group.schedules.iter().filter(|(_, it)| !rests(it));
     let turns = awake.map(|(name, it)| (it.next_turn(group.id, now), name));
     let has_room = |name| {
-        let taken = snapshots::places_taken(state, group);
-        !(leaves_last_places(group, name, taken)
-            || taken + SPARE_PLACES >= SNAPSHOTS_MAX && awaits_uncounted_time(state, group, name))
+        let free = Places::of(state, group).free();
+        !(leaves_last_places(group, name, free)
+            || free <= SPARE_PLACES && awaits_uncounted_time(state, group, name))
     };
     turns.filter(|(turn, name)| *turn <= now && has_room(name)).min()
 }
 
 /// Whether the schedule would fill the group, because an old catalog has left snapshots
 /// that it may not delete. It then stops a little sooner, so that backups and rollbacks go on.
-fn leaves_last_places(group: &Group, name: &Name, places_taken: usize) -> bool {
-    let free = SNAPSHOTS_MAX.saturating_sub(places_taken);
+fn leaves_last_places(group: &Group, name: &Name, free: usize) -> bool {
     let deletable = taken_by(group, name).filter(|it| !it.is_spared).count();
-    let is_from_old_catalog = |it: &Snapshot| it.is_spared || it.ordered_at == WallTime::default();
     free <= SPARE_PLACES
         && deletable + free <= usize::from(group.schedules[name].rule.keep)
         && group.kept_snapshots().any(is_from_old_catalog)
@@ -91,8 +90,8 @@ pub(crate) fn surplus(state: &State, group: &Group) -> Vec<SnapshotOrder> {
         return surplus;
     }
     let passing = surplus.len() + group.ordered_snapshot().iter().count();
-    let staying = snapshots::places_taken(state, group).saturating_sub(passing);
-    let places = (SNAPSHOTS_MAX - SPARE_PLACES).saturating_sub(staying).max(1);
+    let Places { most, taken, .. } = Places::of(state, group);
+    let places = (most - SPARE_PLACES).saturating_sub(taken.saturating_sub(passing)).max(1);
     let all = Vec::from_iter(group.schedules.keys().filter_map(|name| last_mirrored(group, name)));
     let newest_first =
         group.snapshots.iter().rev().map(|it| it.order).filter(|it| all.contains(it));
@@ -162,7 +161,7 @@ pub(crate) fn views(group: &Group) -> impl Iterator<Item = ScheduleView> {
     })
 }
 
-pub(super) fn warnings(group: &Group) -> impl Iterator<Item = String> {
+pub(super) fn warnings(state: &State, group: &Group) -> impl Iterator<Item = String> {
     let late = views(group).filter(|it| it.late).map(|ScheduleView { name, group, next, .. }| {
         format!(
             "schedule {name} has not taken the snapshot that was due at {next}; `twinsite snapshot \
@@ -170,12 +169,12 @@ pub(super) fn warnings(group: &Group) -> impl Iterator<Item = String> {
         )
     });
     let sparing = group.schedules.iter().filter(|it| taken_by(group, it.0).any(|it| it.is_spared));
-    let sound = group.kept_snapshots().filter(|it| !it.is_given_up).count();
-    let stopped = group.schedules.keys().filter(move |name| leaves_last_places(group, name, sound));
+    let free = if group.schedules.is_empty() { 0 } else { Places::of(state, group).free() };
+    let stopped = group.schedules.keys().filter(move |name| leaves_last_places(group, name, free));
     let stopped = stopped.map(|name| {
         format!(
             "schedule {name} takes no snapshots, since it cannot delete its old ones, and backups and \
-             rollbacks need the last of the group's {SNAPSHOTS_MAX} places; delete some snapshots"
+             rollbacks need the last of the group's places; delete some snapshots"
         )
     });
     late.chain(sparing.map(|(name, schedule)| describe_restored(name, schedule))).chain(stopped)
@@ -184,7 +183,7 @@ pub(super) fn warnings(group: &Group) -> impl Iterator<Item = String> {
 pub(crate) fn describe_restored(name: &Name, Schedule { rule, .. }: &Schedule) -> String {
     format!(
         "schedule {name} ({rule}) comes from an old catalog, so it deletes none of its earlier \
-         snapshots, and stops if the group nears {SNAPSHOTS_MAX}; confirm it with `twinsite snapshot schedule set`, or remove it"
+         snapshots; confirm it with `twinsite snapshot schedule set`, or remove it"
     )
 }
 
@@ -205,7 +204,7 @@ fn what_is_kept_for_an_absent_site_leaves_a_place_for_the_next_snapshot() {
             lock_seconds: 0,
             gives_way: false,
         };
-        let schedule = Schedule { rule, served_at: WallTime(0) };
+        let schedule = Schedule { rule, served_at: WallTime(0), set_in: 0 };
         group.schedules.extend(["x", "y"].map(|it| (name(it), schedule)));
         let takers = ["x", "y"].repeat(3).into_iter().map(Some).chain(vec![None; by_hand]);
         group.snapshots.extend(takers.zip(0..).map(|(schedule, number)| Snapshot {
@@ -248,7 +247,7 @@ fn after_100_uncounted_hours() -> (State, Group) {
         lock_seconds,
         gives_way: false,
     };
-    group.schedules.insert(name("x"), Schedule { rule, served_at: WallTime(0) });
+    group.schedules.insert(name("x"), Schedule { rule, served_at: WallTime(0), set_in: 0 });
     group.snapshots.extend((0..42).zip(59..).map(|(number, at)| Snapshot {
         schedule: Some(name("x")),
         is_mirrored: true,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use twinsite_api::Name;
 use twinsite_api::admin::{SnapshotState, SnapshotView};
 use twinsite_protocol::types::ids::{ShardIndex, Site};
-use twinsite_protocol::types::snapshot::{SNAPSHOTS_MAX, SnapshotMark};
+use twinsite_protocol::types::snapshot::SnapshotMark;
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 use twinsite_protocol::types::time::WallTime;
 
@@ -35,6 +35,27 @@ fn is_whole_in(copies: &[&ReplicaStatus], snapshot: &Snapshot, mark: SnapshotMar
     snapshot.shards.is_subset(&holders.map(|copy| copy.placement.shard).collect())
 }
 
+/// A catalog that has forgotten when a volume was created takes it to be in every snapshot. The logs know.
+pub(crate) fn may_have(state: &State, group: &Group, snapshot: &Snapshot, volume: &Volume) -> bool {
+    let lacks_it = |mark| {
+        state.reports.copies(group).any(|it| it.status.has_snapshot_without(mark, volume.spec.id))
+    };
+    snapshot.has(volume) && !snapshot.mark().is_some_and(lacks_it)
+}
+
+/// Whether a promotion has left nothing of the snapshot, so that its lock keeps nothing.
+pub(super) fn is_gone(state: &State, group: &Group, snapshot: &Snapshot) -> bool {
+    let serving = || serving(state, group);
+    snapshot.is_given_up
+        && snapshot.shards.is_subset(&serving().iter().map(|it| it.placement.shard).collect())
+        && first_mark(state, group, snapshot).is_none()
+}
+
+/// The date of the snapshot's lock, if that keeps anything.
+pub(super) fn lock(state: &State, group: &Group, snapshot: &Snapshot) -> Option<WallTime> {
+    snapshot.lock(group, state.time()).filter(|_| !is_gone(state, group, snapshot))
+}
+
 /// Whether the volume can be cloned from the snapshot, or returned to it.
 pub(crate) fn has_volume(
     state: &State,
@@ -42,7 +63,7 @@ pub(crate) fn has_volume(
     snapshot: &Snapshot,
     volume: &Volume,
 ) -> bool {
-    snapshot.has(volume)
+    may_have(state, group, snapshot, volume)
         && snapshot.shards.contains(&volume.spec.shard)
         && !restores::is_given_up(state, group, volume)
 }
@@ -63,7 +84,11 @@ fn remaining_shards(
     let may_be_lacked = |it: &Volume| {
         it.unconfirmed || snapshot.is_newer_than(it) && others.contains(&it.spec.shard)
     };
-    (!remaining.is_empty() && !group.volumes.iter().any(may_be_lacked)).then_some(remaining)
+    let is_listed = |id| group.volumes.iter().any(|it| it.spec.id == id);
+    let mut held =
+        serving.iter().filter(|it| others.contains(&it.placement.shard)).flat_map(|it| &it.volumes);
+    let has_none_left = !group.volumes.iter().any(may_be_lacked) && held.all(|it| is_listed(it.0));
+    (!remaining.is_empty() && has_none_left).then_some(remaining)
 }
 
 /// Whether each site has each shard's part of the snapshot, by its own report or as a member.
@@ -105,7 +130,9 @@ pub(super) fn follow(state: &State, group: &Group) -> Option<Group> {
     });
     let overdue = ordered.filter(|it| {
         let is_heard = it.shards.is_subset(&serving.iter().map(|it| it.placement.shard).collect());
-        taken.is_none() && is_heard && is_overdue(it) && group.rollback_under_way().is_none()
+        let timeline = state.config(group.id).map(|config| config.id.timeline);
+        let is_void = is_overdue(it) || it.timeline.is_some_and(|it| Some(it) != timeline);
+        taken.is_none() && is_heard && is_void && group.rollback_under_way().is_none()
     });
     let unlisted = unlisted(group, &serving);
     let is_given_up = |it: &Snapshot| is_surely_given_up(group, &serving, it);
@@ -188,17 +215,6 @@ fn is_in_no_shard(group: &Group, serving: &[&ReplicaStatus], snapshot: &Snapshot
         && serving.iter().flat_map(|it| &it.snapshots).all(|it| it.order != snapshot.order)
 }
 
-/// Whether the group can take no more.
-pub(crate) fn is_full(state: &State, group: &Group) -> bool {
-    places_taken(state, group) >= SNAPSHOTS_MAX
-}
-
-/// One that has been given up in every shard takes no place.
-pub(super) fn places_taken(state: &State, group: &Group) -> usize {
-    let has_place = |it: &&Snapshot| !it.is_given_up || first_mark(state, group, it).is_some();
-    group.kept_snapshots().filter(has_place).chain(group.deferred_snapshots()).count()
-}
-
 /// A report of an older layout may be from before the snapshot.
 fn is_surely_given_up(group: &Group, serving: &[&ReplicaStatus], snapshot: &Snapshot) -> bool {
     snapshot.mark().is_some_and(|mark| {
@@ -251,7 +267,9 @@ fn unlisted(group: &Group, serving: &[&ReplicaStatus]) -> Vec<Snapshot> {
     let record = |mark: &SnapshotMark| {
         let shards = super::unlisted::shards_of_snapshot(group, serving, *mark);
         let snapshot = Snapshot::new(found_name(*mark), mark.order, group.revision, shards);
-        Snapshot { phase: Phase::Taken(mark.id), ..snapshot }
+        // It must not be listed as ready before the next report.
+        let is_given_up = is_lost(serving, &snapshot, *mark);
+        Snapshot { phase: Phase::Taken(mark.id), is_given_up, ..snapshot }
     };
     marks.filter(|mark| known.insert(mark.order)).map(record).collect()
 }
@@ -297,7 +315,7 @@ pub(crate) fn views(state: &State, group: &Group) -> Vec<SnapshotView> {
             Some(_) if is_given_up(state, group, snapshot) => SnapshotState::GivenUp,
             Some(_) => SnapshotState::Ready,
         },
-        locked_until: snapshot.lock(group, state.time()).map(clock::rfc3339),
+        locked_until: lock(state, group, snapshot).map(clock::rfc3339),
         schedule: snapshot.schedule.clone(),
         used_bytes: snapshot.mark().map_or(0, |mark| state.used_by_snapshot(group, mark.id)),
     };

@@ -139,14 +139,19 @@ fn volumes_under(state: &State, group: &Group, config: &Config) -> Vec<Volume> {
     found.into_values().map(volume).collect()
 }
 
-/// The shards that took a snapshot which the catalog has forgotten. Some may have deleted it since. One
-/// that lacks it took it all the same if it has a volume that the catalog remembers.
+/// The shards that took a snapshot which the catalog has forgotten. Some may have deleted it since. If it is
+/// from before version 20, one that lacks it is taken to have had it if the catalog remembers any of its volumes.
 pub(super) fn shards_of_snapshot(
     group: &Group,
     serving: &[&ReplicaStatus],
     mark: SnapshotMark,
 ) -> BTreeSet<ShardIndex> {
     let holders = serving.iter().filter(|copy| copy.snapshots.contains(&mark));
+    let logged = holders.clone().flat_map(|it| &it.contents.shards).filter(|it| it.0 == mark.order);
+    let logged = BTreeSet::from_iter(logged.flat_map(|it| it.1.iter().copied()));
+    if !logged.is_empty() {
+        return logged;
+    }
     let remembered = group.volumes.iter().filter(|it| it.created_in > 0 && it.committed.is_some());
     holders.map(|copy| copy.placement.shard).chain(remembered.map(|it| it.spec.shard)).collect()
 }

@@ -20,6 +20,7 @@ use twinsite_protocol::types::ids::{GatewayId, GroupId, Lane, NodeId, Peer, Witn
 use twinsite_protocol::types::status::{
     Arbitration, GroupStatus, ReplicaState, ReplicaStatus, Rule,
 };
+use twinsite_protocol::types::version::Version;
 use twinsite_protocol::witness::Recollection;
 
 use super::State;
@@ -147,7 +148,15 @@ impl Role for Nodes {
 
     fn orders(state: &State, id: NodeId, version: u64) -> (Vec<Self::Order>, u64) {
         let feed = state.orders.nodes.get(&id);
-        feed.map(|feed| (feed.since(version).cloned().collect(), feed.version()))
+        let in_force = |(lane, mut order)| {
+            if let NodeOrder::Layout(layout) = &mut order
+                && state.versions.in_force.get() < Version::TAGGED
+            {
+                layout.snapshots.convert_to_19();
+            }
+            (lane, order)
+        };
+        feed.map(|feed| (feed.since(version).cloned().map(in_force).collect(), feed.version()))
             .unwrap_or_default()
     }
 }

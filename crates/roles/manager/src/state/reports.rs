@@ -312,10 +312,17 @@ impl Reports {
         copies.filter(|copy| copy.state == ReplicaState::Serving)
     }
 
-    /// Whether a copy in service holds a volume of the group other than those that are `deleted`.
+    /// Whether a copy in service holds a volume of the group other than those that are `deleted`, or a
+    /// member keeps one for a lock. That one need not serve, since the witness has been told to forget it.
     pub(crate) fn has_live_volume(&self, group: GroupId, deleted: &[VolumeId]) -> bool {
+        let now = crate::clock::wall_time();
+        let keeps_any = |copy: &ReplicaStatus| {
+            copy.state != ReplicaState::Out
+                && copy.volumes.iter().any(|it| copy.lock_of_volume(it.0) > Some(now))
+        };
         let mut held = self.serving_copies(group).flat_map(|copy| &copy.volumes);
         held.any(|(volume, _)| !deleted.contains(volume))
+            || self.all_copies(group).any(|it| keeps_any(it.1))
     }
 
     /// Whether a witness has the node as a member of any group.

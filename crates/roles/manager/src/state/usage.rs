@@ -79,12 +79,13 @@ impl State {
     /// A lane is believed only about the volumes in its accepted statuses, whose size is bounded.
     pub(super) fn hear_usage(&mut self, node: NodeId, changes: Changes<CopyUsage>) {
         self.usage.forget_copies(node, &changes.gone);
-        for CopyUsage { group, volumes: reported, snapshots, is_freeing } in changes.changed {
+        for usage in changes.changed {
+            let CopyUsage { group, volumes: ref reported, ref snapshots, is_freeing, .. } = usage;
             let Some(copy) = self.reports.copy_at(node, group) else { continue };
-            let snapshots = BTreeMap::from_iter(snapshots.into_iter().take(SNAPSHOTS_MAX));
+            let snapshots = BTreeMap::from_iter(snapshots.clone().into_iter().take(SNAPSHOTS_MAX));
             let unshared = copy.status.volumes.iter().map(|(id, _)| Figure::Unshared(*id));
             let figures = unshared.chain([Figure::Staged, Figure::Returning]);
-            let figures = figures.filter_map(|it| Some((it, *reported.get(&it.key())?))).collect();
+            let figures = figures.filter_map(|it| Some((it, usage.figure(it)?))).collect();
             let capped = |(id, size): &(VolumeId, u64)| Some((*id, *reported.get(id)?.min(size)));
             let volumes = BTreeMap::from_iter(copy.status.volumes.iter().filter_map(capped));
             let before = self.usage.0.get(&(node, group)).into_iter();

@@ -24,13 +24,14 @@ use twinsite_identity::{Authority, Credential, Role, group_id_of, server_name};
 use twinsite_protocol::types::config::{Config, TailLimit};
 use twinsite_protocol::types::fence::{AttachmentEpoch, FenceStatus};
 use twinsite_protocol::types::ids::{
-    GatewayId, GroupKey, NodeId, ShardIndex, Site, VolumeId, WitnessId,
+    GatewayId, GroupKey, Lane, NodeId, ShardIndex, Site, VolumeId, WitnessId,
 };
 use twinsite_protocol::types::layout::{Layout, Placement, Resume, VolumeSpec, WhenStale};
 use twinsite_protocol::types::position::Index;
 use twinsite_protocol::types::scrub::DEFAULT_PERIOD;
 use twinsite_protocol::types::status::{Arbitration, GroupStatus, ReplicaStatus, Rule};
 use twinsite_protocol::types::time::WallTime;
+use twinsite_protocol::util::codec;
 use twinsite_protocol::witness::PromotionRefused;
 
 use crate::deployment::*;
@@ -68,7 +69,7 @@ fn post(lab: &Deployment, role: Role, call: &impl Serialize) -> (u16, Vec<u8>) {
         Role::Gateway(..) => wire::GATEWAY_PATH,
         _ => wire::WITNESS_PATH,
     };
-    let body = postcard::to_stdvec(call).unwrap();
+    let body = codec::to_vec(call);
     request(lab, role, &format!("POST {path}"), body.len(), &body)
 }
 
@@ -92,7 +93,13 @@ fn report<Id: Copy + Serialize, Body>(
     body: Body,
 ) -> Call<Id, Body> {
     let (_, reply) = post(lab, role, &greeting::<_, ()>(id));
-    let (gathered_after, _): (Stamp, _) = postcard::take_from_bytes(&reply).unwrap();
+    let gathered_after = match role {
+        Role::Node(..) => codec::take::<wire::Reply<(Lane, NodeOrder)>>(&reply).unwrap().0.stamp,
+        Role::Gateway(..) => {
+            codec::take::<wire::Reply<wire::GatewayOrder>>(&reply).unwrap().0.stamp
+        }
+        _ => codec::take::<wire::Reply<wire::WitnessOrder>>(&reply).unwrap().0.stamp,
+    };
     Call { report: Some(Report { gathered_after, full: true, body }), ..greeting(id) }
 }
 
@@ -377,6 +384,9 @@ fn calls_with_hostile_values_leave_the_manager_and_other_groups_working() {
             assert!(status == 200 && serde_json::from_slice::<IgnoredAny>(&body).is_ok(), "{path}");
         }
     };
+    // Only the compact encoding can be mutated so.
+    let mut copies = copies;
+    copies.iter_mut().for_each(|it| it.settings.schedules = None);
     for seed in first.parse().unwrap()..end.parse().unwrap() {
         let rng = &mut StdRng::seed_from_u64(seed);
         let call = report(&lab, NODE, A0, node_report(copies.clone(), Vec::new()));

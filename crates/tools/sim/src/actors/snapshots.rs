@@ -1,8 +1,11 @@
 //! An operator who takes and deletes snapshots, and the manager's part in that.
 
+use std::collections::BTreeSet;
+
 use twinsite_protocol::types::ids::{GroupId, NodeId};
-use twinsite_protocol::types::snapshot::{SnapshotMark, SnapshotOrder};
+use twinsite_protocol::types::snapshot::{Scope, SnapshotMark, SnapshotOrder};
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
+use twinsite_protocol::types::version::Version;
 
 use super::restores;
 use crate::agenda::ms;
@@ -38,6 +41,12 @@ pub(super) fn chore(world: &mut World, evidence: &mut Evidence) -> Option<GroupI
         let (holders, released, taken) = Default::default();
         all.insert(order, Ordered { group, at: world.now, volumes, taken, holders, released });
         orders.take = Some(order);
+        // Half of the orders are as an earlier version gives them.
+        let has_scope = world.in_force() >= Version::TAGGED && order.0 % 2 == 0;
+        let shards = BTreeSet::from_iter(layout.volumes.iter().map(|volume| volume.shard));
+        let timeline = evidence.membership(group).newest().id.timeline;
+        let scope = Scope { shards: shards.into_iter().collect(), timeline };
+        evidence.layouts[group.0 as usize].snapshots.scope = has_scope.then(|| scope.into());
     }
     Some(group)
 }

@@ -1,6 +1,7 @@
 //! What is kept and for how long: deleted volumes, scheduled snapshots and locked ones.
 
 mod clocks;
+mod forgotten;
 mod room;
 mod schedules;
 
@@ -56,6 +57,24 @@ fn take_expendable(lab: &Lab, schedule: &str, group: &str) {
     eventually("none is under way", || {
         !column(lab, &format!("snapshot list --group {group}"), "state")
             .contains(&"creating".into())
+    });
+}
+
+/// Writes the backup `saved` again as `edited`.
+fn save_edited(lab: &Lab, edit: impl FnOnce(&mut Vec<Value>)) {
+    let saved = std::fs::read(lab.path("saved")).unwrap();
+    let mut backup: Value = serde_json::from_slice(&saved).unwrap();
+    edit(backup["records"].as_array_mut().unwrap());
+    backup.sort_all_objects();
+    let sum = twox_hash::XxHash3_64::oneshot(backup["records"].to_string().as_bytes());
+    backup["checksum"] = json!(format!("{sum:016x}"));
+    std::fs::write(lab.path("edited"), backup.to_string()).unwrap();
+}
+
+fn promote_b(lab: &Lab) {
+    lab.control("start b-node-0").succeeds();
+    eventually("site b is promoted", || {
+        lab.admin("group promote g --site b --accept-data-loss").output().unwrap().status.success()
     });
 }
 
@@ -175,7 +194,7 @@ fn a_schedule_keeps_its_latest_snapshots_under_load_and_across_a_restart() {
     for (rule, words) in [
         ("--every 0s --keep 1", "between a second and a year"),
         ("--every 1h --keep 0", "at least one"),
-        ("--every 1h --keep 61", "60 is the most"),
+        ("--every 1h --keep 101", "100 is the most"),
         ("--every 1h --keep 2 --offset 1h", "less than its period"),
         ("--every 1h --keep 2 --lock-for 3h", "longer than it keeps"),
     ] {
@@ -270,18 +289,13 @@ fn an_edited_backup_erases_nothing_that_is_locked() {
     lab.admin("volume create later --group g --size 1MiB").succeeds();
     lab.connect("a", "v").write(0, &noise(7, MIB)).unwrap();
     lab.admin("catalog backup saved").succeeds();
-    let saved: Value = serde_json::from_slice(&std::fs::read(lab.path("saved")).unwrap()).unwrap();
     for (field, value) in [
         ("/group/volumes/0/created_in", json!(1_u64 << 62)),
         ("/group/snapshots/0/phase", json!({"deleted_in": 1})),
     ] {
-        let mut backup = saved.clone();
-        let mut records = backup["records"].as_array_mut().unwrap().iter_mut();
-        *records.find_map(|it| it.pointer_mut(field)).unwrap() = value;
-        backup.sort_all_objects();
-        let sum = twox_hash::XxHash3_64::oneshot(backup["records"].to_string().as_bytes());
-        backup["checksum"] = json!(format!("{sum:016x}"));
-        std::fs::write(lab.path("edited"), backup.to_string()).unwrap();
+        save_edited(&lab, |records| {
+            *records.iter_mut().find_map(|it| it.pointer_mut(field)).unwrap() = value;
+        });
         restore_catalog(&lab, "edited");
         eventually("the snapshot is listed with its data", || {
             lab.report("snapshot list")["snapshots"][0]["used_bytes"] == MIB

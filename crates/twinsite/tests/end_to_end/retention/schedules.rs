@@ -1,12 +1,10 @@
 //! What a schedule leaves during a split, and after its catalog has gone back.
 
-use super::{column, lab_with_own_catalog, restore_catalog};
+use super::{column, lab_with_own_catalog, promote_b, ready_in, restore_catalog};
 use crate::harness::{Expect, Lab, MIB, eventually};
 
 fn ready(lab: &Lab) -> Vec<String> {
-    let report = lab.report("snapshot list --group g");
-    let all = report["snapshots"].as_array().unwrap().iter().filter(|it| it["state"] == "ready");
-    all.map(|it| it["name"].as_str().unwrap().to_owned()).collect()
+    ready_in(lab, "g")
 }
 
 fn await_turns(lab: &Lab, count: usize) {
@@ -31,43 +29,51 @@ fn a_schedule_prunes_during_a_split_but_leaves_the_absent_site_a_snapshot() {
 
     lab.admin("snapshot schedule remove often --group g").succeeds();
     lab.control("kill a-node-0").succeeds();
-    lab.control("start b-node-0").succeeds();
-    eventually("site b is promoted", || {
-        lab.admin("group promote g --site b --accept-data-loss").output().unwrap().status.success()
-    });
+    promote_b(&lab);
     lab.expect_contents("b", &format!("v@{}", column(&lab, "snapshot list", "name")[0]), &data);
 }
 
-/// `save` and `go_back` take the catalog back to before a schedule was removed.
+/// `save` and `go_back` take the catalog back to before one schedule was changed, and another removed.
 fn check_revived_schedule(save: impl Fn(&Lab), go_back: impl Fn(&Lab)) {
     let lab = lab_with_own_catalog();
-    let set = "snapshot schedule set often --group g --every 1s --keep 3";
+    let set = "snapshot schedule set often --group g --every 2s --keep 5";
+    lab.admin("snapshot schedule set removed --group g --every 365d --keep 1").succeeds();
     lab.admin(set).succeeds();
     await_turns(&lab, 3);
-    // While the group is down, the schedule replaces none of those that are saved.
-    lab.control("kill a-node-0").succeeds();
-    lab.control("kill b-node-0").succeeds();
-    eventually("the group is down", || lab.group("g")["state"] == "unavailable");
     let saved = ready(&lab);
     save(&lab);
-    lab.admin("snapshot schedule set often --group g --every 365d --keep 9")
-        .fails_saying("is in the catalog and in force");
-    lab.control("start a-node-0").succeeds();
-    lab.control("start b-node-0").succeeds();
-    lab.wait_in_sync();
-    lab.admin("snapshot schedule remove often --group g").succeeds();
+    lab.admin("snapshot schedule set often --group g --every 365d --keep 9").succeeds();
+    lab.admin("snapshot schedule remove removed --group g").succeeds();
     let kept = Vec::from_iter(ready(&lab).into_iter().filter(|it| saved.contains(it)));
     assert!(!kept.is_empty());
 
-    // The second time, the revived schedule has run.
+    // The second time, the revived rule has run.
     for _ in 0..2 {
         go_back(&lab);
-        await_turns(&lab, 6);
+        await_turns(&lab, 7);
         assert_eq!(ready(&lab)[..kept.len()], kept);
+        assert_eq!(column(&lab, "snapshot schedule list", "name"), ["often"]);
     }
     lab.expect_status_says(&["comes from an old catalog"]);
     lab.admin(set).succeeds();
     eventually("it deletes them once it is confirmed", || !ready(&lab).contains(&kept[0]));
+}
+
+#[test]
+fn a_schedule_is_not_removed_while_no_node_can_hear_of_that() {
+    let lab = lab_with_own_catalog();
+    lab.admin("snapshot schedule set nightly --group g --every 1d --keep 7").succeeds();
+    lab.control("kill a-node-0").succeeds();
+    lab.control("kill b-node-0").succeeds();
+    eventually("no node is heard", || {
+        lab.report("capacity")["nodes"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .all(|it| it["reporting"] == false)
+    });
+    lab.admin("snapshot schedule remove nightly --group g").fails_saying("nothing was changed");
+    assert_eq!(column(&lab, "snapshot schedule list", "name"), ["nightly"]);
 }
 
 #[test]
@@ -109,7 +115,7 @@ fn schedules_that_keep_the_most_go_on_during_a_split() {
     let lab = lab_with_own_catalog();
     let names = ["w", "x", "y", "z"];
     for name in names {
-        lab.admin(&format!("snapshot schedule set {name} --group g --every 1s --keep 15"))
+        lab.admin(&format!("snapshot schedule set {name} --group g --every 1s --keep 25"))
             .succeeds();
     }
     eventually("each has taken one", || {
@@ -119,7 +125,7 @@ fn schedules_that_keep_the_most_go_on_during_a_split() {
     lab.split(&[("g", "a")]);
     let mut seen = std::collections::BTreeSet::from_iter(ready(&lab));
     let before = seen.len();
-    for taken in [20, 40, 60, 80] {
+    for taken in [20, 40, 60, 80, 100, 120] {
         eventually("they go on", || {
             seen.extend(ready(&lab));
             seen.len() >= before + taken
@@ -127,52 +133,25 @@ fn schedules_that_keep_the_most_go_on_during_a_split() {
     }
 }
 
-const KEEP_FOUR: &str = "snapshot schedule set often --group g --every 1s --keep 4";
-
-/// Also returns the snapshots from before the restore.
-fn crowded_and_restored(by_hand: usize) -> (Lab, Vec<String>) {
-    let lab = lab_with_own_catalog();
-    (0..by_hand).for_each(|number| crate::snapshots::take(&lab, &format!("s{number}")));
-    lab.admin(KEEP_FOUR).succeeds();
-    eventually("it has all that it keeps", || ready(&lab).len() >= by_hand + 4);
-    lab.admin("catalog backup saved").succeeds();
-    let saved = ready(&lab);
-    restore_catalog(&lab, "saved");
-    (lab, saved)
-}
-
-fn has_stopped(lab: &Lab) -> bool {
-    lab.group("g").to_string().contains("takes no snapshots") || ready(lab).len() >= 64
-}
-
 #[test]
-fn a_restored_schedule_leaves_the_last_places_to_backups_and_rollbacks() {
-    let (lab, _) = crowded_and_restored(57);
-    eventually("it stops", || has_stopped(&lab));
-    // The records of snapshots that were deleted since the backup take places for a moment.
-    eventually("a rollback has a place", || {
-        lab.admin("group rollback g --to s0").output().unwrap().status.success()
-    });
-    // The catalog may have been lost between a turn and its pruning.
-    for extra in 62..ready(&lab).len() {
-        lab.admin(&format!("snapshot delete s{} --group g", extra - 61)).succeeds();
-    }
+fn snapshots_by_hand_leave_places_for_schedules_splits_backups_and_rollbacks() {
+    let lab = lab_with_own_catalog();
+    lab.admin("snapshot schedule set often --group g --every 1s --keep 2").succeeds();
+    lab.admin("snapshot schedule set yearly --group g --every 365d --keep 85").succeeds();
+    let create = |number| lab.admin(&format!("snapshot create s{number} --group g"));
+    let by_hand = (0..).take_while(|it| create(*it).output().unwrap().status.success()).count();
+    create(by_hand).fails_saying("are kept for schedules");
+    assert!(by_hand > 64, "{by_hand}");
+    lab.admin("snapshot schedule set more --group g --every 1d --keep 9")
+        .fails_saying("would lack");
+
+    lab.admin("catalog backup saved").succeeds();
+    restore_catalog(&lab, "saved");
+    lab.split(&[("g", "a")]);
+    await_turns(&lab, 5);
+    lab.admin("group rollback g --to s0").succeeds();
     let update = format!("backup update kept --group g --gateway {}", lab.gateway("a"));
     (0..2).for_each(|_| drop(lab.admin(&update).succeeds()));
-
-    for found in ready(&lab).iter().filter(|it| it.starts_with("found-")) {
-        lab.admin(&format!("snapshot delete {found} --group g")).succeeds();
-    }
-    lab.admin(KEEP_FOUR).succeeds();
-    await_turns(&lab, 6);
-}
-
-#[test]
-#[should_panic = "the restored schedule has filled the group"]
-fn known_issue_a_restored_schedule_fills_its_group_and_stops() {
-    let (lab, saved) = crowded_and_restored(58);
-    let is_new = |it: &String| it.starts_with("often") && !saved.contains(it);
-    let goes_on = || ready(&lab).into_iter().filter(is_new).count() >= 4;
-    eventually("it goes on or stops", || goes_on() || has_stopped(&lab));
-    assert!(goes_on(), "the restored schedule has filled the group");
+    lab.control("heal").succeeds();
+    lab.wait_in_sync();
 }

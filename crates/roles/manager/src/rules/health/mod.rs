@@ -80,8 +80,9 @@ pub(crate) fn view_with_unlisted(state: &State, group: &Group, unlisted: usize) 
         view.warnings.push(warnings::held_nowhere(&group.name));
     }
     view.warnings.extend(super::rollback::warnings(state, group));
-    view.warnings
-        .extend(super::room::warnings(state, group).chain(super::schedules::warnings(group)));
+    view.warnings.extend(
+        super::room::warnings(state, group).chain(super::schedules::warnings(state, group)),
+    );
     view.warnings.extend(state.warnings_of_empty_nodes(group));
     let nodes = group.placements.iter().map(|it| it.node.disk());
     let held_back = BTreeSet::from_iter(nodes.filter(|it| state.failure_detector.holds_back(*it)));

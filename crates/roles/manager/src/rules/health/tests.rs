@@ -79,6 +79,7 @@ pub(in crate::rules) fn copy(
         snapshots: Vec::new(),
         is_rolling_back: false,
         date: None,
+        contents: Default::default(),
         unvouched: false,
         repaired_bytes: 0,
         completeness: Completeness::Whole,
