@@ -1,5 +1,5 @@
-//! The thread that saves checkpoints and, between them, returns free space to the file system and scrubs
-//! their files.
+//! The thread that saves checkpoints and, between them, returns free space to the file system, erases
+//! purged data from the journal and scrubs their files.
 
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, Mutex};
@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use twinsite_protocol::types::store::Unencoded;
 
 use super::ballast::Ballast;
+use super::eraser::Eraser;
 use super::journal_writer::JournalJob;
 use super::lock;
 use super::paced_writer::PacedWriter;
@@ -58,10 +59,11 @@ pub(super) struct Checkpointer {
     pub(super) points: Receiver<ReplayPoint>,
     pub(super) journal: Sender<JournalJob>,
     pub(super) ballast: Ballast,
+    pub(super) eraser: Eraser,
 }
 
 impl Checkpointer {
-    pub(super) fn run(self, mut context: Context) -> Result<(), DiskError> {
+    pub(super) fn run(mut self, mut context: Context) -> Result<(), DiskError> {
         let (mut saved_at, mut changed_at) = (Instant::now(), Instant::now());
         let (mut unsaved, mut rest, mut took) = (0, POLL_INTERVAL, Duration::ZERO);
         let (mut overhead, mut glanced_at) = (0.0, Instant::now());
@@ -104,7 +106,11 @@ impl Checkpointer {
             let hole = store.take_hole();
             let flushed = quiet.then(|| store.take_flushed());
             drop((store, flushed));
-            rest = match hole.map(|hole| hole.punch(&mut context.disk)).transpose()? {
+            let worked = match hole {
+                Some(hole) => Some(hole.punch(&mut context.disk)?),
+                None => self.eraser.step(&mut context.disk)?,
+            };
+            rest = match worked {
                 None if now - changed_at.max(saved_at) >= IDLE_AFTER => {
                     IDLE_POLL_INTERVAL.min(scrub_at.saturating_duration_since(now))
                 }
@@ -149,7 +155,7 @@ impl Checkpointer {
 
     /// `overhead` is what the last checkpoint wrote besides data, for each byte of data.
     fn save(
-        &self,
+        &mut self,
         context: &mut Context,
         mut frozen: FrozenStore,
         state: Unencoded,
@@ -162,6 +168,7 @@ impl Checkpointer {
         let flushed = lock(&self.store).take_flushed();
         drop(flushed);
         frozen.learn_of_damage(&lock(&self.store));
+        let has_dropped = self.eraser.before_checkpoint(frozen.drops);
         let data_bytes = frozen.data_bytes() as f64;
         context.backpressure.start((data_bytes * (1.0 + *overhead)) as u64);
         while lock(&self.store).has_stale_reads() {
@@ -183,6 +190,9 @@ impl Checkpointer {
         context.files.set_saved(files.lengths());
         self.punch_for(context, (began.elapsed() / REST_BESIDE_WRITES).min(POLL_INTERVAL))?;
         self.journal.send(JournalJob::FinishCheckpoint).ok();
+        if has_dropped {
+            self.eraser.after_checkpoint();
+        }
         Ok(())
     }
 
@@ -222,21 +232,23 @@ mod tests {
         let threads = Threads::new(Folder::lock(dir.path()).unwrap(), None, Arc::new(drop));
         let store = Arc::new(Mutex::new(Store::empty(Geometry::TINY.store)));
         let ((to_points, points), ballast) = (channel(), Ballast::new(dir.path(), 0));
-        let saver =
-            Checkpointer { store, frozen: channel().1, points, journal: channel().0, ballast };
-        let save = || {
+        let (frozen, journal, eraser) =
+            (channel().1, channel().0, Eraser::new(dir.path(), channel().0, 0));
+        let mut saver =
+            Checkpointer { store: store.clone(), frozen, points, journal, ballast, eraser };
+        let mut save = || {
             to_points.send(ReplayPoint::first(Geometry::TINY, NodeId(0), 0)).unwrap();
-            let frozen = lock(&saver.store).begin_checkpoint();
+            let frozen = lock(&store).begin_checkpoint();
             let state = Unencoded::new(Default::default);
             saver.save(&mut threads.context(), frozen, state, &mut 0.0).unwrap();
         };
         let volume = ImageId { group: GroupId(0), volume: VolumeId(0) };
         let piece = Piece { offset: 0, content: Content::Data(vec![1; 8 << 10].into()) }.into();
-        lock(&saver.store).apply(Change::Write { volume, piece });
+        lock(&store).apply(Change::Write { volume, piece });
         save();
-        lock(&saver.store).apply(Change::DropVolume { volume });
+        lock(&store).apply(Change::DropVolume { volume });
         (0..10).for_each(|_| save());
-        assert!(!lock(&saver.store).will_have_holes());
+        assert!(!lock(&store).will_have_holes());
     }
 
     #[test]
@@ -253,6 +265,7 @@ mod tests {
             points,
             journal,
             ballast: Ballast::new(dir.path(), 0),
+            eraser: Eraser::new(dir.path(), channel().0, 0),
         };
         threads.spawn("checkpoint", |context| saver.run(context)).unwrap();
 

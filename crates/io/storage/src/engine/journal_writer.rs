@@ -18,7 +18,7 @@ use super::backpressure::Pressure;
 use super::lock;
 use super::threads::{Context, Threads};
 use crate::disk::DiskError;
-use crate::journal::{Batch, Journal, ReplayPoint};
+use crate::journal::{Batch, ErasureStep, Journal, ReplayPoint};
 
 /// How long the thread sleeps before it checks again, when the checkpoint is too far behind.
 const HOLD_BACK: Duration = Duration::from_micros(500);
@@ -43,6 +43,9 @@ pub(super) enum JournalJob {
     WantCheckpoint,
     BeginCheckpoint(Lsn),
     FinishCheckpoint,
+    WantErasure,
+    BeginErasureStep(Sender<Option<ErasureStep>>),
+    EndErasureStep,
     Stop,
 }
 
@@ -181,6 +184,9 @@ fn run(
                 JournalJob::WantCheckpoint => journal.want_checkpoint(),
                 JournalJob::BeginCheckpoint(lsn) => _ = points.send(journal.begin_checkpoint(lsn)),
                 JournalJob::FinishCheckpoint => journal.finish_checkpoint(&mut context.disk)?,
+                JournalJob::WantErasure => journal.want_erasure(),
+                JournalJob::BeginErasureStep(to) => _ = to.send(journal.begin_erasure_step()),
+                JournalJob::EndErasureStep => journal.end_erasure_step(),
                 JournalJob::Stop => return Ok(()),
             }
         }

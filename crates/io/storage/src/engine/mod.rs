@@ -15,6 +15,7 @@
 mod backpressure;
 mod ballast;
 mod checkpointer;
+mod eraser;
 mod file_guard;
 mod journal_writer;
 mod paced_writer;
@@ -66,7 +67,6 @@ pub struct Engine {
     journal: JournalHandle,
     performer: Arc<Performer>,
     /// Declared last, so that the channels are closed before its destructor waits for the threads.
-    /// Dropping it stops them.
     _threads: Threads,
 }
 
@@ -159,6 +159,7 @@ impl Engine {
         files.set_saved(SavedFiles::of(&store).lengths());
         let (to_points, points) = channel();
         let journal = JournalHandle::start(&mut threads, journal, to_points)?;
+        let eraser = eraser::Eraser::new(&options.dir, journal.jobs.clone(), store.drops);
         let (store, (to_saver, frozen)) = (Arc::new(Mutex::new(store)), channel());
         let saver = Checkpointer {
             store: store.clone(),
@@ -166,6 +167,7 @@ impl Engine {
             points,
             journal: journal.jobs.clone(),
             ballast,
+            eraser,
         };
         threads.spawn("checkpoint", |context| {
             twinsite_busy_poll::wake_patiently();

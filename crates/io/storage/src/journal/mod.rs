@@ -13,6 +13,7 @@
 //! the spill file, which is slow but unbounded, so no size of ring, record or queue can deadlock.
 
 mod end;
+mod erasure;
 mod format;
 mod replay;
 mod superblock;
@@ -27,6 +28,8 @@ use twinsite_protocol::types::ids::Lsn;
 use twinsite_protocol::util::codec;
 
 use self::end::End;
+use self::erasure::Erasure;
+pub(crate) use self::erasure::ErasureStep;
 pub(crate) use self::format::ReplayPoint;
 use self::format::{Cursor, HEADER_LEN, Header, Incarnation, JournalFile, LENGTH_LEN};
 pub(crate) use self::replay::Replay;
@@ -79,6 +82,7 @@ pub struct Journal {
     /// Whether the last batch holds records, so that nothing after it shows that it was durable.
     unsealed: bool,
     checkpoint: Progress,
+    erasure: Erasure,
     /// The buffers of earlier batches, kept for the next.
     spares: Vec<Buffer>,
 }
@@ -147,6 +151,7 @@ impl Journal {
             was_slow: false,
             unsealed: false,
             checkpoint: Progress::Idle,
+            erasure: Erasure::default(),
             spares: Vec::new(),
         })
     }
@@ -327,6 +332,7 @@ impl Journal {
         let len = self.incarnation.batch_len((batch.bytes.len() - HEADER_LEN) as u64);
         match self.checkpoint {
             Progress::Saving { .. } if len + batch.replay_cost > self.room() => None,
+            _ if self.erasure.is_before(self.head.ring + len) => None,
             _ if len <= self.room_in_ring() => Some(JournalFile::Ring),
             _ => Some(JournalFile::Spill),
         }

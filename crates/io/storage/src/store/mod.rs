@@ -101,6 +101,8 @@ pub struct Store {
     unsaved: u64,
     /// Whether one of those changes dropped a volume that held data.
     unsaved_drop: bool,
+    /// How many volumes with data have been dropped since it was opened.
+    pub(crate) drops: u64,
     /// The generation that a checkpoint is saving.
     frozen: Option<Arc<Generation>>,
     /// The sectors that have been kept or released during each of those two generations.
@@ -129,6 +131,7 @@ type Generation = Map<LayerId, Patches>;
 
 /// The state of the store at the moment that a checkpoint began.
 pub(crate) struct FrozenStore {
+    pub(crate) drops: u64,
     stacks: Arc<Stacks>,
     generation: Arc<Generation>,
     keeping: Arc<Requests>,
@@ -153,6 +156,7 @@ impl Store {
             active: Generation::default(),
             unsaved: 0,
             unsaved_drop: false,
+            drops: 0,
             frozen: None,
             keeping: Requests::new(),
             frozen_keeping: Arc::default(),
@@ -203,7 +207,9 @@ impl Store {
             Change::DiscardStaged { group } => self.stacks_mut().discard(group),
             Change::SetStagedAside { group } => self.stacks_mut().set_aside(group),
             Change::DropVolume { volume } => {
-                self.unsaved_drop |= !self.stacks.stack(volume).is_empty();
+                let has_data = !self.stacks.stack(volume).is_empty();
+                self.unsaved_drop |= has_data;
+                self.drops += u64::from(has_data);
                 self.stacks_mut().drop_volume(volume);
             }
             Change::Keep { volume, id, staged, extents } => {
@@ -317,6 +323,7 @@ impl Store {
         self.frozen_keeping = Arc::new(std::mem::take(&mut self.keeping));
         let (stacks, root) = (self.stacks.clone(), self.root.clone());
         FrozenStore {
+            drops: self.drops,
             stacks,
             generation,
             keeping: self.frozen_keeping.clone(),

@@ -306,3 +306,35 @@ fn an_edited_backup_erases_nothing_that_is_locked() {
     }
     lab.admin("volume delete later --purge").succeeds();
 }
+
+#[test]
+fn a_purge_leaves_nothing_readable_in_the_journals_or_the_stores() {
+    let lab = Lab::unstarted();
+    lab.control("up --detach --lanes 1 --journal-size 16MiB").succeeds();
+    lab.add_volume("v", "g", "a", "1MiB");
+    lab.admin("volume create w --group g --size 1MiB").succeeds();
+    let secret = b"a card number that must be gone;";
+    let write = |at| lab.connect("a", "v").write(at, &secret.repeat(128)).unwrap();
+    write(0);
+    // Its first block is then in a checkpoint, and in the journal of an earlier run.
+    lab.control("stop b-node-0").succeeds();
+    lab.control("start b-node-0").succeeds();
+    lab.wait_in_sync();
+    let kept = lab.fill("a", "w", 0, 8192);
+    write(8192);
+    let holds_it = |node: &&str| {
+        let files = std::fs::read_dir(&lab.lanes(node)[0]).unwrap().flatten();
+        let mut contents = files.filter_map(|it| std::fs::read(it.path()).ok());
+        contents.any(|it| {
+            it.chunks(2048).any(|it| it.windows(secret.len()).take(32).any(|it| it == secret))
+        })
+    };
+    let nodes = ["a-node-0", "b-node-0"];
+    assert!(nodes.iter().all(holds_it));
+    lab.admin("volume delete v --force --purge").succeeds();
+    lab.control("kill a-node-0").succeeds();
+    lab.control("start a-node-0").succeeds();
+    eventually("no file has it", || !nodes.iter().any(holds_it));
+    lab.wait_in_sync();
+    lab.expect_mirrored("g", "w", &kept);
+}
