@@ -16,6 +16,7 @@ use crate::types::ids::{ShardIndex, VolumeId};
 use crate::types::layout::SHARDS_MAX;
 use crate::types::snapshot::{SnapshotMark, SnapshotOrder};
 use crate::types::validate::{VOLUMES_MAX, Validate, Validity, at_most};
+use crate::types::version::Version;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RollbackStep {
