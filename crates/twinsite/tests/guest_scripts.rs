@@ -2,11 +2,11 @@
 
 use std::process::Command;
 
-use twinsite_audit::cores::{Cores, PER_LAB};
+use twinsite_audit::cores::Cores;
 
 fn expect_no_harm(name: &str, guests: &str) {
     let script = format!("{}/../../checks/guests/{name}.py", env!("CARGO_MANIFEST_DIR"));
-    let (_cores, labs) = (Cores::take(PER_LAB).unwrap(), tempfile::tempdir().unwrap());
+    let (_cores, labs) = (Cores::take_for_story().unwrap(), tempfile::tempdir().unwrap());
     let output = Command::new("timeout")
         .args(["300", "python3", "-B", &script, env!("CARGO_BIN_EXE_twinsite")])
         .env("LAB_ROOT", labs.path())

@@ -6,7 +6,7 @@
 
 use std::process::Command;
 
-use twinsite_audit::cores::{Cores, PER_LAB};
+use twinsite_audit::cores::Cores;
 
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
@@ -23,7 +23,7 @@ enum Verdict {
 /// Returns the script's verdict, and all that it printed.
 fn stage(name: &str) -> (Verdict, String) {
     let script = format!("{ROOT}/checks/known-issues/{name}.py");
-    let (_cores, labs) = (Cores::take(PER_LAB).unwrap(), tempfile::tempdir().unwrap());
+    let (_cores, labs) = (Cores::take_for_story().unwrap(), tempfile::tempdir().unwrap());
     let output = Command::new("timeout")
         .args(["300", "python3", "-B", &script, env!("CARGO_BIN_EXE_twinsite")])
         .env("LAB_ROOT", labs.path())

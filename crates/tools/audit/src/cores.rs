@@ -11,6 +11,9 @@ use std::{io, thread};
 /// A lab under load keeps about one core busy, and needs another for its bursts.
 pub const PER_LAB: usize = 2;
 
+/// On a machine with this many cores, the bursts of some labs fall in the pauses of others.
+const MANY_CORES: usize = 8;
+
 const POLL: Duration = Duration::from_millis(20);
 
 /// Cores that go back to the pool when this is dropped.
@@ -23,6 +26,12 @@ impl Cores {
         // Not under `TMPDIR`, on which two runs may disagree.
         let pool = format!("/tmp/twinsite-cores-{}", rustix::process::geteuid().as_raw());
         Cores::take_from(Path::new(&pool), thread::available_parallelism()?.get(), wanted)
+    }
+
+    /// Waits for the cores of a lab that follows a script, and so waits for much of its time. Such
+    /// labs use two thirds of a core on average.
+    pub fn take_for_story() -> io::Result<Cores> {
+        Cores::take(if thread::available_parallelism()?.get() < MANY_CORES { PER_LAB } else { 1 })
     }
 
     pub fn count(&self) -> usize {

@@ -6,7 +6,7 @@ use std::process::Command;
 
 use serde_json::Value;
 use tempfile::TempDir;
-use twinsite_audit::cores::{Cores, PER_LAB};
+use twinsite_audit::cores::Cores;
 
 use super::nbd::{Connection, Failure};
 use super::{Expect, PATIENCE, command, eventually};
@@ -33,7 +33,7 @@ impl Lab {
 
     pub(crate) fn unstarted() -> Lab {
         let root = std::env::var_os("TMPDIR").unwrap_or(env!("CARGO_TARGET_TMPDIR").into());
-        Lab { _cores: Cores::take(PER_LAB).unwrap(), scratch: TempDir::new_in(root).unwrap() }
+        Lab { _cores: Cores::take_for_story().unwrap(), scratch: TempDir::new_in(root).unwrap() }
     }
 
     pub(crate) fn up(flags: &str) -> Lab {
