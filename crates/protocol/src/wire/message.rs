@@ -427,8 +427,8 @@ pub struct HeardRun {
 pub enum DiskSpeed {
     #[default]
     Normal,
-    /// It has lately been too slow, or the copy lacks blocks, so no other copy leaves for being slow
-    /// beside it.
+    /// It has lately been too slow, or the copy lacks blocks or room, so no other copy leaves for being
+    /// slow beside it.
     Slow,
     /// It has been too slow for seconds while other members' disks have not, so the copy leaves the
     /// shard, or stays out.

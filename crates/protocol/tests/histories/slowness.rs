@@ -60,6 +60,20 @@ fn a_copy_with_a_slow_disk_never_calls_its_exit_clean() {
 }
 
 #[test]
+fn the_only_copy_with_room_does_not_leave_for_being_slow() {
+    use twinsite_protocol::node::NodeInput::NearlyFull;
+
+    let mut cluster = Cluster::in_sync();
+    cluster.tell(B, NearlyFull(true));
+    cluster.set_sync_time(A, 1000);
+    keep_writing(&mut cluster, Site::A, 10);
+    assert_eq!(cluster.serving_members(), Some([A, B].into()));
+    cluster.tell(B, NearlyFull(false));
+    keep_writing(&mut cluster, Site::A, 10);
+    assert_eq!(cluster.serving_members(), Some([B].into()));
+}
+
+#[test]
 fn the_only_whole_copy_does_not_leave_for_being_slow() {
     let (mut cluster, data) = (Cluster::in_sync(), 8..65_536);
     cluster.write(Site::A, data.clone(), 1);

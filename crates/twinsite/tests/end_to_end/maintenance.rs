@@ -106,35 +106,50 @@ fn a_copy_that_is_being_moved_away_is_not_counted_on() {
     begin(&format!("{far} {new}")).fails_saying("would be refused");
 }
 
+fn may_stop(lab: &Lab, node: &str) -> bool {
+    lab.admin(&format!("maintenance begin {node} --dry-run")).output().unwrap().status.success()
+}
+
+/// An idle group whose copy on `b-node-0` is in sync, although the manager knows of this fault of its disk.
+fn idle_group_with(fault: &str) -> Lab {
+    let stage = |_| {
+        let lab = Lab::with_volume("1MiB");
+        eventually("either may stop", || may_stop(&lab, "a-node-0") && may_stop(&lab, "b-node-0"));
+        // By the end of these, the copy has synced the last records of the volume's creation.
+        lab.admin("maintenance begin a-node-0").succeeds();
+        lab.admin("maintenance end --now").succeeds();
+        lab.control(&format!("disk-fault b-node-0 {fault}")).succeeds();
+        let is_known = || {
+            let status = lab.admin("status").succeeds();
+            ["Free space on b-node-0", "disk of b-node-0"].iter().any(|it| status.contains(it))
+        };
+        let is_in_sync = || lab.group("g")["state"] == "in-sync";
+        eventually(&format!("the manager knows of the fault {fault}"), || {
+            is_known() || !is_in_sync()
+        });
+        assert!(!may_stop(&lab, "a-node-0"), "{fault}");
+        // A copy whose journal was syncing just then has left, which would explain any refusal.
+        (is_known() && is_in_sync()).then_some(lab)
+    };
+    (0..5).find_map(stage).expect("the copy leaves each time")
+}
+
 #[test]
 fn a_copy_on_a_full_or_failing_disk_is_not_counted_on() {
     for fault in ["nearly-full", "hang", "fail-sync"] {
-        let lab = Lab::with_volume("1MiB");
-        let may_stop = |node| {
-            lab.admin(&format!("maintenance begin {node} --dry-run"))
-                .output()
-                .unwrap()
-                .status
-                .success()
-        };
-        eventually("either may stop", || may_stop("a-node-0") && may_stop("b-node-0"));
-        lab.control(&format!("disk-fault b-node-0 {fault}")).succeeds();
-        eventually(&format!("the manager knows of the fault {fault}"), || {
-            let status = lab.admin("status").succeeds();
-            // A node whose journal was syncing just then has stopped.
-            ["Free space on b-node-0", "disk of b-node-0"].iter().any(|it| status.contains(it))
-                || fault == "fail-sync" && status.contains("Start b-node-0")
-        });
-        assert!(!may_stop("a-node-0"), "{fault}");
+        let lab = idle_group_with(fault);
         lab.admin("group switchover g --site b").fails_saying("nothing was changed");
-        if fault == "hang" {
-            lab.control("disk-fault a-node-0 nearly-full").succeeds();
-            eventually("it is full", || lab.report("status")["full_nodes"] == json!(["a-node-0"]));
-            assert!(!may_stop("a-node-0"), "a hung disk counts for as much as a full one");
-        } else if fault == "nearly-full" {
-            eventually("the full one may stop", || may_stop("b-node-0"));
-            lab.control("disk-fault a-node-0 nearly-full").succeeds();
-            eventually("one of two full ones may stop", || may_stop("a-node-0"));
+        eventually("the faulty one may stop", || may_stop(&lab, "b-node-0"));
+
+        // Neither counts for being the better of two bad ones.
+        lab.control("disk-fault a-node-0 nearly-full").succeeds();
+        eventually("it is full", || {
+            lab.report("status")["full_nodes"].as_array().unwrap().contains(&json!("a-node-0"))
+        });
+        for site in ["a", "b"] {
+            assert!(!may_stop(&lab, &format!("{site}-node-0")), "{fault}, site {site}");
+            lab.admin(&format!("group switchover g --site {site}"))
+                .fails_saying("nothing was changed");
         }
     }
 }

@@ -59,7 +59,8 @@ impl Replica {
     }
 
     /// A copy leaves only if the shard would be quick without it, so disks that are all slow remove
-    /// nobody. Nor does it leave beside a copy that lacks blocks, which only it may have.
+    /// nobody. Nor does it leave beside a copy that lacks blocks, which only it may have, or beside one
+    /// that would refuse every write.
     pub(super) fn disk_speed(&self, durable: &DurableReplica, shared: &Shared) -> DiskSpeed {
         let is_member = durable.acceptor.membership().is_some();
         let has_unfit_disk = if is_member { shared.disk.has_failed } else { shared.disk.holds_out };
@@ -74,6 +75,7 @@ impl Replica {
             true => DiskSpeed::TooSlow,
             false if shared.disk.is_slow || pauses.is_slow => DiskSpeed::Slow,
             false if self.completeness(durable) != Completeness::Whole => DiskSpeed::Slow,
+            false if shared.space.nearly_full || shared.space.full => DiskSpeed::Slow,
             false => DiskSpeed::Normal,
         }
     }
