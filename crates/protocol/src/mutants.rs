@@ -230,6 +230,8 @@ pub enum Mutant {
     PollAcrossRestart,
     /// A promotion takes a member that is being resynced for one that is current.
     PromoteResigned,
+    /// A promotion takes the best images at hand, whichever its order names.
+    IgnorePreview,
     /// A witness calls a member current although another witness may have removed it.
     VouchForOtherWitness,
     /// A survivor does not count the writes that were under way at the split as being at risk.
@@ -381,6 +383,7 @@ impl Mutant {
         Mutant::ForgetWritesInDoubt,
         Mutant::VouchForOtherWitness,
         Mutant::PromoteResigned,
+        Mutant::IgnorePreview,
         Mutant::ServeCrossedInSplit,
         Mutant::ServeCrossedAfterPromotion,
         Mutant::AdmitPartOfSite,

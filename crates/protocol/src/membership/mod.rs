@@ -29,7 +29,9 @@ use serde::{Deserialize, Serialize};
 pub use self::acceptor::{Acceptor, AcceptorStep, Image};
 pub use self::group_backlog::{Backlog, GroupBacklog};
 pub(crate) use self::proposer::Voucher;
-pub use self::proposer::{Promotion, PromotionRefused, Proposer, StepContext, Timeout, Watermarks};
+pub use self::proposer::{
+    Preview, Promotion, PromotionRefused, Proposer, StepContext, Timeout, Watermarks,
+};
 pub use self::quorum::Omissions;
 pub use self::rearrange::TargetLayout;
 use crate::mutants::{self, Mutant};

@@ -131,6 +131,9 @@ pub struct ConfigInner {
     pub restarts: SmallVec<(ShardIndex, Timeline), 1>,
     #[serde(default)]
     pub era: Era,
+    /// Each site's `losses` after the latest promotion that joined images of different moments.
+    #[serde(default, with = "crate::util::since_20")]
+    pub order_lost_at: [u32; 2],
 }
 
 impl From<ConfigInner> for Config {
@@ -170,6 +173,7 @@ impl Config {
             admissions: SmallVec::new(),
             losses: [0; 2],
             last_unclean_exit: [0; 2],
+            order_lost_at: [0; 2],
             exposed: SmallVec::new(),
             started_empty: SmallVec::new(),
             restarts: SmallVec::new(),
@@ -425,8 +429,8 @@ impl Config {
 
     /// Whether the hosts at `site` must wait for the operator before they may use the group again.
     pub fn holds(&self, site: Site, resume: Resume) -> bool {
-        matches!(resume, Resume::Manual { acknowledged }
-            if self.last_unclean_exit[site.index()] > acknowledged[site.index()])
+        let due = if resume.is_manual() { self.last_unclean_exit } else { self.order_lost_at };
+        due[site.index()] > resume.acknowledged()[site.index()]
     }
 
     /// The successor that adds these sealed copies.
@@ -477,6 +481,7 @@ mod tests {
                 admissions: SmallVec::new(),
                 losses: [0; 2],
                 last_unclean_exit: Default::default(),
+                order_lost_at: Default::default(),
                 exposed: SmallVec::new(),
                 started_empty: SmallVec::new(),
                 restarts: SmallVec::new(),

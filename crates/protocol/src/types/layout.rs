@@ -111,12 +111,37 @@ pub enum WhenStale {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Resume {
+    /// Only a promotion that joins images of different moments holds a site.
     Auto,
     /// A site is held while [`crate::types::config::ConfigInner::last_unclean_exit`] exceeds what
     /// the operator has acknowledged for it.
-    Manual {
-        acknowledged: [u32; 2],
-    },
+    Manual { acknowledged: [u32; 2] },
+    /// As `Auto`, once the operator has ended such a hold. A site is held while
+    /// [`crate::types::config::ConfigInner::order_lost_at`] exceeds what has been acknowledged for it.
+    #[serde(rename = "AutoAfter")]
+    AutoAfter { acknowledged: [u32; 2] },
+}
+
+impl Resume {
+    pub fn new(is_manual: bool, acknowledged: [u32; 2]) -> Resume {
+        match (is_manual, acknowledged) {
+            (true, _) => Resume::Manual { acknowledged },
+            (false, [0, 0]) => Resume::Auto,
+            (false, _) => Resume::AutoAfter { acknowledged },
+        }
+    }
+
+    pub fn is_manual(self) -> bool {
+        matches!(self, Resume::Manual { .. })
+    }
+
+    /// How many of each site's losses the operator has acknowledged.
+    pub fn acknowledged(self) -> [u32; 2] {
+        match self {
+            Resume::Auto => [0; 2],
+            Resume::Manual { acknowledged } | Resume::AutoAfter { acknowledged } => acknowledged,
+        }
+    }
 }
 
 /// The parts of a layout that each revision replaces outright. Nodes report them, so that a manager

@@ -278,6 +278,13 @@ pub enum ImageAge {
     Shorter,
 }
 
+impl ImageAge {
+    /// Whether it is that of an [`OlderImage`].
+    pub fn is_older(self) -> bool {
+        matches!(self, ImageAge::LeftEarlier(_) | ImageAge::Unknown | ImageAge::Shorter)
+    }
+}
+
 /// An image that lacks writes from while its site was in sync.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OlderImage {

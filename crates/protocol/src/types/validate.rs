@@ -182,6 +182,7 @@ impl Validate for Config {
             started_empty,
             restarts,
             era: _,
+            order_lost_at: _,
         } = &**self;
         per_copy(proposed_to)?;
         per_copy(members).and(per_copy(absent)).and(per_copy(removed_replicas))?;

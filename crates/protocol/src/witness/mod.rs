@@ -36,7 +36,7 @@ use self::state::GroupState;
 use crate::connections::Heard;
 use crate::machine::{GROUPS_PER_POLL, Rejection};
 use crate::membership::{Fitness, Proposer, StepContext, Timeout, Voucher};
-pub use crate::membership::{Promotion, PromotionRefused};
+pub use crate::membership::{Preview, Promotion, PromotionRefused};
 use crate::mutants::{self, Mutant};
 use crate::timers::Timers;
 use crate::types::config::{Config, TailLimit, Timeline};
@@ -643,7 +643,13 @@ impl Witness {
                 let (site, known) = (survivor.other(), Timeline::default());
                 proposer
                     .promote(
-                        Promotion { site, known, accept_older: false, emptied: Vec::new() },
+                        Promotion {
+                            site,
+                            known,
+                            accept_older: false,
+                            emptied: Vec::new(),
+                            preview: None,
+                        },
                         context,
                     )
                     .ok()

@@ -31,7 +31,7 @@ fn assert_wait_for_a_promotion(cluster: &mut Cluster, nodes: &[NodeId]) {
 
 fn promote_a(cluster: &mut Cluster) {
     let (known, emptied) = (Default::default(), Vec::new());
-    let promotion = Promotion { site: Site::A, known, accept_older: true, emptied };
+    let promotion = Promotion { site: Site::A, known, accept_older: true, emptied, preview: None };
     cluster.tell_witness(WitnessInput::Promote(GroupId(0), promotion));
     cluster.run_for(3000);
     cluster.write(Site::A, 0..8, 3);

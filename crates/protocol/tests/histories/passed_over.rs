@@ -9,7 +9,7 @@ fn promote_the_spare(cluster: &mut Cluster) {
     cluster.restart(SPARE_B);
     cluster.run_for(3000);
     let (known, emptied) = Default::default();
-    let promotion = Promotion { site: Site::B, known, accept_older: true, emptied };
+    let promotion = Promotion { site: Site::B, known, accept_older: true, emptied, preview: None };
     cluster.tell_witness(WitnessInput::Promote(GroupId(0), promotion));
     cluster.await_members(&[SPARE_B]);
 }

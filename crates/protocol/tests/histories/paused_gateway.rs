@@ -22,7 +22,7 @@ fn pause_through_a_promotion(clock_counts_the_pause: bool) {
     cluster.restart(B);
     cluster.run_for(2000);
     let (known, emptied) = Default::default();
-    let promotion = Promotion { site: Site::B, known, accept_older: false, emptied };
+    let promotion = Promotion { site: Site::B, known, accept_older: false, emptied, preview: None };
     cluster.tell_witness(WitnessInput::Promote(GroupId(0), promotion));
     cluster.await_members(&[B]);
     assert!(cluster.holds(B, 0..8, 1));

@@ -415,7 +415,7 @@ fn promote_a_copy_that_left_before_its_sibling(meanwhile: impl Fn(&mut Cluster))
 
     let promote = |cluster: &mut Cluster, accept_older| {
         let (known, emptied) = Default::default();
-        let promotion = Promotion { site: Site::A, known, accept_older, emptied };
+        let promotion = Promotion { site: Site::A, known, accept_older, emptied, preview: None };
         cluster.tell_witness(WitnessInput::Promote(first.group, promotion));
         cluster.run_for(4000);
         all_serve(cluster, &first.placements[..1])

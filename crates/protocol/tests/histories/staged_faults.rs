@@ -78,7 +78,7 @@ fn a_promotion_is_not_called_needless_if_the_witness_can_choose_nobody() {
     [2, 3, 4, 6, 7].into_iter().for_each(|node| cluster.stop(Peer::Node(NodeId(node))));
     cluster.run_for(8000);
     let (known, emptied) = Default::default();
-    let promotion = Promotion { site: Site::A, known, accept_older: false, emptied };
+    let promotion = Promotion { site: Site::A, known, accept_older: false, emptied, preview: None };
     cluster.tell_witness(WitnessInput::Promote(GroupId(0), promotion));
     cluster.run_until("site a serves", |it| it.serving_nodes() == [A0, A1]);
 }
@@ -107,7 +107,7 @@ fn a_promotion_is_still_needless_just_after_a_failover() {
     cluster.stop(B0);
     cluster.run_until("b0 has been removed", |it| it.newest_config().members.len() == 3);
     let (known, emptied) = Default::default();
-    let promotion = Promotion { site: Site::B, known, accept_older: false, emptied };
+    let promotion = Promotion { site: Site::B, known, accept_older: false, emptied, preview: None };
     cluster.tell_witness(WitnessInput::Promote(GroupId(0), promotion));
     cluster.run_for(3000);
     assert_eq!(cluster.newest_config().id.timeline.promotions, 0);

@@ -224,7 +224,7 @@ fn log_a_write_at(cluster: &mut Cluster, clock: Instant) {
 fn promote_a(cluster: &mut Cluster) {
     cluster.run_for(2000);
     let (known, emptied) = Default::default();
-    let promotion = Promotion { site: Site::A, known, accept_older: false, emptied };
+    let promotion = Promotion { site: Site::A, known, accept_older: false, emptied, preview: None };
     cluster.tell_witness(WitnessInput::Promote(GroupId(0), promotion));
     cluster.await_members(&[A]);
     cluster.write(Site::A, 16..24, 4);

@@ -662,7 +662,7 @@ fn a_witness_does_not_wait_long_for_a_manager_that_is_down() {
 
 fn promote_b(cluster: &mut Cluster, witness: Peer) {
     let (known, emptied) = Default::default();
-    let promotion = Promotion { site: Site::B, known, accept_older: false, emptied };
+    let promotion = Promotion { site: Site::B, known, accept_older: false, emptied, preview: None };
     cluster.tell_witness_at(witness, WitnessInput::Promote(layout().group, promotion));
     cluster.run_for(4000);
 }
@@ -715,7 +715,7 @@ fn a_former_survivor_does_not_return_with_a_witness_from_before_the_promotion() 
 
 fn promote(cluster: &mut Cluster, witness: Peer, site: Site) {
     let (known, emptied) = Default::default();
-    let promotion = Promotion { site, known, accept_older: false, emptied };
+    let promotion = Promotion { site, known, accept_older: false, emptied, preview: None };
     cluster.tell_witness_at(witness, WitnessInput::Promote(layout().group, promotion));
     cluster.run_for(4000);
 }

@@ -260,23 +260,36 @@ pub(crate) enum Error {
          first"
     )]
     NodeRunning(Name),
-    #[error("group {0} resumes by itself; only one created with --resume manual is ever held")]
+    #[error(
+        "group {0} resumes by itself; only one created with --resume manual, or promoted from images of different moments, is ever held"
+    )]
     ResumesByItself(Name),
     #[error("group {0} is already being promoted or deleted; see `twinsite status`")]
     PromotionUnderWay(Name),
     #[error("the witness will not promote group {group}: {refusal}; see `twinsite status`")]
     PromotionRefused { group: Name, refusal: PromotionRefused },
     #[error(
-        "nothing was changed: promotion of group {group} at site {site} would take an older image \
-         ({consequences}); bring back a better disk, or add --accept-older-image"
+        "nothing was changed: promotion of group {group} at site {site} would lose more than the \
+         writes at risk ({consequences}); bring back a better disk, or add {flags}"
     )]
-    OlderImageNotAccepted { group: Name, site: Site, consequences: String },
+    PromotionNotAccepted { group: Name, site: Site, consequences: String, flags: String },
     #[error(
-        "nothing was changed: part of group {group} has no image ({consequences}); bring back a \
-         disk that has one, or add --give-up-lost-volumes to delete the lost volumes and recover \
-         the others"
+        "nothing was changed: the promotion of group {group} would no longer do what its preview \
+         said; `twinsite group promote {group} --site {site}` shows what it would do now"
     )]
-    LostVolumesNotGivenUp { group: Name, consequences: String },
+    PlanChanged { group: Name, site: Site },
+    #[error(
+        "group {group} has been promoted with the image on {node}, which the preview did not name. \
+         A witness cannot refuse that until the upgrade has been finalised. Start no host before you \
+         have read `twinsite group show {group}`, since the order of writes may be broken"
+    )]
+    PromotedOtherImages { group: Name, node: String },
+    #[error(
+        "nothing was changed: the promotion of group {group} would take the image on {node}, which \
+         site {site} does not reach; mend that path, or promote site {}, or see what \
+         --keep-newest-images would do", site.other()
+    )]
+    ImageUnreached { group: Name, site: Site, node: String },
     #[error(
         "nothing was changed: site {site} has no image of some shards of group {group}, and cannot \
          reach the site that has; mend the link, and the group goes on with nothing lost"

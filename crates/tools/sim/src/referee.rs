@@ -255,6 +255,7 @@ impl Referee {
         config: Config,
     ) -> Verdict {
         let left_early = p2_exposure::on_candidates(evidence, group, &config)?;
+        crate::check::p2_previews::on_promotion(evidence, group, &config)?;
         let accepted_older = evidence.accepted_older(group, config.id.timeline);
         evidence.older_accepted.retain(|(of, after)| *of != group || *after >= config.id.timeline);
         evidence.old_candidates.retain(|(_, of)| *of != group);

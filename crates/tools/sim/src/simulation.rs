@@ -511,6 +511,7 @@ impl Simulation {
                 self.manager.on_ghost(&mut self.world, witness, status.group);
                 continue;
             }
+            self.nemesis.promotions.on_status(status);
             if status.is_unsure {
                 self.manager.on_unsure(self.world.now, witness, status.group);
             }

@@ -378,6 +378,7 @@ fn every_deliberate_bug_is_caught() {
             Mutant::IgnoreDeficit => Family::Slowness,
             Mutant::DiscardDiverged
             | Mutant::ForgetDeposed
+            | Mutant::IgnorePreview
             | Mutant::IgnoreRecall
             | Mutant::SkipRecallWait
             | Mutant::IgnoreJournalEnd => Family::Rollbacks,

@@ -8,6 +8,7 @@ use serde_json::{Value, json};
 use crate::harness::{Expect, Host, KIB, Lab, Load, MIB, SITES, Way, eventually};
 
 const PROMOTE: &str = "group promote g --site a --accept-data-loss";
+const JOIN: &str = "--accept-older-image --accept-unordered-images";
 
 /// Group `g` has volume `v` in shard 0 and volume `w` in shard 1.
 struct Scene {
@@ -41,6 +42,14 @@ impl Scene {
         for (site, shard) in copies {
             self.lab.control(&format!("{verb} {}", self.node(site, *shard))).succeeds();
         }
+    }
+
+    fn expect_held(&self, site: &str) {
+        let group = self.lab.group("g");
+        assert!(group["held_sites"].as_array().unwrap().contains(&json!(site)), "{group}");
+        self.lab.expect_status_says(&["images of different moments", "group rollback g"]);
+        let read = self.lab.try_connect(site, "v").and_then(|mut it| it.read(0, KIB));
+        assert!(read.is_err(), "a host at site {site} has read joined images");
     }
 
     fn cross(&self) {
@@ -210,7 +219,13 @@ fn a_promotion_that_borrows_an_image_says_which_volumes_go_back() {
     for phrase in phrases {
         lab.admin(PROMOTE).fails_saying(phrase);
     }
-    lab.admin(&format!("{PROMOTE} --accept-older-image")).succeeds();
+    lab.admin(&format!("{PROMOTE} --accept-older-image"))
+        .fails_saying("add --accept-unordered-images");
+    lab.admin(&format!("{PROMOTE} {JOIN}")).succeeds();
+    for site in SITES {
+        scene.expect_held(site);
+        lab.admin(&format!("group resume --all --site {site}")).succeeds();
+    }
     let events = lab.report("events").to_string();
     let (_, promoted) = events.split_once("promoted at site a").unwrap();
     assert!(phrases.iter().all(|phrase| promoted.contains(phrase)), "{events}");
@@ -267,12 +282,65 @@ fn a_survivor_that_has_lost_a_shard_goes_on_from_the_whole_image_of_the_other_si
 }
 
 #[test]
+fn a_promotion_does_what_its_preview_said_or_nothing() {
+    let scene = Scene::start("--nodes-per-site 2");
+    let lab = &scene.lab;
+    lose_a_shard_of_the_survivor(&scene);
+    let plan = || {
+        let preview = lab.admin("group promote g --site b --json").output().unwrap();
+        serde_json::from_slice::<Value>(&preview.stdout).unwrap()["promotions"][0].take()
+    };
+    let promote = format!("group promote g --site b --accept-data-loss {JOIN}");
+    let (far, near) = (scene.node("a", 0), scene.node("b", 0));
+
+    // The hosts at site b could not use one of the images, and no others are taken in their place.
+    lab.control(&format!("cut {far} {near}")).succeeds();
+    lab.admin(&promote).fails_saying(&format!("image on {far}, which site b does not reach"));
+    lab.control("heal").succeeds();
+
+    let whole = plan();
+    assert_eq!(whole["takes_other_site"], true);
+    let insist = format!("{promote} --plan {}", whole["id"].as_str().unwrap());
+    scene.control("kill", &[("a", 0)]);
+    eventually("only joined images are left", || plan()["unordered"] == true);
+    lab.admin(&insist).fails_saying("no longer do what its preview said");
+    assert_eq!(lab.group("g")["state"], "unavailable");
+
+    scene.control("start", &[("a", 0)]);
+    eventually("the whole image is back", || plan() == whole);
+    lab.admin(&insist).succeeds();
+    lab.expect_contents("b", "v", &scene.v);
+    lab.expect_contents("b", "w", &scene.w);
+}
+
+#[test]
+fn a_survivor_with_one_disk_from_before_the_split_and_one_dead_takes_the_whole_newer_image() {
+    let scene = Scene::start("--nodes-per-site 2");
+    let lab = &scene.lab;
+    crate::rollbacks::back_up(lab, &[scene.node("a", 0)]);
+    let [v, w] = ["v", "w"].map(|volume| lab.fill("a", volume, 0, MIB));
+    lab.wait_in_sync();
+    lab.control("cut a b").succeeds();
+    eventually("site a goes on alone", || lab.group("g")["state"] == "single-site");
+    lab.fill("a", "v", MIB, KIB);
+    scene.control("kill", &[("a", 1)]);
+    crate::rollbacks::restore(lab, &[scene.node("a", 0)]);
+    lab.control("heal").succeeds();
+
+    scene.expect_preview(&["site b's image is taken whole"]);
+    lab.admin(&format!("{PROMOTE} --accept-older-image")).succeeds();
+    lab.expect_contents("a", "v", &v);
+    lab.expect_contents("a", "w", &w);
+}
+
+#[test]
 fn the_operator_may_prefer_the_newest_images_to_the_order_of_writes() {
     let scene = Scene::start("--nodes-per-site 2");
     let v = lose_a_shard_of_the_survivor(&scene);
     let promote = "group promote g --site b --accept-data-loss --keep-newest-images";
     scene.lab.admin(promote).fails_saying("may hold a write while another lacks an earlier one");
-    scene.lab.admin(promote).arg("--accept-older-image").succeeds();
+    scene.lab.admin(&format!("{promote} {JOIN}")).succeeds();
+    scene.lab.admin("group resume g --site b").succeeds();
     scene.lab.expect_contents("b", "v", &v);
     scene.lab.expect_contents("b", "w", &scene.w);
 }
@@ -290,8 +358,14 @@ fn a_rollback_brings_the_images_that_a_promotion_has_joined_to_one_instant() {
     let v = lab.fill("b", "v", 0, MIB);
     scene.control("kill", &[("b", 1)]);
     scene.expect_preview(&["order of writes is no longer promised", "back to snapshot hourly"]);
-    lab.admin(&format!("{PROMOTE} --accept-older-image")).succeeds();
+    let all = "group promote --all --site a --accept-data-loss";
+    lab.admin(&format!("{all} --accept-older-image")).fails_saying("--accept-unordered-images");
+    lab.admin(&format!("{all} {JOIN}")).succeeds();
 
+    // A later snapshot has the joined images, so a rollback to it lets nobody in.
+    lab.admin("snapshot create late --group g").succeeds();
+    lab.admin("group rollback g --to late").succeeds();
+    scene.expect_held("a");
     lab.admin("group rollback g --to hourly --keep-as joined").succeeds();
     for (export, image) in [("v", &scene.v), ("w", &scene.w), ("v@joined", &v)] {
         lab.expect_contents("a", export, image);
@@ -310,7 +384,7 @@ fn a_forgotten_snapshot_that_only_one_shard_still_has_is_not_rolled_back_to() {
     lab.admin("snapshot create half --group g").succeeds();
     scene.control("kill", &[("b", 1)]);
     scene.expect_preview(&["order of writes is no longer promised"]);
-    lab.admin(&format!("{PROMOTE} --accept-older-image")).succeeds();
+    lab.admin(&format!("{PROMOTE} {JOIN}")).succeeds();
 
     crate::origins::restore_the_old_catalog(lab);
     let found = || lab.report("snapshot list")["snapshots"][0].clone();

@@ -39,7 +39,7 @@ fn folder(lab: &Lab, process: &str) -> String {
     lab.process(process)["dir"].as_str().unwrap().to_owned()
 }
 
-fn back_up(lab: &Lab, processes: &[&str]) {
+pub(crate) fn back_up(lab: &Lab, processes: &[&str]) {
     control(lab, "pause", processes);
     for process in processes {
         let copy = format!("-a --sparse=always {} {process}.old", folder(lab, process));
@@ -49,7 +49,7 @@ fn back_up(lab: &Lab, processes: &[&str]) {
 }
 
 /// Kills the processes, and starts them on their backups.
-fn restore(lab: &Lab, processes: &[&str]) {
+pub(crate) fn restore(lab: &Lab, processes: &[&str]) {
     control(lab, "kill", processes);
     for process in processes {
         let folder = folder(lab, process);

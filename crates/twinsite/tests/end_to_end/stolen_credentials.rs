@@ -100,6 +100,7 @@ fn forged_note(record: &Value, thief: NodeId, key: GroupKey) -> Message {
         admissions: Default::default(),
         losses: [0; 2],
         last_unclean_exit: [0; 2],
+        order_lost_at: [0; 2],
         exposed: Default::default(),
         era: Default::default(),
         started_empty: Default::default(),

@@ -24,11 +24,18 @@ pub struct Loss {
 /// The images from which the group would continue if `site` were promoted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct PromotionPlan {
+    /// Differs for any other plan, or group. A request to promote can insist on it.
+    #[serde(default)]
+    pub id: String,
     pub site: Site,
     pub shards: Vec<ShardPlan>,
     /// Whether the images may hold a write without an earlier one to another volume.
     #[serde(default)]
     pub unordered: bool,
+    /// Whether the hosts of both sites are then held. They are if it is `unordered`, except before the
+    /// upgrade to 0.5 has been finalised.
+    #[serde(default)]
+    pub holds_hosts: bool,
     /// Whether the other site's images take the place of this site's, for the sake of that order.
     #[serde(default)]
     pub takes_other_site: bool,
@@ -108,13 +115,41 @@ impl std::fmt::Display for Image {
     }
 }
 
+/// The operator's word that a promotion may lose more than the writes at risk. It displays as its flag.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Consent {
+    OlderImage,
+    UnorderedImages,
+    LostVolumes,
+}
+
+impl Consent {
+    pub fn is_given_by(self, request: &Promote) -> bool {
+        match self {
+            Consent::OlderImage => request.accept_older_image,
+            Consent::UnorderedImages => request.accept_unordered_images,
+            Consent::LostVolumes => request.give_up_lost_volumes,
+        }
+    }
+}
+
+impl std::fmt::Display for Consent {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(match self {
+            Consent::OlderImage => "--accept-older-image",
+            Consent::UnorderedImages => "--accept-unordered-images",
+            Consent::LostVolumes => "--give-up-lost-volumes",
+        })
+    }
+}
+
 impl Loss {
     pub fn plan(&self, site: Site) -> Option<&PromotionPlan> {
         self.promotions.iter().find(|plan| plan.site == site)
     }
 
     /// Keeps only the plan that `request` would carry out.
-    pub fn narrow_to(&mut self, request: Promote) {
+    pub fn narrow_to(&mut self, request: &Promote) {
         if request.keep_newest_images
             && let Some(plan) = self.with_newest_images.take_if(|it| it.site == request.site)
         {
@@ -157,9 +192,20 @@ impl PromotionPlan {
         !self.takes_other_site && self.images().any(|image| image.site != self.site)
     }
 
-    /// Whether the plan needs `accept_older_image`.
-    pub fn needs_consent(&self) -> bool {
-        self.older_images().next().is_some() || self.takes_other_site
+    /// Whether it gives up no more than a promotion must, and stays within its site.
+    pub fn is_plain(&self) -> bool {
+        self.consents().next().is_none() && !self.lacks_blocks() && !self.needs_link()
+    }
+
+    /// What the plan needs besides `accept_data_loss`.
+    pub fn consents(&self) -> impl Iterator<Item = Consent> {
+        let is_older = self.older_images().next().is_some() || self.takes_other_site;
+        let all = [
+            is_older.then_some(Consent::OlderImage),
+            self.unordered.then_some(Consent::UnorderedImages),
+            self.shards_without_image().next().map(|_| Consent::LostVolumes),
+        ];
+        all.into_iter().flatten()
     }
 
     /// Describes what happens to each volume, in clauses that fit a preview, an error message or an
@@ -169,8 +215,9 @@ impl PromotionPlan {
         if self.takes_other_site {
             clauses.push(format!(
                 "site {}'s image is taken whole, which keeps the order of writes. Site {} saves what \
-                 it has beyond that as diverged data. With --keep-newest-images it would go on from \
-                 its own images, which may break that order",
+                 it has beyond that as diverged data, and its hosts depend on the link until it has \
+                 resynced. With --keep-newest-images it would go on from its own images, which may \
+                 break that order",
                 self.site.other(),
                 self.site
             ));
@@ -179,6 +226,10 @@ impl PromotionPlan {
             let order = "the order of writes is no longer promised between volumes that stand at \
                          different moments, so one may hold a write while another lacks an earlier one";
             clauses.push(order.to_owned());
+            clauses.push(match self.holds_hosts {
+                true => "the hosts of both sites are held until a rollback or `group resume`".to_owned(),
+                false => "no host is held, since the upgrade has not been finalised, so stop them all first".to_owned(),
+            });
             clauses.extend(self.newest_snapshot.iter().map(|name| {
                 format!("to restore the order, roll back to snapshot {name} before you start hosts")
             }));

@@ -204,7 +204,7 @@ pub struct ImportRow {
 }
 
 /// A request to continue from a site's old copies after the survivor has been lost.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize, JsonSchema)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Promote {
     pub site: Site,
     /// Must be true. It also gives the operator's assurance that the survivor is switched off.
@@ -212,12 +212,26 @@ pub struct Promote {
     /// Go on even from an image that lacks writes from while the site was in sync.
     #[serde(default)]
     pub accept_older_image: bool,
+    /// Go on even from images of different moments. The hosts are then held until a rollback or a resume.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub accept_unordered_images: bool,
     /// Go on from the site's own images, even if only the other site's keep the order of writes.
     #[serde(default)]
     pub keep_newest_images: bool,
     /// Delete the volumes that have no image at either site, so that the others can go on.
     #[serde(default)]
     pub give_up_lost_volumes: bool,
+    /// Change nothing unless the group's plan has one of these ids. If this is null, the manager
+    /// previews the promotion once, and carries out that plan or none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub plans: Option<std::collections::BTreeSet<String>>,
+}
+
+/// The query string of a preview.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, JsonSchema)]
+pub struct PreviewFor {
+    /// Wait a few seconds for better images, unless this site has all of its own.
+    pub site: Option<Site>,
 }
 
 /// A request to let a held site's hosts use a group again.

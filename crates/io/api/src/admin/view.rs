@@ -196,6 +196,9 @@ pub struct GroupView {
     pub witness_disk_is_slow: bool,
     /// The sites whose hosts are refused until `group resume`.
     pub held_sites: Vec<Site>,
+    /// Whether a site is held because a promotion has joined images of different moments.
+    #[serde(default)]
+    pub unordered: bool,
     /// The volumes of which a writer has been fenced since their holder or access was last set.
     pub fenced_volumes: Vec<Name>,
     /// Descriptions of problems that need attention even if the group is in sync.

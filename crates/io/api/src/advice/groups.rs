@@ -48,6 +48,8 @@ pub(super) enum Problem {
     Refilling,
     Paused,
     Held(Site),
+    /// A promotion has joined images of different moments, and some hosts are still held for that.
+    Unordered,
     Warned,
     NoWitness,
     Diverged,
@@ -111,7 +113,8 @@ pub(super) fn problems(
         (group.written_elsewhere && !group.prefer_auto)
             .then_some(Problem::WrittenAt(group.prefer.other())),
     ];
-    all.into_iter().flatten().chain(group.held_sites.iter().copied().map(Problem::Held))
+    let held = group.held_sites.iter().filter(|_| !group.unordered).copied().map(Problem::Held);
+    all.into_iter().flatten().chain(group.unordered.then_some(Problem::Unordered)).chain(held)
 }
 
 /// Whether the group waits for this copy, and the copy is silent or its disk has stalled.
@@ -189,6 +192,7 @@ pub(super) fn advise(problem: Problem, groups: &[&GroupView]) -> Advice {
         Problem::Refilling => Advice::urgent("A copy may lack blocks", text),
         Problem::Paused => Advice::non_urgent("A resync is paused", text),
         Problem::Held(_) => Advice::non_urgent("Hosts are kept out", text),
+        Problem::Unordered => Advice::urgent("Hosts are kept out", text),
         Problem::Warned => Advice::urgent("Data may have been lost", text),
         Problem::NoWitness => Advice::non_urgent(WITNESS_NOT_READY, text),
         Problem::Diverged => Advice::non_urgent("Writes were given up", text),
@@ -341,6 +345,12 @@ fn remedy(problem: Problem, groups: &[&GroupView]) -> String {
         Problem::Held(site) => format!(
             "Site {site} is held for {them}. Rid its hosts of stale caches, then `twinsite group \
              resume {name} --site {site}`."
+        ),
+        Problem::Unordered => format!(
+            "A promotion has joined images of different moments in {them}. `twinsite group rollback \
+             {name} --to SNAPSHOT` restores the order of writes, if the snapshot is older than that. To \
+             go on without it, run `twinsite group resume {name} --site {}`.",
+            first.held_sites.first().unwrap_or(&first.prefer)
         ),
         Problem::Warned => format!("Read the warnings of {them}: `twinsite group show {name}`."),
         Problem::NoWitness => format!(

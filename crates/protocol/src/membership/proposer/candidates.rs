@@ -224,16 +224,25 @@ impl Proposer {
     }
 
     /// The images that a promotion of each site would take now. There are none while every member
-    /// is connected and trusted, unless the group needs both sites and so may be stopped by a cut
-    /// link.
+    /// is connected and trusted and the witness would refuse a promotion, unless the group needs both
+    /// sites and so may be stopped by a cut link.
     pub fn promoted_images(&self, watermarks: Watermarks) -> [Vec<PromotedImage>; 2] {
         let is_well = |node| self.live(node).is_some_and(|it| it.fitness == Fitness::Trusted);
         let is_troubled = |config: &&Config| {
-            config.is_crossed() || !config.members.iter().all(|it| is_well(it.node))
+            config.is_crossed()
+                || !config.members.iter().all(|it| is_well(it.node))
+                || !self.goes_on_by_itself(config)
         };
-        let Some(base) = self.active_config.as_ref().filter(is_troubled) else {
-            return Default::default();
-        };
+        let base = self.active_config.as_ref().filter(is_troubled);
+        base.map(|base| self.best_of_sites(base, watermarks)).unwrap_or_default()
+    }
+
+    /// The [candidates](Self::candidates) of each site, as a preview describes them.
+    pub(super) fn best_of_sites(
+        &self,
+        base: &Config,
+        watermarks: Watermarks,
+    ) -> [Vec<PromotedImage>; 2] {
         let images = Site::BOTH.map(|site| self.candidates(base, site, watermarks));
         let is_shorter =
             |it: &Candidate| images.iter().flatten().any(|other| self.outdoes(base, other, it));

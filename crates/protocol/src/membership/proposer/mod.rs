@@ -34,7 +34,7 @@ mod term;
 
 use self::assurance::Assurance;
 pub(crate) use self::assurance::Voucher;
-pub use self::promotion::{Promotion, PromotionRefused};
+pub use self::promotion::{Preview, Promotion, PromotionRefused};
 use super::{Announcement, DiskTrust, Fitness, GroupBacklog, HealthCheck, Report};
 use crate::mutants::{self, Mutant};
 use crate::types::config::{Config, ConfigId, LogPoint, Term};

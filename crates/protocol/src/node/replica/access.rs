@@ -10,7 +10,7 @@ use crate::node::shared::{Cx, Shared};
 use crate::node::view::OpenView;
 use crate::types::config::{Config, ExposedShard};
 use crate::types::ids::{GatewayId, Peer, ShardIndex, Site};
-use crate::types::layout::{Placement, Resume, WhenStale};
+use crate::types::layout::{Placement, WhenStale};
 use crate::types::status::{ReplicaState, ReplicaStatus, ScrubStatus, Wait};
 use crate::types::time::Instant;
 use crate::util::tables::SmallVec;
@@ -129,7 +129,7 @@ impl Replica {
     /// The site that is to be held, until the configuration has counted its loss.
     pub(super) fn shut_out_site(&self, durable: &DurableReplica) -> Option<Site> {
         let ((site, absence), config) = self.shut_out.zip(durable.acceptor.membership())?;
-        (durable.layout.resume != Resume::Auto && config.losses[site.index()] == absence.0)
+        (durable.layout.resume.is_manual() && config.losses[site.index()] == absence.0)
             .then_some(site)
     }
 
@@ -292,7 +292,7 @@ fn is_barred(durable: &DurableReplica, site: Site) -> bool {
 /// The present absence of `site`, if its hosts must be held when they are cut off.
 fn absence_of(durable: &DurableReplica, site: Site) -> Option<Absence> {
     let config = durable.acceptor.membership().filter(|config| !config.has_site(site))?;
-    (durable.layout.resume != Resume::Auto && !is_held(durable, site))
+    (durable.layout.resume.is_manual() && !is_held(durable, site))
         .then_some(Absence(config.losses[site.index()]))
 }
 

@@ -57,6 +57,8 @@ pub const ADDITIONS: &[Addition] = &[
     (Version::TAGGED, "FenceChange", "Present"),
     (Version::TAGGED, "FenceChange", "EndHandovers"),
     (Version::TAGGED, "Entry", "GroupSnapshot"),
+    (Version::TAGGED, "Resume", "AutoAfter"),
+    (Version::TAGGED, "PromotionRefused", "OtherImages"),
 ];
 
 /// What to tell an operator who tries to run this build beside one from before [`Version::OLDEST`].

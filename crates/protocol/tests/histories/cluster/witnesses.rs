@@ -22,7 +22,7 @@ impl Cluster {
 
     pub(crate) fn promote(&mut self, site: Site) {
         let (known, emptied) = Default::default();
-        let promotion = Promotion { site, known, accept_older: false, emptied };
+        let promotion = Promotion { site, known, accept_older: false, emptied, preview: None };
         self.tell_witness(WitnessInput::Promote(self.layout.group, promotion));
     }
 

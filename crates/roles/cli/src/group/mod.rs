@@ -223,9 +223,10 @@ fn resume(
         });
     }
     let groups = client.status()?.groups.into_iter();
-    let modes = BTreeMap::from_iter(groups.map(|group| (group.name, group.options.resume)));
+    let may_be_held = |it: &GroupView| it.options.resume == ResumeMode::Manual || it.unordered;
+    let modes = BTreeMap::from_iter(groups.map(|it| (it.name.clone(), may_be_held(&it))));
     let mut names = selection.among("group", modes.keys().cloned().collect())?;
-    names.retain(|name| modes[name] == ResumeMode::Manual || selection.names(name));
+    names.retain(|name| modes[name] || selection.names(name));
     selection.run(names, ("group", &format!("resumed at site {site}")), format, |names| {
         client.resume_groups(&Bulk { names, request: ResumeSite { site } })
     })

@@ -1,8 +1,10 @@
 //! `twinsite group promote`.
 
+use std::collections::BTreeSet;
+
 use anyhow::anyhow;
 use twinsite_api::Name;
-use twinsite_api::admin::{AtRisk, Client, Loss, Promote, PromotionPlan};
+use twinsite_api::admin::{AtRisk, Client, Error, Loss, Promote, PromotionPlan};
 use twinsite_protocol::types::ids::Site;
 
 use super::promote_many;
@@ -24,12 +26,21 @@ pub(super) struct Args {
     #[arg(long)]
     accept_data_loss: bool,
     /// Go on even if an image lacks writes from while its site was in sync. If the shards' images
-    /// are from different moments, take the other site's whole image. If that has none, go on
-    /// although the order of writes between volumes may be broken.
+    /// are from different moments, take the other site's whole image.
     // It is off because it loses more than the writes at risk. Use it only if no better disk can be
     // brought back. No gain was measured. See `journal/older-images.md`.
     #[arg(long, requires = "accept_data_loss")]
     accept_older_image: bool,
+    /// Join images of different moments, so that one volume may hold a write while another lacks an
+    /// earlier one. The hosts are then held until a rollback or `group resume`.
+    // It is off because it breaks the order of writes. Use it only if no site has a whole image. No gain
+    // was measured. See `journal/promotion-as-previewed.md`.
+    #[arg(long, requires = "accept_data_loss")]
+    accept_unordered_images: bool,
+    /// Change nothing unless the plan is still the one to which a preview gave this id. Repeat it for
+    /// several groups.
+    #[arg(long = "plan", value_name = "ID", requires = "accept_data_loss")]
+    plans: Vec<String>,
     /// Do not take the other site's whole image. This gives up fewer writes, but one volume may then
     /// hold a write while another lacks an earlier one.
     // It is off because it breaks the order of writes. Use it only if the group's volumes do not depend
@@ -52,8 +63,12 @@ pub(super) fn run(client: &Client, args: Args, format: Format) -> anyhow::Result
         accept_older_image,
         keep_newest_images,
         give_up_lost_volumes,
+        accept_unordered_images,
+        plans,
     } = args;
-    let request = Promote {
+    let mut request = Promote {
+        accept_unordered_images,
+        plans: (!plans.is_empty()).then(|| BTreeSet::from_iter(plans)),
         site,
         accept_data_loss,
         accept_older_image,
@@ -63,15 +78,33 @@ pub(super) fn run(client: &Client, args: Args, format: Format) -> anyhow::Result
     let Some(name) = selection.only() else {
         return promote_many::run(client, &selection, request, format);
     };
-    let mut loss = client.loss(name)?;
-    loss.narrow_to(request);
+    // A manager of 0.4.1 knows neither that option, nor the plans' ids, nor the consent to their order.
+    let (mut loss, knows_plans) = match accept_data_loss.then(|| client.settled_loss(name, site)) {
+        None | Some(Err(Error::Refused { status: 400, .. })) => (client.loss(name)?, false),
+        Some(loss) => (loss?, true),
+    };
+    loss.narrow_to(&request);
     if !accept_data_loss {
         format.print(&loss, |loss| describe_loss(name, loss, site))?;
         return Err(not_accepted(&Vec::from_iter(loss.plan(site))));
     }
     format.remark(&describe_loss(name, &loss, site))?;
+    if knows_plans {
+        request.plans.get_or_insert_with(|| loss.promotions.into_iter().map(|it| it.id).collect());
+    } else if let Some(plan) = loss.plan(site).filter(|it| it.unordered && !accept_unordered_images)
+    {
+        return Err(not_accepted(&[plan]));
+    } else {
+        request.accept_unordered_images = false;
+    }
     format.print(&client.promote(name, request)?, |group| {
-        if group.held_sites.contains(&site) {
+        if group.unordered {
+            format!(
+                "Group {name} is promoted, from images of different moments. Its hosts stay held \
+                 until `twinsite group rollback {name} --to SNAPSHOT`, or `twinsite group resume \
+                 {name} --site {site}`."
+            )
+        } else if group.held_sites.contains(&site) {
             format!(
                 "Group {name} is promoted at site {site}. Its hosts there stay held until \
                  `twinsite group resume {name} --site {site}`."
@@ -85,9 +118,8 @@ pub(super) fn run(client: &Client, args: Args, format: Format) -> anyhow::Result
 }
 
 pub(super) fn not_accepted(plans: &[&PromotionPlan]) -> anyhow::Error {
-    let older = plans.iter().any(|it| it.needs_consent()).then_some(" --accept-older-image");
-    let lost = plans.iter().find_map(|it| it.shards_without_image().next());
-    let flags = String::from_iter(older.into_iter().chain(lost.map(|_| " --give-up-lost-volumes")));
+    let consents = BTreeSet::from_iter(plans.iter().flat_map(|it| it.consents()));
+    let flags = String::from_iter(consents.iter().map(|flag| format!(" {flag}")));
     anyhow!(
         "nothing was changed; make sure that the nodes that do not report are off, then repeat this \
          with --accept-data-loss{flags}"
@@ -110,7 +142,8 @@ pub(super) fn describe_loss(name: &Name, loss: &Loss, site: Site) -> String {
     } else {
         format!("Promotion takes an OLDER image of group {name}, and gives up the writes since.")
     };
-    let lines = plan.consequences().into_iter().map(|clause| format!("\n- {clause}"));
+    let id = (!plan.id.is_empty()).then(|| format!("this is plan {}", plan.id));
+    let lines = plan.consequences().into_iter().chain(id).map(|clause| format!("\n- {clause}"));
     summary + &String::from_iter(lines)
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde_json::json;
-use twinsite_api::admin::{Bulk, Client, Failure, GroupLoss, Promote, PromotionPlan, Promotions};
+use twinsite_api::admin::{Bulk, Client, Failure, GroupLoss, Promote, Promotions};
 use twinsite_protocol::types::ids::Site;
 
 use super::promote::{describe_loss, not_accepted};
@@ -21,7 +21,7 @@ pub(super) fn run(
     if selection.dry_run || !request.accept_data_loss {
         let (names, mut losses) = (BTreeSet::from_iter(names), client.losses()?);
         losses.retain(|group| names.contains(&group.name));
-        losses.iter_mut().for_each(|it| it.loss.narrow_to(request));
+        losses.iter_mut().for_each(|it| it.loss.narrow_to(&request));
         format.print(&json!({"selected": losses}), |_| {
             let serving = count((names.len() - losses.len()) as u64, "group");
             let stopped = count(losses.len() as u64, "group");
@@ -63,7 +63,7 @@ fn summary(groups: &[GroupLoss], site: Site) -> String {
     let (mut exposed, mut whole, mut unknown) = (Vec::new(), Vec::new(), Vec::new());
     for GroupLoss { name, loss } in groups {
         match (loss.plan(site), &loss.exposure) {
-            (Some(plan), _) if is_unusual(plan) => details.push(describe_loss(name, loss, site)),
+            (Some(plan), _) if !plan.is_plain() => details.push(describe_loss(name, loss, site)),
             (Some(plan), _) if plan.loses_nothing() => whole.push(name.as_str()),
             (_, Some(at_risk)) => exposed.push((name.as_str(), at_risk)),
             (_, None) => unknown.push(name.as_str()),
@@ -90,11 +90,4 @@ fn summary(groups: &[GroupLoss], site: Site) -> String {
         ));
     }
     lines.iter().chain(&details).map(|line| format!("\n{line}")).collect()
-}
-
-fn is_unusual(plan: &PromotionPlan) -> bool {
-    plan.needs_consent()
-        || plan.shards_without_image().next().is_some()
-        || plan.lacks_blocks()
-        || plan.needs_link()
 }

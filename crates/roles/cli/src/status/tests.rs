@@ -46,6 +46,7 @@ pub(crate) fn group(number: usize, state: GroupState, conditions: [Condition; 2]
         witness_ready: true,
         witness_decides: true,
         witness_disk_is_slow: false,
+        unordered: false,
         held_sites: Vec::new(),
         fenced_volumes: Vec::new(),
         warnings: Vec::new(),

@@ -343,10 +343,7 @@ impl Group {
     }
 
     pub(crate) fn resume(&self) -> Resume {
-        match self.options.resume {
-            ResumeMode::Auto => Resume::Auto,
-            ResumeMode::Manual => Resume::Manual { acknowledged: self.acknowledged },
-        }
+        Resume::new(self.options.resume == ResumeMode::Manual, self.acknowledged)
     }
 
     pub(crate) fn scrub_period(&self) -> Duration {

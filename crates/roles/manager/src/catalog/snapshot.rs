@@ -39,6 +39,9 @@ pub(crate) struct Snapshot {
     /// Whether its schedule comes from an old record, and leaves it until that is set again.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_spared: bool,
+    /// Whether it was ordered while hosts were held for images of different moments, so that it has those.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_unordered: bool,
     pub ordered_at: WallTime,
     /// The group's revision in which it was ordered.
     pub ordered_in: u64,
@@ -86,6 +89,7 @@ impl Snapshot {
             is_mirrored: false,
             unconfirmed: false,
             is_spared: false,
+            is_unordered: false,
             ordered_at: WallTime::default(),
             ordered_in,
             timeline: None,

@@ -256,8 +256,12 @@ async fn delete_group(Acting(manager): Acting, name: NamePath) -> Answer<()> {
     run_detached(groups::delete(manager, name?.0)).await
 }
 
-async fn loss(State(manager): State<Manager>, name: NamePath) -> Answer<Loss> {
-    bulk::loss(&manager, &name?.0).await.map(Json)
+async fn loss(
+    State(manager): State<Manager>,
+    name: NamePath,
+    query: Result<Query<twinsite_api::admin::PreviewFor>, QueryRejection>,
+) -> Answer<Loss> {
+    recovery::preview(&manager, &name?.0, query?.0.site).await.map(Json)
 }
 
 async fn promote(

@@ -194,8 +194,10 @@ fn status_of(error: &Error) -> StatusCode {
         | StillSavingImage { .. }
         | DivergedMayHaveLostBlocks(_)
         | DivergedNotExported { .. }
-        | OlderImageNotAccepted { .. }
-        | LostVolumesNotGivenUp { .. }
+        | PromotionNotAccepted { .. }
+        | PlanChanged { .. }
+        | PromotedOtherImages { .. }
+        | ImageUnreached { .. }
         | PromotionNeedsLink { .. }
         | NoEmptyCopy(_)
         | ImageTurnedUp(_)

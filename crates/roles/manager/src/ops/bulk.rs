@@ -5,15 +5,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures_util::{StreamExt, stream};
 use twinsite_api::Name;
 use twinsite_api::admin::{
-    Bulk, ChangeSnapshots, Failure, GroupLoss, Loss, Outcomes, Promote, Promotions, ResumeSite,
-    Serving, SetGroup, SetVolume, SnapshotAct, Switchover,
+    Bulk, ChangeSnapshots, Failure, GroupLoss, Outcomes, Promote, Promotions, ResumeSite, Serving,
+    SetGroup, SetVolume, SnapshotAct, Switchover,
 };
 
+use super::recovery::await_verdict;
 use super::{hosts, inspect, preference, recovery, resync, snapshots};
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::health::GroupHealth;
-use crate::state::{Moment, REPORT_TTL, State};
+use crate::state::State;
 
 const AT_ONCE: usize = 1024;
 /// Fewer, since each is work on the nodes' write paths.
@@ -37,10 +38,12 @@ pub(crate) async fn promote(manager: Manager, bulk: Bulk<Promote>) -> Result<Pro
         if await_verdict(&manager, &name, began).await {
             return (name, Ok(None));
         }
-        let outcome = match recovery::promote_with_loss(&manager, &name, bulk.request).await {
+        let outcome = match recovery::promote_with_loss(&manager, &name, &bulk.request).await {
             Ok((_, loss)) => Ok(Some(loss)),
             // It has failed over by itself.
-            Err(Error::PromotionRefused { .. }) if await_verdict(&manager, &name, began).await => {
+            Err(Error::PromotionRefused { .. } | Error::PlanChanged { .. })
+                if await_verdict(&manager, &name, began).await =>
+            {
                 Ok(None)
             }
             Err(error) => Err(error),
@@ -61,24 +64,6 @@ pub(crate) async fn promote(manager: Manager, bulk: Bulk<Promote>) -> Result<Pro
         }
     }
     Ok(all)
-}
-
-/// Whether the group serves. A survivor that has just been switched off still seems to, so only a
-/// report from after `began` counts.
-async fn await_verdict(manager: &Manager, name: &Name, began: Moment) -> bool {
-    let verdict = |state: &State| match state.wanted.find(name) {
-        Some(group) if GroupHealth::gathered_after(state, group, began).serves() => Some(true),
-        Some(group) if GroupHealth::of(state, group).serves() => None,
-        _ => Some(false),
-    };
-    manager.wait_until(2 * REPORT_TTL, verdict).await.unwrap_or(false)
-}
-
-/// What a promotion of one group would lose, even if its survivor has only just gone.
-pub(crate) async fn loss(manager: &Manager, name: &Name) -> Result<Loss, Error> {
-    let (_fast_reports, began) = (manager.request_fast_reports(), manager.now());
-    await_verdict(manager, name, began).await;
-    inspect::loss(&manager.state(), name)
 }
 
 pub(crate) async fn resume(manager: Manager, bulk: Bulk<ResumeSite>) -> Result<Outcomes, Error> {

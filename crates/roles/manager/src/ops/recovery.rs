@@ -1,28 +1,35 @@
 //! `group promote` and `group resume`, the two commands that an operator gives after the loss of a
 //! site.
 //!
+//! A promotion is planned once. The operator's flags are checked against that plan, and the order names
+//! its images, so it is carried out as it was previewed or not at all.
+//!
 //! The witness decides whether a promotion is allowed. The manager adds checks that need its wider
 //! view: it does not ask while it hears the group serving, it skips a witness that cannot hear a
 //! serving copy, and it first sends the newest fences to the copies that would be promoted.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use twinsite_api::Name;
 use twinsite_api::admin::{AtRisk, EventKind, GroupView, Loss, Promote, PromotionPlan, ResumeMode};
 use twinsite_api::sync::OrderId;
 use twinsite_protocol::types::ids::{GroupId, NodeId, Site, WitnessId};
-use twinsite_protocol::witness::{Promotion, PromotionRefused};
+use twinsite_protocol::types::layout::Placement;
+use twinsite_protocol::types::version::Version;
+use twinsite_protocol::witness::{Preview, Promotion, PromotionRefused};
 
 use super::volumes::await_gateways;
 use super::{await_members, inspect, lost_volumes, reason, record};
+use crate::catalog::Group;
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::fences;
 use crate::rules::health::GroupHealth;
-use crate::rules::revisions;
-use crate::state::{Moment, State};
+use crate::rules::{revisions, rollback};
+use crate::state::{Moment, REPORT_TTL, State};
 
-/// How long a refused promotion is retried. The witness needs a moment to notice that a survivor
+/// How long better images are waited for, and how long a refused promotion is retried. The witness needs a moment to notice that a survivor
 /// has been switched off, and to hear from copies that have just started.
 const REFUSAL_GRACE: Duration = Duration::from_secs(3);
 const ASK_AGAIN: Duration = Duration::from_millis(250);
@@ -32,14 +39,14 @@ pub(crate) async fn promote(
     name: Name,
     request: Promote,
 ) -> Result<GroupView, Error> {
-    Ok(promote_with_loss(&manager, &name, request).await?.0)
+    Ok(promote_with_loss(&manager, &name, &request).await?.0)
 }
 
 /// Also returns what was given up.
 pub(super) async fn promote_with_loss(
     manager: &Manager,
     name: &Name,
-    request: Promote,
+    request: &Promote,
 ) -> Result<(GroupView, Loss), Error> {
     let site = request.site;
     let id = manager.state().wanted.founded_group(name)?.id;
@@ -47,7 +54,12 @@ pub(super) async fn promote_with_loss(
         return Err(Error::LossNotAccepted);
     }
     let _fast_reports = manager.request_fast_reports();
-    let loss = request_promotion(manager, name, id, request).await?;
+    let planned = plan(manager, name, id, request).await?;
+    if let Err(error) = carry_out(manager, name, id, request, &planned).await {
+        record(manager, Some(name), format!("promotion at site {site} refused: {error}"));
+        return Err(error);
+    }
+    let Planned { loss, source, preview } = planned;
     let plan = loss.plan(site);
     let lost = match loss.exposure.as_ref().filter(|_| plan.is_none_or(PromotionPlan::goes_back)) {
         Some(AtRisk { since, writes, .. }) => format!("at least {writes} write(s) since {since}"),
@@ -65,102 +77,197 @@ pub(super) async fn promote_with_loss(
     let granted = manager.now();
     let serves = |state: &State| {
         let health = GroupHealth::gathered_after(state, state.wanted.get(id)?, granted);
-        health.serves_at(source(&loss, site)).then(|| health.view())
+        health.serves_at(source).then(|| health.view())
     };
     let view = manager.wait_until(manager.command_timeout(), serves).await.ok_or_else(|| {
         Error::PromotionUnfinished { reason: reason(manager, name), group: name.clone(), site }
     })?;
+    if let Some(node) = unnamed_image(&manager.state(), id, &preview) {
+        let error = Error::PromotedOtherImages { group: name.clone(), node };
+        manager.update(|state| state.record_as(EventKind::Warning, Some(name), error.to_string()));
+        return Err(error);
+    }
     await_gateways(manager).await;
     Ok((view, loss))
 }
 
-/// The site whose images a promotion of `site` goes on from.
-fn source(loss: &Loss, site: Site) -> Site {
-    if loss.plan(site).is_some_and(|it| it.takes_other_site) { site.other() } else { site }
-}
-
-/// Asks the witnesses for the promotion until one grants it or the refusal is final. Returns the
-/// data loss, as it was known just before the grant.
-///
-/// `accept_older_image` and `give_up_lost_volumes` take effect only after [`REFUSAL_GRACE`], so
-/// that every witness has had time to hear of better images.
-async fn request_promotion(
+/// What a promotion would lose, even if the survivor has only just gone. With a `site`, its copies
+/// first get some time to offer their images.
+pub(crate) async fn preview(
     manager: &Manager,
     name: &Name,
-    group: GroupId,
-    request: Promote,
+    site: Option<Site>,
 ) -> Result<Loss, Error> {
-    let site = request.site;
-    let (mut began, mut accept_older, mut emptied) = (manager.now(), false, Vec::new());
-    let promotions = || manager.state().config(group).map(|it| it.id.timeline.promotions);
-    let promotions_before = promotions();
-    loop {
-        await_fences(manager, name, group, site, began).await?;
-        let mut loss = inspect::loss(&manager.state(), name)?;
-        // The other site's images are asked for only once the witness has refused this site's.
-        let mut asked = loss.clone();
-        let keep_newest_images = request.keep_newest_images || !accept_older;
-        asked.narrow_to(Promote { keep_newest_images, ..request });
+    let _fast_reports = manager.request_fast_reports();
+    let serves = await_verdict(manager, name, manager.now()).await;
+    if let Some(site) = site.filter(|_| !serves) {
+        let has_settled = |state: &State| {
+            let health = GroupHealth::of(state, state.wanted.find(name)?);
+            health
+                .promotions()
+                .iter()
+                .any(|it| it.site == site && health.has_settled(it))
+                .then_some(())
+        };
+        manager.wait_until(REFUSAL_GRACE, has_settled).await;
+    }
+    inspect::loss(&manager.state(), name)
+}
+
+/// Whether the group serves. A survivor that has just been switched off still seems to, so only a
+/// report from after `began` counts.
+pub(super) async fn await_verdict(manager: &Manager, name: &Name, began: Moment) -> bool {
+    let verdict = |state: &State| match state.wanted.find(name) {
+        Some(group) if GroupHealth::gathered_after(state, group, began).serves() => Some(true),
+        Some(group) if GroupHealth::of(state, group).serves() => None,
+        _ => Some(false),
+    };
+    manager.wait_until(2 * REPORT_TTL, verdict).await.unwrap_or(false)
+}
+
+/// One plan, as the operator is told it and as the witness is.
+struct Planned {
+    loss: Loss,
+    /// The site whose images the group goes on from.
+    source: Site,
+    /// It names no image if there is no plan. The witness then says why, and promotes nothing.
+    preview: Preview,
+}
+
+impl Planned {
+    fn of(state: &State, group: &Group, request: &Promote) -> Planned {
+        let mut loss = inspect::loss_of(state, group);
         loss.narrow_to(request);
-        let source = source(&asked, site);
-        if source != site {
-            await_fences(manager, name, group, source, began).await?;
+        let (site, plan) = (request.site, loss.plan(request.site));
+        let source = if plan.is_some_and(|it| it.takes_other_site) { site.other() } else { site };
+        let images = GroupHealth::of(state, group).images(source).unwrap_or_default().to_vec();
+        let preview = Preview { images, holds_hosts: plan.is_some_and(|it| it.holds_hosts) };
+        Planned { loss, source, preview }
+    }
+}
+
+/// Finds the plan that the request names, or else makes the one preview that stands for the operator's.
+async fn plan(
+    manager: &Manager,
+    name: &Name,
+    id: GroupId,
+    request: &Promote,
+) -> Result<Planned, Error> {
+    let site = request.site;
+    if request.plans.is_none() {
+        preview(manager, name, Some(site)).await?;
+    }
+    let is_named = |planned: &Planned| match (&request.plans, planned.loss.plan(site)) {
+        (Some(ids), Some(plan)) => ids.contains(&plan.id),
+        (Some(ids), None) => ids.is_empty(),
+        (None, _) => true,
+    };
+    let named =
+        |state: &State| Some(Planned::of(state, state.wanted.get(id)?, request)).filter(is_named);
+    let planned = manager.wait_until(REFUSAL_GRACE, named).await;
+    planned.ok_or_else(|| Error::PlanChanged { group: name.clone(), site })
+}
+
+/// Asks the witnesses for just this plan, until one grants it or the refusal is final.
+async fn carry_out(
+    manager: &Manager,
+    name: &Name,
+    id: GroupId,
+    request: &Promote,
+    planned: &Planned,
+) -> Result<(), Error> {
+    let (site, group) = (request.site, name.clone());
+    if let Some(plan) = planned.loss.plan(site) {
+        let missing = plan.consents().filter(|it| !it.is_given_by(request));
+        let flags = Vec::from_iter(missing.map(|it| it.to_string())).join(" ");
+        if !flags.is_empty() {
+            let consequences = plan.consequences().join("; ");
+            return Err(Error::PromotionNotAccepted { group, site, consequences, flags });
         }
-        let known =
-            manager.state().config(group).map(|config| config.id.timeline).unwrap_or_default();
-        let promotion = Promotion { site: source, known, accept_older, emptied: emptied.clone() };
-        let answer =
-            match loss.plan(site).filter(|it| would_wait_for_link(&manager.state(), group, it)) {
-                Some(_) => Err(None),
-                None => ask_witnesses(manager, name, group, promotion).await?.map_err(Some),
-            };
-        let Err(refusal) = answer else { return Ok(asked) };
+    }
+    let (mut began, mut emptied) = (manager.now(), Vec::new());
+    let timeline = || manager.state().config(id).map(|it| it.id.timeline);
+    let before = timeline();
+    loop {
+        for site in BTreeSet::from([site, planned.source]) {
+            await_fences(manager, name, id, site, began).await?;
+        }
+        let order = order(&manager.state(), name, site, planned, &emptied);
+        let error = match order {
+            Ok(promotion) => match ask_witnesses(manager, name, id, promotion).await? {
+                Ok(()) => return Ok(()),
+                Err(refusal) => Error::PromotionRefused { group: name.clone(), refusal },
+            },
+            Err(error) => error,
+        };
         if manager.now() - began < REFUSAL_GRACE {
             tokio::time::sleep(ASK_AGAIN).await;
             continue;
         }
         // A witness that restarts between a grant and its answer gets the order again, and refuses.
-        if promotions_before.is_some_and(|before| promotions() > Some(before)) {
-            return Err(Error::PromotedMeanwhile(name.clone()));
+        if before.zip(timeline()).is_some_and(|(before, now)| now.promotions > before.promotions) {
+            return Err(Error::PromotedMeanwhile(group));
         }
-        let (plan, group) = (loss.plan(site), name.clone());
-        let consequences = plan.map(|plan| plan.consequences().join("; "));
-        let takes_older = matches!(refusal, Some(PromotionRefused::OlderImages(_)))
-            || plan.is_some_and(PromotionPlan::needs_consent);
-        let error = match (refusal, consequences) {
-            (None, _) => Error::PromotionNeedsLink { group, site },
-            (Some(PromotionRefused::ShardsWithoutImage(shards)), Some(consequences))
-                if emptied.is_empty() =>
-            {
-                if !request.give_up_lost_volumes {
-                    Error::LostVolumesNotGivenUp { group, consequences }
-                } else if takes_older && !request.accept_older_image {
-                    Error::OlderImageNotAccepted { group, site, consequences }
-                } else {
-                    emptied = lost_volumes::give_up(manager, name, &shards, site).await?;
-                    // The witness may not have heard from the empty copies yet.
-                    (began, accept_older) = (manager.now(), request.accept_older_image);
-                    continue;
-                }
-            }
-            (Some(PromotionRefused::OlderImages(_)), _)
-                if request.accept_older_image && !accept_older =>
-            {
-                accept_older = true;
+        let refusal = match error {
+            Error::PromotionRefused { refusal, .. } => refusal,
+            Error::PlanChanged { .. } => PromotionRefused::OtherImages,
+            other => return Err(other),
+        };
+        let loses_volumes =
+            planned.loss.plan(site).is_some_and(|it| it.shards_without_image().next().is_some());
+        return Err(match refusal {
+            refusal if !emptied.is_empty() => Error::RefusedAfterDeletion { group, refusal },
+            PromotionRefused::ShardsWithoutImage(shards) if loses_volumes => {
+                emptied = lost_volumes::give_up(manager, name, &shards, site).await?;
+                // The witness may not have heard from the empty copies yet.
+                began = manager.now();
                 continue;
             }
-            (Some(refusal), _) if !emptied.is_empty() => {
-                Error::RefusedAfterDeletion { group, refusal }
-            }
-            (Some(refusal @ PromotionRefused::OlderImages(_)), consequences) => {
-                let consequences = consequences.unwrap_or_else(|| refusal.to_string());
-                Error::OlderImageNotAccepted { group, site, consequences }
-            }
-            (Some(refusal), _) => Error::PromotionRefused { group, refusal },
-        };
-        record(manager, Some(name), format!("promotion at site {site} refused: {error}"));
-        return Err(error);
+            PromotionRefused::OtherImages => Error::PlanChanged { group, site },
+            refusal => Error::PromotionRefused { group, refusal },
+        });
     }
+}
+
+/// The order for a plan, unless the hosts at `site` could not use what it promotes.
+fn order(
+    state: &State,
+    name: &Name,
+    site: Site,
+    Planned { loss, source, preview }: &Planned,
+    emptied: &[NodeId],
+) -> Result<Promotion, Error> {
+    let record = state.wanted.founded_group(name)?;
+    let (health, group, plan) = (GroupHealth::of(state, record), name.clone(), loss.plan(site));
+    if plan.is_some_and(PromotionPlan::needs_link) && health.waits_for_link() {
+        return Err(Error::PromotionNeedsLink { group, site });
+    } else if let Some(node) = health.unreached_from(site, &preview.images) {
+        return Err(Error::ImageUnreached { group, site, node: state.fleet.name(node) });
+    }
+    // An order of version 19 cannot name the images, so the witness's last report stands in for its check.
+    let names_images = state.versions.in_force.get() >= Version::TAGGED;
+    let offered = health.images(*source).unwrap_or_default();
+    if !names_images && !health.serves() && !preview.is_true_of(offered) {
+        return Err(Error::PlanChanged { group, site });
+    }
+    Ok(Promotion {
+        site: *source,
+        known: state.config(record.id).map(|config| config.id.timeline).unwrap_or_default(),
+        accept_older: preview.images.iter().any(|it| it.age.is_older()),
+        emptied: emptied.to_vec(),
+        preview: names_images.then(|| preview.clone()),
+    })
+}
+
+/// A member of the promoted group whose shard has none of the older images that the preview named.
+/// Only an order of version 19 can lead to one.
+fn unnamed_image(state: &State, id: GroupId, preview: &Preview) -> Option<String> {
+    let config = state.config(id).filter(|_| preview.images.iter().any(|it| it.age.is_older()))?;
+    let is_replaced = |member: &&Placement| {
+        let named = || preview.images.iter().filter(|it| it.placement.shard == member.shard);
+        named().next().is_some() && !named().any(|it| config.has(it.placement.node))
+    };
+    config.members.iter().find(is_replaced).map(|it| state.fleet.name(it.node))
 }
 
 /// Waits until the nodes whose copies may be promoted have the newest layout. It holds the fences
@@ -210,14 +317,8 @@ async fn await_fences(
     manager.wait_until(manager.command_timeout() / 2, applied).await.ok_or_else(unheard)
 }
 
-/// Whether the promoted group would need both sites while they are cut apart, and so still not serve.
-fn would_wait_for_link(state: &State, group: GroupId, plan: &PromotionPlan) -> bool {
-    let waits_for_link = |group| GroupHealth::of(state, group).waits_for_link();
-    plan.needs_link() && state.wanted.get(group).is_some_and(waits_for_link)
-}
-
 /// Asks the witnesses that know the group, best placed first. A witness that the copies have
-/// abandoned for a standby is unaware of that and finds no image or an older one, so after such a
+/// abandoned for a standby is unaware of that and finds no image or other ones, so after such a
 /// refusal the next witness is asked.
 async fn ask_witnesses(
     manager: &Manager,
@@ -248,11 +349,12 @@ async fn ask_witnesses(
         match ask_witness(manager, name, witness, group, promotion.clone()).await? {
             Err(PromotionRefused::NoImage) => {}
             Err(
-                older
-                @ (PromotionRefused::OlderImages(_) | PromotionRefused::ShardsWithoutImage(_)),
+                other @ (PromotionRefused::OtherImages
+                | PromotionRefused::OlderImages(_)
+                | PromotionRefused::ShardsWithoutImage(_)),
             ) => {
-                if !matches!(refusal, PromotionRefused::OlderImages(_)) {
-                    refusal = older;
+                if !matches!(refusal, PromotionRefused::ShardsWithoutImage(_)) {
+                    refusal = other;
                 }
             }
             answer => return Ok(answer),
@@ -299,7 +401,8 @@ pub(crate) async fn resume(manager: Manager, name: Name, site: Site) -> Result<G
     let planned = name.clone();
     let acknowledge = move |state: &State| {
         let mut group = revisions::next(state, state.wanted.founded_group(&planned)?)?;
-        if group.options.resume == ResumeMode::Auto {
+        let was_held = state.config(group.id).is_some_and(|it| it.order_lost_at != [0; 2]);
+        if group.options.resume == ResumeMode::Auto && !was_held {
             return Err(Error::ResumesByItself(planned));
         }
         if let Some(last_known) = state.last_known_states.get(&group.id) {
@@ -311,14 +414,29 @@ pub(crate) async fn resume(manager: Manager, name: Name, site: Site) -> Result<G
     let (id, revision) = manager.edit(acknowledge).await?;
     record(&manager, Some(&name), format!("resumed at site {site}"));
 
-    let heard = |state: &State| {
-        let copies = state.reports.copies(state.wanted.get(id)?);
-        let in_reach = copies.filter(|copy| copy.is_fresh(state.now));
-        let oldest = in_reach.map(|copy| copy.status.layout_revision).min()?;
-        (oldest >= revision).then_some(())
-    };
-    match manager.wait_until(manager.command_timeout(), heard).await {
+    match manager.wait_until(manager.command_timeout(), |it| has_heard(it, id, revision)).await {
         Some(()) => inspect::group(&manager.state(), &name),
         None => Err(Error::ResumeUnheard(name)),
     }
+}
+
+/// After a rollback, waits until the hosts that it lets in can use the group.
+pub(super) async fn await_end_of_hold(manager: &Manager, id: GroupId) {
+    let has_ended = |state: &State| {
+        let group = state.wanted.get(id)?;
+        if state.config(id).is_none_or(|it| it.order_lost_at == [0; 2]) {
+            return Some(());
+        }
+        rollback::end_hold(state, group)
+            .map_or_else(|| has_heard(state, id, group.revision), |_| None)
+    };
+    manager.wait_until(manager.command_timeout(), has_ended).await;
+}
+
+/// Whether every copy within reach has a layout of at least `revision`.
+fn has_heard(state: &State, id: GroupId, revision: u64) -> Option<()> {
+    let copies = state.reports.copies(state.wanted.get(id)?);
+    let in_reach = copies.filter(|copy| copy.is_fresh(state.now));
+    let oldest = in_reach.map(|copy| copy.status.layout_revision).min()?;
+    (oldest >= revision).then_some(())
 }

@@ -112,6 +112,7 @@ pub(crate) async fn roll_back(
     let event =
         format!("rolled back to snapshot {snapshot}; snapshot {kept_as} has what was replaced");
     record(&manager, Some(&group), event);
+    super::recovery::await_end_of_hold(&manager, id).await;
     volumes::await_gateways(&manager).await;
     Ok(outcome)
 }

@@ -123,8 +123,14 @@ pub(super) fn add_order<'a>(
     }
     let shards = group.layout().volumes.iter().map(|volume| volume.shard).collect();
     let snapshot = Snapshot::new(name, SnapshotOrder(rand::random()), group.revision, shards);
+    let is_unordered = crate::rules::health::GroupHealth::of(state, group).is_held_for_order();
     let timeline = state.config(group.id).map(|config| config.id.timeline);
-    group.snapshots.push(Snapshot { ordered_at: clock::wall_time(), timeline, ..snapshot });
+    group.snapshots.push(Snapshot {
+        ordered_at: clock::wall_time(),
+        timeline,
+        is_unordered,
+        ..snapshot
+    });
     Ok(group.snapshots.last_mut().expect("it has just been added"))
 }
 

@@ -21,7 +21,7 @@ pub(crate) mod reconcile;
 pub(crate) mod relocation;
 pub(crate) mod restores;
 pub(crate) mod revisions;
-mod rollback;
+pub(crate) mod rollback;
 pub(crate) mod room;
 pub(crate) mod schedules;
 pub(crate) mod snapshots;

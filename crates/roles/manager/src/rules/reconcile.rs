@@ -49,6 +49,7 @@ fn advance(state: &State, group: &Group) -> Option<Group> {
         .or_else(|| deleted::list_locked(state, group))
         .or_else(|| snapshots::follow(state, group))
         .or_else(|| rollback::follow(state, group))
+        .or_else(|| rollback::end_hold(state, group))
         .or_else(|| restores::follow(state, group))
         .or_else(|| relocation::forget_cancelled(state, group))
         .or_else(|| super::attachments::recover(state, group))

@@ -12,7 +12,7 @@ use twinsite_api::admin::ResumeMode;
 use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::fence::NameHash;
 use twinsite_protocol::types::ids::ShardIndex;
-use twinsite_protocol::types::layout::{LayoutSettings, Resume};
+use twinsite_protocol::types::layout::LayoutSettings;
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 
 use super::health::GroupHealth;
@@ -128,10 +128,8 @@ pub(super) fn with_layout_of(
         !is_removed || it.set_in > copy.layout_revision
     });
     group.options.when_stale = when_stale;
-    (group.options.resume, group.acknowledged) = match resume {
-        Resume::Auto => (ResumeMode::Auto, [0; 2]),
-        Resume::Manual { acknowledged } => (ResumeMode::Manual, acknowledged),
-    };
+    group.options.resume = if resume.is_manual() { ResumeMode::Manual } else { ResumeMode::Auto };
+    group.acknowledged = resume.acknowledged();
     let first_shard = group.placements.iter().filter(|placement| placement.shard == ShardIndex(0));
     group.options.copies_per_site = u8::try_from(first_shard.count() / 2).ok()?;
     let in_force =

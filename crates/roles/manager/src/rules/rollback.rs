@@ -1,5 +1,6 @@
 //! Follows a rollback that is under way. The shards decide it, and [`snapshots::follow`] notes its success.
 
+use twinsite_protocol::types::ids::Site;
 use twinsite_protocol::types::restores::Made;
 use twinsite_protocol::types::status::ReplicaState;
 
@@ -44,6 +45,21 @@ pub(super) fn follow(state: &State, group: &Group) -> Option<Group> {
         return None;
     }
     Some(next)
+}
+
+/// Lets the hosts in that a promotion has held, once a rollback has brought its images to one moment.
+/// Under `--resume manual` they are also held for their caches, which only the operator can vouch for.
+pub(crate) fn end_hold(state: &State, group: &Group) -> Option<Group> {
+    let (config, resume) = (state.config(group.id)?, group.resume());
+    let is_held = !resume.is_manual() && Site::BOTH.into_iter().any(|it| config.holds(it, resume));
+    let order = &group.last_rollback.as_ref().filter(|_| is_held)?.order;
+    let snapshot = |wanted| group.snapshots.iter().find(|it| it.order == wanted);
+    // A snapshot from after the promotion has the joined images.
+    let restores_order = order.config.timeline == config.id.timeline
+        && snapshot(order.keeps)?.mark().is_some()
+        && !snapshot(order.to.order)?.is_unordered;
+    (restores_order && revisions::is_current(state, group))
+        .then(|| Group { acknowledged: config.losses, ..revisions::raised(group) })
 }
 
 pub(super) fn warnings(state: &State, group: &Group) -> impl Iterator<Item = String> {

@@ -24,7 +24,9 @@ pub(crate) const PROMOTE_B: Promote = Promote {
     site: Site::B,
     accept_data_loss: true,
     accept_older_image: false,
+    accept_unordered_images: false,
     keep_newest_images: false,
+    plans: None,
     give_up_lost_volumes: false,
 };
 pub(crate) const A0: NodeId = NodeId(0);

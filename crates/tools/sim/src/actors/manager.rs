@@ -8,7 +8,7 @@ use twinsite_protocol::node::NodeInput;
 use twinsite_protocol::types::extent::{BLOCK, SECTOR};
 use twinsite_protocol::types::fence::{Access, AccessSetting, FencePolicy};
 use twinsite_protocol::types::ids::{
-    GatewayId, GroupId, NodeId, Peer, ShardIndex, VolumeId, WitnessId,
+    GatewayId, GroupId, NodeId, Peer, ShardIndex, Site, VolumeId, WitnessId,
 };
 use twinsite_protocol::types::layout::{Layout, Placement, Resume, ResyncLimit, VolumeSpec};
 use twinsite_protocol::types::limit::{IoLimit, VolumeLimits};
@@ -134,10 +134,15 @@ impl Manager {
                 world.tell(Peer::Witness(witness), Input::Witness(WitnessInput::Vouch(group)));
             }
             Some(Task::Acknowledge(group)) if !evidence.is_deleted(group) => {
-                let losses = evidence.membership(group).newest().losses;
-                let resume = &mut evidence.layouts[group.0 as usize].resume;
-                if let Resume::Manual { acknowledged } = resume {
-                    *acknowledged = [0, 1].map(|site| acknowledged[site].max(losses[site]));
+                let config = evidence.membership(group).newest();
+                let (losses, resume) = (config.losses, evidence.layout(group).resume);
+                if resume.is_manual()
+                    || Site::BOTH.into_iter().any(|site| config.holds(site, resume))
+                {
+                    let acknowledged =
+                        [0, 1].map(|site| resume.acknowledged()[site].max(losses[site]));
+                    evidence.layouts[group.0 as usize].resume =
+                        Resume::new(resume.is_manual(), acknowledged);
                     self.publish(world, evidence, group);
                 }
             }
@@ -244,8 +249,9 @@ impl Manager {
             create_volume(evidence, group, evidence.placement(group, node).shard, 4 * BLOCK);
             self.publish(world, evidence, group);
         }
-        if let Resume::Manual { acknowledged } = evidence.layout(group).resume
-            && acknowledged != evidence.membership(group).newest().losses
+        let (config, resume) = (evidence.membership(group).newest(), evidence.layout(group).resume);
+        if resume.is_manual() && resume.acknowledged() != config.losses
+            || Site::BOTH.into_iter().any(|site| config.holds(site, resume))
         {
             let delay = world.rng.within(ms(100)..=ms(6000));
             self.agenda.add(world.now + delay, Task::Acknowledge(group));

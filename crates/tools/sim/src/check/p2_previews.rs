@@ -1,10 +1,13 @@
-//! P2: what a witness says that a promotion would keep is true, whether or not anybody promotes.
+//! P2: what a witness says that a promotion would keep is true, whether or not anybody promotes, and a
+//! promotion takes what its preview named.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::ids::{GroupId, Peer, WitnessId};
 use twinsite_protocol::types::status::{GroupStatus, ImageAge, PromotedImage};
+use twinsite_protocol::witness::Promotion;
 
 use super::{Verdict, p4_write_order, unless};
 use crate::agenda::{Time, ms};
@@ -64,6 +67,24 @@ impl Previews {
         }
         Ok(())
     }
+}
+
+/// Some order has named just these members, and has the hosts held only if `promoted` holds them.
+pub(crate) fn on_promotion(evidence: &Evidence, group: GroupId, promoted: &Config) -> Verdict {
+    let members =
+        || promoted.members.iter().filter(|it| !promoted.started_empty.contains(&it.node));
+    let is_obeyed = |order: &Promotion| {
+        order.preview.as_ref().is_none_or(|preview| {
+            members().all(|member| preview.images.iter().any(|it| it.placement == *member))
+                && (!preview.holds_hosts || promoted.order_lost_at == promoted.losses)
+        })
+    };
+    let is_ordered =
+        evidence.promotions_ordered.iter().any(|(of, it)| *of == group && is_obeyed(it));
+    unless(
+        "P2 a promotion differs from its preview",
+        (!is_ordered).then(|| format!("{group:?} {promoted:?}")),
+    )
 }
 
 /// The time up to which the witness says that the image has every write, if that can be judged now.

@@ -153,7 +153,7 @@ pub(crate) fn on_succession(evidence: &Evidence, group: GroupId, new: &Config) -
         };
         let departed = |placement: &Placement| placement.site == site && leaves(placement.node);
         let harmless = layout.when_stale == WhenStale::Forward
-            || (layout.resume != Resume::Auto && old.last_unclean_exit[site.other().index()] > 0);
+            || (layout.resume.is_manual() && old.last_unclean_exit[site.other().index()] > 0);
         let excused =
             harmless && old.members.iter().any(departed) && new.id.timeline == old.id.timeline;
         let dropped_out = old.has_site(site) && !new.has_site(site);
@@ -235,5 +235,11 @@ pub(crate) fn on_success(evidence: &Evidence, request: &Request) -> Verdict {
             "{request}"
         );
     }
+    let acknowledged = layout.resume.acknowledged()[site.index()];
+    require!(
+        configs().any(|config| config.order_lost_at[site.index()] <= acknowledged),
+        "P4 a host used images of different moments before the operator let it",
+        "{request}"
+    );
     Ok(())
 }

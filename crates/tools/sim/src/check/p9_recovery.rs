@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use twinsite_protocol::types::extent::{Content, Extent, SECTOR, VOLUME_SIZE_MAX};
-use twinsite_protocol::types::ids::{GroupId, Lsn, NodeId, Peer};
-use twinsite_protocol::types::layout::{Placement, Resume};
+use twinsite_protocol::types::ids::{GroupId, Lsn, NodeId, Peer, Site};
+use twinsite_protocol::types::layout::Placement;
 use twinsite_protocol::types::outcome::Failure;
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 use twinsite_protocol::types::store::ImageId;
@@ -219,9 +219,8 @@ pub(crate) fn has_converged(evidence: &Evidence) -> bool {
     known.all(|group| !evidence.is_deleted(group))
         && !evidence.full.is_any_full()
         && evidence.layouts.iter().all(|layout| {
-            let losses = evidence.membership(layout.group).newest().last_unclean_exit;
-            let is_held = matches!(layout.resume, Resume::Manual { acknowledged }
-            if acknowledged[0] < losses[0] || acknowledged[1] < losses[1]);
+            let config = evidence.membership(layout.group).newest();
+            let is_held = Site::BOTH.into_iter().any(|site| config.holds(site, layout.resume));
             let obeys = |copy: &ReplicaStatus| {
                 let wanted =
                     layout.volumes.iter().filter(|volume| volume.shard == copy.placement.shard);

@@ -20,6 +20,7 @@ use twinsite_protocol::types::config::{Config, ConfigId, Seal, Timeline};
 use twinsite_protocol::types::ids::{GroupId, NodeId, Peer, Site, WitnessId};
 use twinsite_protocol::types::layout::{Layout, Placement};
 use twinsite_protocol::types::status::{GroupStatus, ReplicaState, ReplicaStatus};
+use twinsite_protocol::witness::Promotion;
 
 pub(crate) use self::connections::{Cause, Connection, Connections, Fence, Guest};
 use self::departures::Departures;
@@ -74,6 +75,7 @@ pub(crate) struct Evidence {
     /// Each time that the operator accepted an older image: the group, and the newest timeline that was
     /// active by then at any witness. The consent is for the first promotion after that timeline.
     pub(crate) older_accepted: BTreeSet<(GroupId, Timeline)>,
+    pub(crate) promotions_ordered: Vec<(GroupId, Promotion)>,
     /// When each timeline was first proposed.
     pub(crate) timelines_proposed: BTreeMap<(GroupId, Timeline), Time>,
     pub(crate) departures: Departures,
@@ -110,6 +112,7 @@ impl Evidence {
             configs_proposed: BTreeMap::new(),
             old_candidates: BTreeSet::new(),
             older_accepted: BTreeSet::new(),
+            promotions_ordered: Vec::new(),
             timelines_proposed: BTreeMap::new(),
             departures: Departures::default(),
             full: Fullness::default(),

@@ -88,7 +88,7 @@ impl Nemesis {
     }
 
     /// The operator's round, at each site in turn. One promotion must be enough for a group.
-    pub(super) fn rescue(&mut self, world: &mut World, evidence: &Evidence, site: Site) {
+    pub(super) fn rescue(&mut self, world: &mut World, evidence: &mut Evidence, site: Site) {
         let last_harm = evidence.calamity.unwrap_or(self.scenario.storm.end);
         // A promotion that was proposed before the last harm may rest on disks that are gone.
         let promoted = |group| {

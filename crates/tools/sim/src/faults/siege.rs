@@ -142,11 +142,10 @@ impl Nemesis {
     }
 
     /// The operator's round: keep the site off, and promote what it still holds.
-    pub(super) fn besiege(&mut self, world: &mut World, evidence: &Evidence) {
+    pub(super) fn besiege(&mut self, world: &mut World, evidence: &mut Evidence) {
         let Some(Siege { site, off_since }) = self.siege else { return };
-        let newest = |group| evidence.membership(group).newest();
-        let stranded: Vec<_> =
-            evidence.groups().filter(|group| newest(*group).has_site(site)).collect();
+        let is_stranded = |group: &_| evidence.membership(*group).newest().has_site(site);
+        let stranded: Vec<_> = evidence.groups().filter(is_stranded).collect();
         let is_candidate = |node| site_of(Peer::Node(node)) != Some(site);
         let is_only_harm_at_other_site = !evidence.harmed.is_empty()
             && evidence.harmed.iter().all(|(node, _)| is_candidate(*node));
@@ -168,8 +167,8 @@ impl Nemesis {
             }
             Some(since) => {
                 for group in stranded {
-                    let hopeless =
-                        newest(group).sole_site().is_some() || world.now > since + PATIENCE;
+                    let hopeless = evidence.membership(group).newest().sole_site().is_some()
+                        || world.now > since + PATIENCE;
                     if hopeless {
                         self.promotions.order(world, evidence, group, site.other());
                     }

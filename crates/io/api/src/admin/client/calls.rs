@@ -51,6 +51,11 @@ impl Client {
         self.get(&format!("groups/{group}/loss"))
     }
 
+    /// The same, once the copies have had a few seconds to offer better images for `site`.
+    pub fn settled_loss(&self, group: &Name, site: Site) -> Result<Loss, Error> {
+        self.get(&format!("groups/{group}/loss?site={site}"))
+    }
+
     /// Promotes a site's copies, and returns once the group serves again.
     pub fn promote(&self, group: &Name, request: Promote) -> Result<GroupView, Error> {
         self.post(&format!("groups/{group}/promote"), &request, Some(CHANGE_TIMEOUT))

@@ -42,6 +42,7 @@ fn base() -> Config {
         leader_seed: 0,
         losses: [1, 0],
         last_unclean_exit: [0; 2],
+        order_lost_at: [0; 2],
         exposed: SmallVec::new(),
         started_empty: SmallVec::new(),
         complements: SmallVec::new(),
@@ -114,7 +115,13 @@ fn promote(copy: &mut Acceptor, witness: u8, nonce: u32, known: Timeline) -> Tim
     proposer.hear(node, report(copy, 20));
     proposer
         .promote(
-            Promotion { site: Site::A, known, accept_older: false, emptied: Vec::new() },
+            Promotion {
+                site: Site::A,
+                known,
+                accept_older: false,
+                emptied: Vec::new(),
+                preview: None,
+            },
             &context,
         )
         .unwrap();
@@ -133,7 +140,7 @@ fn held_by_promotion(base: Config) -> [bool; 2] {
     context.connected = &|node| node == NodeId(1);
     proposer.hear(copy.node, report(&copy, 20));
     let (known, emptied) = (Timeline::default(), Vec::new());
-    let promotion = Promotion { site: Site::A, known, accept_older: true, emptied };
+    let promotion = Promotion { site: Site::A, known, accept_older: true, emptied, preview: None };
     proposer.promote(promotion, &context).unwrap();
     let mut copy = copy;
     let announcement = proposer.announcement(copy.node, context.connected).unwrap();
@@ -208,6 +215,7 @@ fn the_newest_image_is_taken_and_an_older_one_only_by_consent() {
             known: Timeline::default(),
             accept_older,
             emptied: Vec::new(),
+            preview: None,
         };
         if !older.is_empty() {
             let refusal = proposer.promote(order(false), &context);
@@ -339,6 +347,7 @@ fn one_trusted_member_that_may_have_been_omitted_does_not_prevent_a_promotion() 
         known: Timeline::default(),
         accept_older: true,
         emptied: Vec::new(),
+        preview: None,
     };
     assert!(proposer.decides());
     assert_eq!(proposer.promote(order, &context), Ok(()));
@@ -358,6 +367,7 @@ fn a_member_that_is_being_resynced_is_an_older_image() {
         known: Timeline::default(),
         accept_older,
         emptied: Vec::new(),
+        preview: None,
     };
     let older = vec![OlderImage { placement: placement(1), left: None }];
     assert_eq!(proposer.promote(order(false), &context), Err(PromotionRefused::OlderImages(older)));
@@ -380,7 +390,7 @@ fn refusal_of_unsealed_joiner(has_heard_that_it_is_active: bool, index: u64) -> 
     let mut proposer = Proposer::restored(admission);
     proposer.hear(NodeId(1), report(&joiner, index));
     let (known, emptied) = Default::default();
-    let order = Promotion { site: Site::A, known, accept_older: false, emptied };
+    let order = Promotion { site: Site::A, known, accept_older: false, emptied, preview: None };
     match proposer.promote(order, &context) {
         Err(PromotionRefused::OlderImages(images)) => images[0].left,
         other => panic!("{other:?}"),
@@ -510,7 +520,7 @@ fn start_a_lost_shard_again(restarts: bool) {
     assert!(!proposer.decides(), "the promise of an emptied member was counted");
 
     let (known, emptied) = (Timeline::default(), vec![NodeId(0), NodeId(1)]);
-    let promotion = Promotion { site: Site::A, known, accept_older: true, emptied };
+    let promotion = Promotion { site: Site::A, known, accept_older: true, emptied, preview: None };
     if restarts {
         proposer.promote(promotion.clone(), &context).unwrap();
         assert_eq!(exchange(&mut proposer, &mut copies[2], true), None);
@@ -524,4 +534,44 @@ fn start_a_lost_shard_again(restarts: bool) {
     assert_eq!(exchange(&mut proposer, &mut copies[0], false), None);
     assert_eq!(exchange(&mut proposer, &mut copies[0], true), Some(Rule::Promotion));
     assert_eq!(proposer.active_config().unwrap().members[..], [at(0), at(2)]);
+}
+
+#[test]
+fn an_order_takes_the_images_of_its_preview_or_none() {
+    let mut uneven = base();
+    uneven.fallback.pop();
+    uneven.removed_replicas[1] = removed_replica(2, 10);
+    // Where the logs of nodes 1 and 2 end at the preview, and at the order; and who is then promoted.
+    for (base, before, after, promoted) in [
+        (&uneven, [Some(20), Some(10)], [Some(20), None], Some(1)),
+        (&uneven, [Some(20), Some(10)], [None, Some(10)], None),
+        (&uneven, [Some(20), None], [Some(19), None], None),
+        (&uneven, [None, Some(10)], [Some(20), Some(10)], None),
+        (&uneven, [None, None], [Some(20), None], None),
+        (&base(), [None, Some(20)], [Some(20), Some(20)], Some(2)),
+    ] {
+        let context = context(0, 0);
+        let [previewer, mut proposer] = [before, after].map(|ends| {
+            let mut proposer = Proposer::restored(base.clone());
+            for (node, end) in (1..).zip(ends).filter_map(|(node, end)| Some((node, end?))) {
+                proposer.hear(NodeId(node), report(&left_behind(node), end));
+            }
+            proposer
+        });
+        let [images, _] = previewer.promoted_images(context.watermarks);
+        let (known, preview) = (Timeline::default(), Some(Preview { images, holds_hosts: true }));
+        let order =
+            Promotion { site: Site::A, known, accept_older: true, emptied: vec![], preview };
+        let verdict = proposer.promote(order, &context);
+        let Some(node) = promoted else {
+            assert_eq!(verdict, Err(PromotionRefused::OtherImages), "{before:?} {after:?}");
+            continue;
+        };
+        let announcement = proposer.announcement(NodeId(node), context.connected).unwrap();
+        let proposal = announcement.proposal.unwrap();
+        assert_eq!(proposal.members[..], [placement(node)], "{before:?} {after:?}");
+        let resumed = Resume::new(false, [proposal.losses[0], 0]);
+        assert_eq!(Site::BOTH.map(|site| proposal.holds(site, Resume::Auto)), [true, true]);
+        assert_eq!(Site::BOTH.map(|site| proposal.holds(site, resumed)), [false, true]);
+    }
 }

@@ -17,11 +17,13 @@ use twinsite_api::sync::DivergedStatus;
 use twinsite_api::{Name, words};
 use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::ids::{NodeId, ShardIndex, Site};
-use twinsite_protocol::types::layout::Placement;
+use twinsite_protocol::types::layout::{Placement, Resume};
 use twinsite_protocol::types::scrub::Completeness;
 use twinsite_protocol::types::status::{
     Exposure, GroupStatus, ReplicaState, ReplicaStatus, Slowness, Wait,
 };
+
+use twinsite_protocol::types::version::Version;
 
 use super::{diverged, fences, unlisted, warnings};
 use crate::catalog::{Finding, Group, LastKnown};
@@ -37,6 +39,9 @@ pub(crate) struct GroupHealth<'a> {
     copies: Vec<&'a ReplicaStatus>,
     /// The group's status according to the best-placed witness whose report is fresh.
     witness_status: Option<&'a GroupStatus>,
+    /// The same according to each further witness, in order of rank.
+    other_witnesses: Vec<&'a GroupStatus>,
+    in_force: Version,
     /// The nodes that report, if the group comes from a backup and no node has reported a copy.
     missing: Vec<NodeId>,
     /// Each node's diverged extents. Old reports count too, because the extents stay on disk while
@@ -128,7 +133,8 @@ impl<'a> GroupHealth<'a> {
         let copies = state.reports.copies(group);
         let copies =
             copies.filter(|copy| copy.is_fresh(state.now) && copy.gathered_after >= moment);
-        let witness = state.reports.witness_in_charge(group.id, state.now);
+        let witnesses = state.reports.witnesses_by_rank(group.id, state.now);
+        let mut witnesses = witnesses.into_iter().filter_map(|(_, status)| status);
         let is_unreported =
             group.is_restored() && state.reports.all_copies(group.id).next().is_none();
         let is_missing = |node: &NodeId| is_unreported && state.reports.hears(*node, state.now);
@@ -137,7 +143,9 @@ impl<'a> GroupHealth<'a> {
             group,
             last_known: state.last_known_states.get(&group.id),
             copies: copies.map(|copy| copy.status).collect(),
-            witness_status: witness.and_then(|(_, witness_status)| witness_status),
+            witness_status: witnesses.next(),
+            other_witnesses: witnesses.collect(),
+            in_force: state.versions.in_force.get(),
             missing: group.holders().map(|it| it.node).filter(is_missing).collect(),
             diverged: state.reports.diverged(group).collect(),
             meter: state.meters.get(&group.id),
@@ -190,6 +198,7 @@ impl<'a> GroupHealth<'a> {
             witness_disk_is_slow: (self.witness_status)
                 .is_some_and(|it| it.slowness == Some(Slowness::Disk)),
             held_sites,
+            unordered: self.is_held_for_order(),
             fenced_volumes: fences::with_fenced_writers(group, &self.copies),
             warnings: self.warnings(),
             diverged_bytes: self.diverged_bytes(),
@@ -483,6 +492,12 @@ impl<'a> GroupHealth<'a> {
             Some(warnings::cannot_save(&name(*node), status.trouble.as_ref()?))
         });
         findings.into_iter().map(describe).chain(BTreeSet::from_iter(problems)).collect()
+    }
+
+    /// Whether the hosts of a site are held because a promotion has joined images of different moments.
+    pub(crate) fn is_held_for_order(&self) -> bool {
+        let resume = Resume::new(false, self.group.acknowledged);
+        self.config().is_some_and(|config| Site::BOTH.iter().any(|it| config.holds(*it, resume)))
     }
 
     pub(crate) fn held_sites(&self) -> Vec<Site> {

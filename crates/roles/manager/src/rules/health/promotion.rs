@@ -1,12 +1,17 @@
 //! Previews what a promotion would do to an unavailable group.
 
 use std::borrow::Cow;
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use twinsite_api::admin::{Image, ImageKind, PromotionPlan, ShardPlan};
 use twinsite_protocol::types::ids::{NodeId, ShardIndex, Site};
+use twinsite_protocol::types::layout::Placement;
 use twinsite_protocol::types::status::{
     ImageAge, PromotedImage, ReplicaState, ReplicaStatus, Wait,
 };
+use twinsite_protocol::types::version::Version;
+use twox_hash::XxHash3_64;
 
 use super::GroupHealth;
 use crate::clock;
@@ -28,20 +33,34 @@ impl GroupHealth<'_> {
             }
             let snapshots_given_up = snapshots::lacking_from(&group, &chosen);
             let kept = self.group.kept_snapshots().filter(|it| {
-                it.mark().is_some() && !it.is_given_up && !snapshots_given_up.contains(&it.name)
+                it.mark().is_some()
+                    && !it.is_given_up
+                    && !it.is_unordered
+                    && !snapshots_given_up.contains(&it.name)
             });
-            Some(PromotionPlan {
+            let unordered = !self.are_of_one_moment(images);
+            Some(self.named(PromotionPlan {
+                id: String::new(),
                 site,
                 shards: self.shard_plans(images),
                 takes_other_site: false,
-                unordered: !self.are_of_one_moment(images),
+                unordered,
+                holds_hosts: unordered && self.in_force >= Version::TAGGED,
                 newest_snapshot: kept.max_by_key(|it| it.ordered_in).map(|it| it.name.clone()),
                 snapshots_given_up,
                 rollbacks_given_up: restores::rollbacks_lacking_from(&group, &chosen),
                 clones_given_up: restores::clones_lacking_from(self.group, &chosen),
-            })
+            }))
         };
         Site::BOTH.into_iter().filter_map(plan).collect()
+    }
+
+    /// Gives the plan an id that depends on all that it says.
+    fn named(&self, mut plan: PromotionPlan) -> PromotionPlan {
+        plan.id.clear();
+        let said = serde_json::to_vec(&plan).expect("a plan has no map");
+        plan.id = format!("{:016x}", XxHash3_64::oneshot_with_seed(self.group.id.0 as u64, &said));
+        plan
     }
 
     /// Like [`Self::promotions`], but a site whose images may break the order of writes takes the other
@@ -54,9 +73,7 @@ impl GroupHealth<'_> {
             && !other.unordered
             && !other.needs_link()
             && !other.lacks_blocks()
-            && other.shards.iter().all(|it| it.image.is_some())
-            && self.is_in_touch_with(other.site)
-            && (own.needs_link() || self.reaches_images_at(other.site));
+            && other.shards.iter().all(|it| it.image.is_some());
         if !is_better {
             return (plans, None);
         }
@@ -65,30 +82,36 @@ impl GroupHealth<'_> {
         images
             .filter(|it| it.kind == ImageKind::FromSplit)
             .for_each(|it| it.kind = ImageKind::Older);
-        let passed_over = std::mem::replace(own, whole);
+        let passed_over = std::mem::replace(own, self.named(whole));
         (plans, Some(passed_over))
     }
 
-    /// Whether a copy at the other site reaches a node that has one of the images at `site`.
-    fn is_in_touch_with(&self, site: Site) -> bool {
-        let images = self.images(site).unwrap_or_default();
-        let others = self.copies.iter().filter(|it| it.placement.site != site);
-        let mut reached = others.flat_map(|it| it.within_reach.iter().chain(&it.connected_peers));
-        reached.any(|node| images.iter().any(|it| it.placement.node.disk() == node.disk()))
+    /// The node of one of `images` at the other site, if a copy of its shard at `site` says that it
+    /// does not reach it. The hosts at `site` could not use that image.
+    pub(crate) fn unreached_from(&self, site: Site, images: &[PromotedImage]) -> Option<NodeId> {
+        let mut far = images.iter().map(|it| it.placement).filter(|it| it.site != site);
+        let is_unreached = |image: &Placement| {
+            let mut near = self.copies.iter().filter(|it| {
+                (it.placement.shard, it.placement.site) == (image.shard, site)
+                    // One that serves lists only the absent copies.
+                    && (it.state != ReplicaState::Serving || !self.is_member(image.node))
+            });
+            near.any(|it| {
+                it.within_reach.iter().chain(&it.connected_peers).all(|node| *node != image.node)
+            })
+        };
+        far.find(is_unreached).map(|it| it.node)
     }
 
-    /// Whether no member at the other site misses one of the images at `site`. Its hosts could not use them.
-    fn reaches_images_at(&self, site: Site) -> bool {
-        let images = self.images(site).unwrap_or_default().iter().map(|it| it.placement);
-        images.filter(|it| !self.is_member(it.node)).all(|image| {
-            let mut members = self.copies.iter().filter(|it| {
-                it.placement.shard == image.shard
-                    && it.placement.site != site
-                    && it.state != ReplicaState::Out
-                    && it.config.as_ref().is_some_and(|config| !config.has(image.node))
-            });
-            members.all(|it| it.within_reach.contains(&image.node))
-        })
+    /// Whether nothing more could turn up that would change the plan: it is plain, and has every copy
+    /// of its site, each of which the manager has heard.
+    pub(crate) fn has_settled(&self, plan: &PromotionPlan) -> bool {
+        let images = self.images(plan.site).unwrap_or_default();
+        let mut copies = self.group.placements.iter().filter(|it| it.site == plan.site);
+        plan.is_plain()
+            && copies.all(|copy| {
+                self.copy(copy.node).is_some() && images.iter().any(|it| it.placement == *copy)
+            })
     }
 
     /// Whether the images are known to keep the order of writes between their shards. The lanes of one
@@ -118,13 +141,19 @@ impl GroupHealth<'_> {
             .collect()
     }
 
-    /// The images that a promotion of `site` would take. The witness is believed only if it knows the
-    /// newest configuration, because otherwise it could report stale images as current.
-    fn images(&self, site: Site) -> Option<&[PromotedImage]> {
-        let newest = self.config().map(|config| config.id);
-        let witness_status =
-            self.witness_status.filter(|it| Some(it.config.id) == newest && !self.serves())?;
-        Some(&witness_status.promoted_images[site.index()][..]).filter(|it| !it.is_empty())
+    /// The images that a promotion of `site` would take. A witness is believed only if it knows the
+    /// newest configuration, because otherwise it could report stale images as current. One that the
+    /// copies have left for a standby hears of fewer images, or of older ones.
+    pub(crate) fn images(&self, site: Site) -> Option<&[PromotedImage]> {
+        let newest = self.config().filter(|_| !self.serves())?.id;
+        let witnesses = self.witness_status.iter().chain(&self.other_witnesses);
+        let offers = witnesses
+            .filter(|it| it.config.id == newest)
+            .map(|it| &it.promoted_images[site.index()][..]);
+        offers.filter(|it| !it.is_empty()).min_by_key(|images| {
+            let shards = BTreeSet::from_iter(images.iter().map(|it| it.placement.shard));
+            (Reverse(shards.len()), images.iter().any(|it| it.age.is_older()))
+        })
     }
 
     /// Whether the group needs both sites, and a member says that it cannot reach the other.

@@ -143,6 +143,8 @@ impl Fixture {
             last_known: Some(&self.last_known),
             copies: self.copies.iter().collect(),
             witness_status: self.witness_status.as_ref(),
+            other_witnesses: Vec::new(),
+            in_force: Version::NEWEST,
             missing: Vec::new(),
             diverged: Vec::new(),
             meter: None,
