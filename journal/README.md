@@ -104,6 +104,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [holds-and-handovers](holds-and-handovers.md): why a clean stop keeps no hosts out.
 - [damage-is-remembered](damage-is-remembered.md): two ways in which a log that had lost writes came to look whole.
 - [promotion-as-previewed](promotion-as-previewed.md): an order that names its images, and a hold on hosts that the configuration carries.
+- [writing-back](writing-back.md): saved sectors return as a repair, and not as a write.
 - [older-images](older-images.md): promoting what is older than the split, and saying so first.
 - [one-trip-at-a-survivor](one-trip-at-a-survivor.md): pipelined positions, the witness's ring, and why a node without a copy cannot record.
 - [stampede](stampede.md): deciding 12,000 groups at once.

@@ -3,6 +3,8 @@
 use std::sync::Arc;
 
 use super::{Diverged, LaneNews, Record};
+use super::{WriteBack, WriteBackRefused};
+use crate::types::extent::Extent;
 use crate::types::ids::{GroupId, Lsn, NodeId, VolumeId, WitnessId, newtype};
 use crate::types::layout::{InvalidLayout, Layout, ResyncLimit};
 use crate::types::store::{Answer, KeptId, QueryId, StoreOp};
@@ -75,6 +77,8 @@ pub enum NodeInput {
     /// The operator's order to give up the sectors that a copy has reported with this
     /// [`Unsaved::below`](crate::types::status::Unsaved::below).
     GiveUpUnsaved(GroupId, KeptId),
+    /// It is answered by a [`NodeOutput::WrittenBack`], unless it repeats the one under way.
+    WriteBack(GroupId, WriteBack),
 }
 
 /// What a node asks of its driver, apart from network operations.
@@ -89,6 +93,8 @@ pub enum NodeOutput {
     GroupDeleted(GroupId),
     /// An order about this group has been ignored.
     Refused(GroupId, OrderRefused),
+    /// The sectors of the [`WriteBack`] with this id that are still lost.
+    WrittenBack(u64, Result<Vec<Extent>, WriteBackRefused>),
 }
 
 /// Why a node will not carry out an order of the manager.

@@ -37,6 +37,7 @@ pub use self::resync::{Diverged, KeptStep, ResyncBid, StagedSnapshots, StagingSt
 use self::shared::{Cx, Shared};
 use self::shutdown::Shutdown;
 use self::traffic::TrafficCounter;
+pub use self::view::{WriteBack, WriteBackRefused};
 use crate::connections::{Change, Heard};
 use crate::machine::{GROUPS_PER_POLL, Rejection};
 use crate::mutants::{self, Mutant};
@@ -418,6 +419,18 @@ impl Node {
                 if self.replicas.contains_key(&group) {
                     self.touch(now, group, |replica, cx| replica.give_up_unsaved(cx, below));
                 }
+            }
+            NodeInput::WriteBack(group, order) => {
+                let (id, mut order) = (order.id, Some(order));
+                if self.replicas.contains_key(&group) {
+                    self.touch(now, group, |replica, cx| {
+                        if let Some(view) = replica.view_mut() {
+                            view.write_back(cx, order.take().expect("it is touched once"));
+                        }
+                    });
+                }
+                let refusal = NodeOutput::WrittenBack(id, Err(WriteBackRefused::NoView));
+                self.shared.outputs.extend(order.map(|_| refusal));
             }
             NodeInput::DivergedSaved(saved) => {
                 if let Some((group, attempt)) = self.shared.diverged_saves.finish(saved) {

@@ -10,7 +10,7 @@ use crate::types::validate::{Validate, Validity, require};
 
 /// Runs of sectors in several volumes. No two runs overlap or adjoin.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct ExtentSet {
+pub struct ExtentSet {
     /// The end of each run, by its volume and its start.
     runs: BTreeMap<(VolumeId, u64), u64>,
 }
@@ -43,7 +43,7 @@ impl ExtentSet {
     }
 
     /// The parts of `extent` that are not in the set, in ascending order.
-    pub(crate) fn gaps(&self, volume: VolumeId, extent: Extent) -> Vec<Extent> {
+    pub fn gaps(&self, volume: VolumeId, extent: Extent) -> Vec<Extent> {
         let (mut gaps, mut next) = (Vec::new(), extent.offset);
         for run in self.within(volume, extent).chain([between(extent.end(), extent.end())]) {
             gaps.extend((next < run.offset).then(|| between(next, run.offset)));
@@ -52,7 +52,7 @@ impl ExtentSet {
         gaps
     }
 
-    pub(crate) fn insert(&mut self, volume: VolumeId, extent: Extent) {
+    pub fn insert(&mut self, volume: VolumeId, extent: Extent) {
         if extent.len == 0 {
             return;
         }

@@ -5,7 +5,7 @@ pub mod class;
 pub mod config;
 pub mod deadlines;
 pub mod extent;
-pub(crate) mod extent_set;
+pub mod extent_set;
 pub mod fence;
 pub mod ids;
 pub mod layout;

@@ -39,3 +39,4 @@ mod stopped_clock;
 mod survivor;
 mod trust;
 mod unsure_witness;
+mod write_back;

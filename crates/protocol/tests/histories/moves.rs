@@ -76,6 +76,30 @@ fn known_issue_a_block_that_only_a_replaced_copy_has_is_saved_and_not_served() {
 }
 
 #[test]
+fn a_block_that_only_a_replaced_copy_had_can_be_written_back() {
+    let mut cluster = rotten_survivor();
+    replace_b(&mut cluster);
+    write_the_second_block_back(&mut cluster, [A, SPARE_B]);
+}
+
+#[test]
+fn a_block_that_a_comparison_has_replaced_with_a_lost_one_can_be_written_back() {
+    let mut cluster = away_with_one_stale_block();
+    cluster.rot(A, 8..16);
+    begin_anew(&mut cluster);
+    cluster.await_whole(&[A, B]);
+    write_the_second_block_back(&mut cluster, [A, B]);
+}
+
+/// Both `members` have lost it, and node b has saved it.
+fn write_the_second_block_back(cluster: &mut Cluster, members: [NodeId; 2]) {
+    assert!(members.iter().all(|it| !cluster.holds(*it, 8..16, 1)));
+    assert!((8..16).all(|sector| cluster.diverged(B).contains(&(sector, Some(1)))));
+    crate::write_back::write_back(cluster, members, 8..16, 1);
+    assert!(members.iter().all(|it| cluster.holds(*it, 8..16, 1)));
+}
+
+#[test]
 fn a_copy_that_has_been_dropped_is_not_offered_for_a_promotion() {
     let mut cluster = Cluster::in_sync();
     cluster.stop(B);

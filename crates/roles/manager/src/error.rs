@@ -266,6 +266,13 @@ pub(crate) enum Error {
     ResumesByItself(Name),
     #[error("group {0} is already being promoted or deleted; see `twinsite status`")]
     PromotionUnderWay(Name),
+    #[error(
+        "nothing more was written back: a copy of group {group} is away or still saving, and may have \
+         better data ({reason}); repeat this once `twinsite group diverged {group}` lists all there is"
+    )]
+    WriteBackTooEarly { group: Name, reason: String },
+    #[error("the write-back of group {group} did not finish ({reason}); it is safe to repeat")]
+    WriteBackUnfinished { group: Name, reason: String },
     #[error("the witness will not promote group {group}: {refusal}; see `twinsite status`")]
     PromotionRefused { group: Name, refusal: PromotionRefused },
     #[error(

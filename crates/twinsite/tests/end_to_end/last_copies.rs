@@ -13,7 +13,7 @@ fn lab() -> (Lab, Vec<u8>) {
     (lab, block)
 }
 
-fn spoil_at_site_a(lab: &Lab, block: &[u8]) {
+pub(crate) fn spoil_at_site_a(lab: &Lab, block: &[u8]) {
     let mut place = None;
     eventually("a checkpoint has stored the block", || {
         place = lab.find_block("a-node-0", block);

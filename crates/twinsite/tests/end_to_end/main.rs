@@ -57,3 +57,4 @@ mod upgrade_from_0_4;
 mod volumes;
 mod waiting;
 mod witness;
+mod write_back;

@@ -171,6 +171,26 @@ pub struct DivergedSetHandle {
     pub set: DivergedSetId,
 }
 
+/// A request to write one chunk of a set of diverged extents back, where its volume has lost sectors.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct WriteBackDiverged {
+    pub handle: DivergedSetHandle,
+    /// 0 for the first chunk, and then the `next` position of the previous chunk.
+    pub from: u64,
+    /// Only find the sectors.
+    #[serde(default)]
+    pub dry_run: bool,
+}
+
+/// The lost sectors that one chunk has supplied, or would.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct WrittenBack {
+    /// The offset and the length of each run, in bytes.
+    pub extents: Vec<(u64, u64)>,
+    /// Null after the last chunk.
+    pub next: Option<u64>,
+}
+
 /// A request for the next chunk of a set of diverged extents.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct ReadDiverged {

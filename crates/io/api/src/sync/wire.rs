@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
+use twinsite_protocol::node::WriteBack;
 use twinsite_protocol::types::ids::{GroupId, NodeId, VolumeId};
 use twinsite_protocol::types::layout::{Layout, ResyncLimit};
 use twinsite_protocol::types::snapshot::SnapshotId;
@@ -213,6 +214,8 @@ pub enum NodeOrder {
     NoteExported(GroupId, u64),
     /// Keeps a connection to just these nodes, besides those that the groups need.
     Probe(Vec<NodeId>),
+    /// Its id is an [`OrderId`]. The node uploads the sectors that are still lost, as a chunk of those.
+    WriteBack(GroupId, WriteBack),
 }
 
 /// A change to a gateway's directory.

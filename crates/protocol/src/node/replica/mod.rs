@@ -368,6 +368,10 @@ impl Replica {
         self.joiner.give_up_unsaved(cx, below);
     }
 
+    pub(super) fn view_mut(&mut self) -> Option<&mut OpenView> {
+        self.view.as_mut()
+    }
+
     pub(super) fn handle_diverged_saved(&mut self, attempt: Attempt) {
         self.joiner.handle_diverged_saved(attempt);
     }
@@ -599,7 +603,7 @@ impl Replica {
             }
             Purpose::View(view, query) => {
                 if let Some(open) = self.view.as_mut().filter(|open| open.id() == view) {
-                    open.handle_answer(cx, query, answer, &written.sectors);
+                    open.handle_answer(cx, query, answer, written);
                 }
             }
             Purpose::Source(joiner, attempt, query) => {

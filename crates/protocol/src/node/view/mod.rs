@@ -27,6 +27,7 @@ mod service;
 mod snapshot;
 mod verify;
 mod version;
+mod write_back;
 mod writes;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -40,16 +41,17 @@ use self::repair::Repairer;
 use self::service::Service;
 use self::snapshot::Taking;
 use self::verify::Verifier;
+use self::write_back::WritingBack;
+pub use self::write_back::{WriteBack, WriteBackRefused};
 use self::writes::Author;
 use super::durable_state::Step;
 use super::peers::PeerReplicas;
 use super::replica::Purpose;
-use super::shared::Cx;
+use super::shared::{Cx, Written};
 use crate::log::{Entry, Quorum, Tail};
 use crate::mutants::{self, Mutant};
 use crate::types::class::Class;
 use crate::types::extent::Content;
-use crate::types::extent_set::ExtentSet;
 use crate::types::fence::SiteRoll;
 use crate::types::ids::{Lsn, NodeId, Peer, Site, VolumeId};
 use crate::types::layout::VolumeSpec;
@@ -73,6 +75,7 @@ pub(super) enum ViewQuery {
     Compare(Index, VolumeId, u64, bool),
     /// Whether the trim with this ticket needs room.
     Trim(u64),
+    WriteBack,
 }
 
 /// The error for a message that is invalid in the view's current state. It ends the view.
@@ -107,6 +110,7 @@ pub(super) struct OpenView {
     checks: Checks,
     reads: Reads,
     repairer: Repairer,
+    writing_back: Option<Box<WritingBack>>,
     /// This replica's answer to a step of the scrub. It is held until repair of the damage that it
     /// shows has been tried.
     unsent_digests: Option<(Index, Digests)>,
@@ -162,6 +166,7 @@ impl OpenView {
             checks: Checks::default(),
             reads: Reads::default(),
             repairer: Repairer::default(),
+            writing_back: None,
             unsent_digests: None,
             verifier: Verifier::resume(&cx.durable.log),
             taking: None,
@@ -171,7 +176,8 @@ impl OpenView {
     }
 
     /// Ends the view. Every waiting request is answered with `Retry`, so its gateway resends it.
-    pub(super) fn close(self, cx: &mut Cx) {
+    pub(super) fn close(mut self, cx: &mut Cx) {
+        self.end_write_back(cx, Err(WriteBackRefused::NoView));
         let forwarded = self.forwarded.into_iter().map(|(_, author, _)| author);
         for author in forwarded.chain(self.order.into_authors()) {
             if let Author::Gateway(admitted) = author {
@@ -509,12 +515,12 @@ impl OpenView {
         cx: &mut Cx,
         query: ViewQuery,
         answer: Answer,
-        written: &ExtentSet,
+        written: &Written,
     ) {
         match (query, answer) {
             (ViewQuery::Fetch(node, id, volume), Answer::Read(mut pieces)) => {
                 self.reads.fetches -= 1;
-                self.note_damage(cx, volume, &pieces, written);
+                self.note_damage(cx, volume, &pieces, &written.sectors);
                 // The store reads zeros there, which would spoil a member that still has the image.
                 if cx.durable.log.has_released(volume) {
                     pieces.iter_mut().for_each(|it| it.content = Content::Lost(it.extent().len));
@@ -523,11 +529,14 @@ impl OpenView {
             }
             (ViewQuery::Compare(index, volume, from, _), Answer::Digest(digests)) => {
                 cx.note_scrubbed(volume, from, &digests);
-                self.repair_blocks(cx, volume, &digests, written);
+                self.repair_blocks(cx, volume, &digests, &written.sectors);
                 // The answer to a step that has been abandoned may come after that to a later one.
                 if self.unsent_digests.as_ref().is_none_or(|(other, _)| *other < index) {
                     self.unsent_digests = Some((index, digests));
                 }
+            }
+            (ViewQuery::WriteBack, Answer::Read(pieces)) => {
+                self.handle_write_back_read(cx, &pieces, written)
             }
             (ViewQuery::Trim(ticket), Answer::Map(shared)) => {
                 self.service.requeue_trim(ticket, !shared.is_empty())

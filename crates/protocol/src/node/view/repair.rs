@@ -56,9 +56,15 @@ struct Job {
     tried: usize,
     /// Whether any of the sectors has been repaired or changed, so that the read is worth retrying.
     changed: bool,
+    /// Whether a [write-back](super::write_back) waits for it.
+    is_for_write_back: bool,
 }
 
 impl Job {
+    fn new(caller: Option<Caller>, (volume, extents): Damage) -> Job {
+        Job { caller, volume, extents, tried: 0, changed: false, is_for_write_back: false }
+    }
+
     /// Leaves the sectors that `entry` changes out of the job.
     fn exclude(&mut self, entry: &Entry) {
         if !self.extents.iter().any(|extent| entry.affects(self.volume, *extent)) {
@@ -169,8 +175,13 @@ impl OpenView {
 
     /// Queues a repair. The view must be established, since a member that has not entered it
     /// ignores the fetch.
-    fn add_job(&mut self, cx: &mut Cx, caller: Option<Caller>, (volume, extents): Damage) {
-        self.repairer.waiting.push_back(Job { caller, volume, extents, tried: 0, changed: false });
+    fn add_job(&mut self, cx: &mut Cx, caller: Option<Caller>, damage: Damage) {
+        self.repairer.waiting.push_back(Job::new(caller, damage));
+        self.begin_jobs(cx);
+    }
+
+    pub(super) fn repair_for_write_back(&mut self, cx: &mut Cx, damage: Damage) {
+        self.repairer.waiting.push_back(Job { is_for_write_back: true, ..Job::new(None, damage) });
         self.begin_jobs(cx);
     }
 
@@ -253,7 +264,12 @@ impl OpenView {
     /// Finishes the job if it has no sectors left, or no member to ask.
     fn ask_next_member(&mut self, cx: &mut Cx, job: Job) {
         let Some(member) = self.others.get(job.tried).filter(|_| !job.extents.is_empty()) else {
-            return OpenView::finish_job(cx, job);
+            if !job.is_for_write_back
+                || self.finish_write_back_repair(cx, &job.extents, job.changed)
+            {
+                OpenView::finish_job(cx, job);
+            }
+            return;
         };
         let id = FetchId(self.repairer.last_fetch.0.wrapping_add(1));
         let fetch = ViewMessage::Fetch { id, volume: job.volume, extents: job.extents.clone() };
@@ -297,16 +313,20 @@ impl OpenView {
         job.changed |= repaired > 0 || !exists;
         job.extents = lost.iter().map(Piece::extent).collect();
         job.tried += 1;
-        if repaired > 0 {
-            let (volume, mut sectors) = (job.volume, ExtentSet::default());
+        self.record_repair(cx, job.volume, good);
+        self.ask_next_member(cx, job);
+        self.begin_jobs(cx);
+        repaired
+    }
+
+    pub(super) fn record_repair(&mut self, cx: &mut Cx, volume: VolumeId, good: Vec<Piece>) {
+        if !good.is_empty() {
+            let mut sectors = ExtentSet::default();
             good.iter().for_each(|piece| sectors.insert(volume, piece.extent()));
             let waiting = self.repairer.waiting.iter_mut();
             waiting.for_each(|job| job.exclude_repaired(volume, &sectors));
             cx.record(Step::Repair(volume, good));
         }
-        self.ask_next_member(cx, job);
-        self.begin_jobs(cx);
-        repaired
     }
 }
 
@@ -322,7 +342,7 @@ mod tests {
     fn a_write_takes_only_its_own_sectors_out_of_a_repair() {
         let (volume, extents) =
             (VolumeId(1), vec![Extent::of_blocks(0..1), Extent::of_blocks(5..6)]);
-        let job = Job { caller: None, volume, extents, tried: 0, changed: false };
+        let job = Job::new(None, (volume, extents));
         let mut repairer = Repairer { waiting: [job].into(), ..Repairer::default() };
         let origin = Origin {
             gateway: GatewayId(0),

@@ -57,6 +57,7 @@ pub const ADDITIONS: &[Addition] = &[
     (Version::TAGGED, "FenceChange", "Present"),
     (Version::TAGGED, "FenceChange", "EndHandovers"),
     (Version::TAGGED, "Entry", "GroupSnapshot"),
+    (Version::TAGGED, "NodeOrder", "WriteBack"),
     (Version::TAGGED, "Resume", "AutoAfter"),
     (Version::TAGGED, "PromotionRefused", "OtherImages"),
 ];

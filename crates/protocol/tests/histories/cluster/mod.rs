@@ -134,6 +134,13 @@ pub(crate) struct Cluster {
     operator_vouches: bool,
     /// What the nodes have answered, in a cluster without gateways.
     pub(crate) replies: Vec<Reply>,
+    /// The nodes' answers to orders to write back.
+    pub(crate) written_back: Vec<
+        Result<
+            Vec<twinsite_protocol::types::extent::Extent>,
+            twinsite_protocol::node::WriteBackRefused,
+        >,
+    >,
     /// How long [`Cluster::run_until`] waits.
     patience: Duration,
     /// Without stores, no query is answered.
@@ -283,6 +290,7 @@ impl Cluster {
             held_saves: None,
             operator_vouches: true,
             replies: Vec::new(),
+            written_back: Vec::new(),
             patience: Duration::from_secs(20),
             has_stores: false,
             layout,

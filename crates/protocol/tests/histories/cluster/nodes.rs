@@ -219,6 +219,7 @@ impl Cluster {
                     let took = self.query_time + host.query_delay + self.block_time * blocks as u32;
                     host.answers.push_back((start + took, NodeInput::Answer(query_id, answer)));
                 }
+                Some(NodeOutput::WrittenBack(_, lost)) => self.written_back.push(lost),
                 Some(NodeOutput::GiveUp(save, diverged)) => {
                     diverged.pieces.iter().for_each(|it| store::write(&mut host.diverged, it));
                     let ends = diverged.pieces.iter().map(|it| it.extent().end());

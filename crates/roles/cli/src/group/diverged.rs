@@ -10,6 +10,7 @@ use twinsite_api::Name;
 use twinsite_api::admin::{Client, Diverged, DivergedVolume, ReadDiverged};
 use twinsite_extents::{Place, Writer, create_private_folder, sync_folder};
 
+use super::write_back;
 use crate::confirm::Confirmation;
 use crate::output::{Format, table};
 use crate::progress::{self, BAR};
@@ -39,6 +40,14 @@ pub(crate) struct Args {
     // `journal/bugs/new-kept-sectors-are-in-no-report.md`.
     #[arg(long, conflicts_with_all = ["export", "discard"])]
     give_up_unsaved: bool,
+    /// Write saved sectors back where the volumes have lost theirs, so that reads of them fail. Nothing
+    /// that can be read is changed, and hosts go on.
+    // It is off because a host may have written a sector after it was saved and before it was lost. Use
+    // it if older data is better than an error. No gain was measured. See `journal/writing-back.md`.
+    #[arg(long, conflicts_with_all = ["export", "discard", "give_up_unsaved"])]
+    write_back: bool,
+    #[command(flatten)]
+    write_back_options: write_back::Options,
     #[command(flatten)]
     confirmation: Confirmation,
 }
@@ -50,6 +59,9 @@ struct Discarded {
 
 pub(crate) fn run(client: &Client, args: Args, format: Format) -> anyhow::Result<()> {
     let name = &args.name;
+    if args.write_back {
+        return write_back::run(client, name, &args.write_back_options, args.confirmation, format);
+    }
     if args.discard {
         args.confirmation.ask(name, || {
             let bytes = size::show(client.diverged(name)?.bytes);
@@ -149,7 +161,9 @@ fn describe(name: &Name, diverged: &Diverged, exported: bool) -> String {
         (false, _) => {
             "The group is not in sync yet, or a node is down or still saving a former copy, so more may follow."
         }
-        (true, false) => "--export DIR copies them here, and --discard then deletes them.",
+        (true, false) => {
+            "--export DIR copies them here, and --discard then deletes them. --write-back puts them where a volume has lost sectors."
+        }
         (true, true) if diverged.volumes.iter().any(|it| !it.exported) => {
             "A node has saved more meanwhile, or has not heard of this export. Repeat it before --discard."
         }

@@ -8,6 +8,7 @@ mod rollback;
 mod show;
 mod switchover;
 mod verify;
+mod write_back;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

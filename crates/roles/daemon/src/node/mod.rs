@@ -258,6 +258,7 @@ impl Environment<Node> for NodeEnvironment {
                 self.records.push((lsn, record));
             }
             NodeOutput::GiveUp(id, diverged) => self.diverged_data.save(id, diverged),
+            NodeOutput::WrittenBack(id, lost) => self.diverged_data.answer_write_back(id, lost),
             NodeOutput::GroupDeleted(group) => self.diverged_data.delete_group(group),
             NodeOutput::Refused(group, refusal) => {
                 tracing::error!(%group, "refused an order of the manager: {refusal}");

@@ -63,6 +63,7 @@ impl LaneHandle {
             NodeOrder::GiveUpUnsaved(group, below) => {
                 sender.order(NodeInput::GiveUpUnsaved(group, below));
             }
+            NodeOrder::WriteBack(group, order) => sender.order(NodeInput::WriteBack(group, order)),
             NodeOrder::ReadDiverged { order_id, set, from } => {
                 diverged_data.read(order_id, set, from)
             }

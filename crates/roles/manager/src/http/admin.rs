@@ -68,6 +68,7 @@ pub(super) fn routes_that_need_reports() -> ApiRouter<Manager> {
         delete_with "/groups/{group}/diverged/all" discard_all_diverged (Administer, Cluster): "Delete the diverged extents, even those that no export has",
         post_with "/groups/{group}/diverged/exported" note_exported (Administer, Cluster): "Pass back a listing once all of it has been read and stored",
         delete_with "/groups/{group}/diverged/unsaved" give_up_unsaved (Administer, Cluster): "Give up the sectors that nodes cannot read to save them",
+        post_with "/groups/{group}/diverged/write-back" write_back (Administer, Cluster): "Write diverged data back where a volume has lost sectors",
         post_with "/diverged/read" read_diverged (Export, Cluster): "Read diverged data, as `group diverged --export` does",
         get_with "/snapshots" list_snapshots (Look, Sifted): "List the snapshots, the oldest of each group first",
         post_with "/groups/{group}/snapshots" create_snapshot (Operate, Path): "Take every volume of a group at one instant",
@@ -493,6 +494,14 @@ async fn read_diverged(
 ) -> Result<Vec<u8>, Error> {
     let Json(chunk) = run_detached(diverged::read(manager, body?.0)).await?;
     Ok(codec::to_vec(&chunk))
+}
+
+async fn write_back(
+    Acting(manager): Acting,
+    name: NamePath,
+    body: Body<WriteBackDiverged>,
+) -> Answer<WrittenBack> {
+    run_detached(crate::ops::write_back::write_chunk(manager, name?.0, body?.0)).await
 }
 
 async fn give_up_unsaved(Acting(manager): Acting, name: NamePath) -> Answer<Diverged> {

@@ -190,6 +190,7 @@ fn status_of(error: &Error) -> StatusCode {
         | NodeRunning(_)
         | ResumesByItself(_)
         | PromotionUnderWay(_)
+        | WriteBackTooEarly { .. }
         | StillSavingDiverged(_)
         | StillSavingImage { .. }
         | DivergedMayHaveLostBlocks(_)
@@ -208,6 +209,7 @@ fn status_of(error: &Error) -> StatusCode {
         CannotCreate { .. }
         | Unavailable { .. }
         | Uncommitted { .. }
+        | WriteBackUnfinished { .. }
         | LockUncommitted { .. }
         | ScheduleUnconfirmed(_)
         | ScheduleUnheard(_)

@@ -27,14 +27,18 @@ pub(crate) fn list(state: &State, name: &Name) -> Result<Diverged, Error> {
     );
     Ok(Diverged {
         bytes: health.diverged_bytes(),
-        complete: health.is_fully_in_sync()
-            && unsaved.is_empty()
-            && still_saving(state, group).next().is_none()
-            && diverged::unheard_keepers(state, group).next().is_none()
-            && diverged::left_out(state, group).next().is_none(),
+        complete: health.is_fully_in_sync() && is_all_saved(state, group),
         volumes: diverged::volumes(state, group),
         unsaved,
     })
+}
+
+/// Whether no node that is out of the group has more to save, as far as can be known.
+pub(super) fn is_all_saved(state: &State, group: &Group) -> bool {
+    state.reports.unsaved(group.id).next().is_none()
+        && still_saving(state, group).next().is_none()
+        && diverged::unheard_keepers(state, group).next().is_none()
+        && diverged::left_out(state, group).next().is_none()
 }
 
 /// The nodes that have lost their placement and still hold a copy, which they drop only once they
@@ -47,9 +51,22 @@ fn still_saving(state: &State, group: &Group) -> impl Iterator<Item = NodeId> {
 
 pub(crate) async fn read(manager: Manager, request: ReadDiverged) -> Result<ExportChunk, Error> {
     let ReadDiverged { handle: DivergedSetHandle { node, set }, from } = request;
+    let order = |order_id| NodeOrder::ReadDiverged { order_id, set, from };
+    ask(&manager, node, order).await?.map_err(|reason| Error::DivergedUnreadable {
+        node: manager.state().fleet.name(node),
+        reason,
+    })
+}
+
+/// Gives a node an order that it answers with a chunk, or with the reason why it cannot.
+pub(super) async fn ask(
+    manager: &Manager,
+    node: NodeId,
+    order: impl FnOnce(OrderId) -> NodeOrder,
+) -> Result<Result<ExportChunk, String>, Error> {
     let name = require_in_reach(&manager.state(), node)?;
     let order_id = OrderId(rand::random());
-    let order = NodeOrder::ReadDiverged { order_id, set, from };
+    let order = order(order_id);
     manager.update(|state| state.orders.begin_transient_order(node, order_id, order));
     let finished = |state: &State| {
         let chunk = state.orders.chunk(order_id);
@@ -57,10 +74,7 @@ pub(crate) async fn read(manager: Manager, request: ReadDiverged) -> Result<Expo
     };
     let chunk = manager.wait_until(manager.command_timeout(), finished).await.flatten();
     manager.update(|state| state.orders.end_transient_order(node, order_id));
-    match chunk {
-        Some(chunk) => chunk.map_err(|reason| Error::DivergedUnreadable { node: name, reason }),
-        None => Err(Error::DivergedNodeSilent(name)),
-    }
+    chunk.ok_or(Error::DivergedNodeSilent(name))
 }
 
 /// Has each node mark its extents as exported, unless it has saved more since they were `listed`.

@@ -32,6 +32,7 @@ pub(crate) mod traffic;
 pub(crate) mod upgrade;
 pub(crate) mod verify;
 pub(crate) mod volumes;
+pub(crate) mod write_back;
 
 use twinsite_api::Name;
 

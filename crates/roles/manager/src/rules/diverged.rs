@@ -7,7 +7,7 @@ use twinsite_api::admin::{DivergedSetHandle, DivergedVolume};
 use twinsite_api::sync::DivergedSetStatus;
 use twinsite_protocol::types::ids::{GroupId, NodeId, VolumeId};
 
-use crate::catalog::{Group, LastKnown};
+use crate::catalog::{Group, LastKnown, Volume};
 use crate::state::State;
 
 /// Lists the diverged extents by volume and node, from the latest reports, however old those are.
@@ -51,9 +51,15 @@ pub(crate) fn unsaved_bytes(state: &State, group: GroupId) -> BTreeMap<NodeId, u
     sums
 }
 
+/// The volume that has this id, or of which a snapshot has an image with it.
+pub(crate) fn volume_of(group: &Group, id: VolumeId) -> Option<&Volume> {
+    let owners = group.snapshots.iter().filter_map(|it| Some(it.mark()?.id.volume_of(id)));
+    owners.chain([id]).find_map(|id| group.volumes.iter().find(|it| it.spec.id == id))
+}
+
 /// Returns the volume's name. A deleted volume is named by its id too, since its name may have been
 /// reused. So is a snapshot's image of a volume.
-fn volume_name(group: &Group, id: VolumeId) -> Name {
+pub(crate) fn volume_name(group: &Group, id: VolumeId) -> Name {
     let image = group.snapshots.iter().find_map(|snapshot| {
         let of = snapshot.mark()?.id.volume_of(id);
         Some((&group.volumes.iter().find(|it| it.spec.id == of)?.name, &snapshot.name))

@@ -176,7 +176,9 @@ impl World {
                 }
                 engine.perform(op);
             }
-            NodeOutput::GroupDeleted(_) | NodeOutput::Refused(..) => return,
+            NodeOutput::GroupDeleted(_) | NodeOutput::Refused(..) | NodeOutput::WrittenBack(..) => {
+                return;
+            }
             NodeOutput::GiveUp(id, diverged) => {
                 trace!(self, "disk", "{} keeps {diverged:?}", Name::from(node));
                 self.notices

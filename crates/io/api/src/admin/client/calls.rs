@@ -276,6 +276,14 @@ impl Client {
         self.get(&format!("groups/{group}/diverged"))
     }
 
+    pub fn write_back(
+        &self,
+        group: &Name,
+        request: WriteBackDiverged,
+    ) -> Result<WrittenBack, Error> {
+        self.post(&format!("groups/{group}/diverged/write-back"), &request, None)
+    }
+
     /// Reads one chunk of diverged data. The reply is mostly bytes, so it is in postcard and not
     /// JSON.
     pub fn read_diverged(&self, request: ReadDiverged) -> Result<ExportChunk, Error> {

@@ -12,8 +12,11 @@ use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::{io, thread};
 
 use tokio::sync::watch;
-use twinsite_api::sync::{Contact, DivergedSetId, DivergedStatus, ExportChunk, OrderId, Uploader};
-use twinsite_protocol::node::{Diverged, GiveUpId};
+use twinsite_api::sync::{
+    Contact, DivergedSetId, DivergedStatus, ExportChunk, OrderId, Upload, Uploader,
+};
+use twinsite_protocol::node::{Diverged, GiveUpId, WriteBackRefused};
+use twinsite_protocol::types::extent::{Content, Extent, Piece};
 use twinsite_protocol::types::ids::{GroupId, Lane};
 use twinsite_settings::NodeSettings;
 use twinsite_storage::lane_folder;
@@ -27,7 +30,11 @@ const EXCERPT_BYTES: u64 = 2 << 20;
 /// The most queued reads. Each export has one read in progress.
 const READS_MAX: usize = 64;
 
-type Read = (OrderId, DivergedSetId, u64);
+/// What the manager is to be sent.
+enum Read {
+    Saved(OrderId, DivergedSetId, u64),
+    Ready(Upload),
+}
 
 /// A handle on the two threads. None of its methods block.
 #[derive(Clone)]
@@ -86,7 +93,20 @@ impl DivergedHandle {
     }
 
     pub(super) fn read(&self, order_id: OrderId, set: DivergedSetId, from: u64) {
-        if self.reads.try_send((order_id, set, from)).is_err() {
+        self.upload(Read::Saved(order_id, set, from));
+    }
+
+    pub(super) fn answer_write_back(&self, id: u64, lost: Result<Vec<Extent>, WriteBackRefused>) {
+        let piece = |it: Extent| Piece { offset: it.offset, content: Content::Lost(it.len) };
+        let chunk = |lost: Vec<_>| ExportChunk {
+            pieces: lost.into_iter().map(piece).collect(),
+            next: None,
+        };
+        self.upload(Read::Ready((OrderId(id), lost.map(chunk).map_err(|it| it.to_string()))));
+    }
+
+    fn upload(&self, read: Read) {
+        if self.reads.try_send(read).is_err() {
             tracing::warn!("too many exports at once; one of them will time out");
         }
     }
@@ -103,12 +123,17 @@ impl DivergedHandle {
 /// Serves export reads. It needs no coordination with the saver, because an extent list names only
 /// data that has been written.
 fn export(root: &Path, reads: Receiver<Read>, uploader: &Uploader) {
-    for (order_id, set, from) in reads {
+    let excerpt = |set, from| {
         let place = store::place(root, set);
-        let excerpt = match place.read(from, EXCERPT_BYTES) {
+        match place.read(from, EXCERPT_BYTES) {
             Ok((pieces, next)) => Ok(ExportChunk { pieces, next }),
             Err(error) => Err(format!("{}: {error}", place.list().display())),
-        };
-        uploader.deliver(&(order_id, excerpt));
+        }
+    };
+    for read in reads {
+        uploader.deliver(&match read {
+            Read::Saved(order_id, set, from) => (order_id, excerpt(set, from)),
+            Read::Ready(upload) => upload,
+        });
     }
 }

@@ -467,7 +467,7 @@ impl<'a> GroupHealth<'a> {
         self.copy(node).is_none_or(|copy| copy.completeness == Completeness::Whole)
     }
 
-    fn is_in_service(&self, placement: Placement) -> bool {
+    pub(crate) fn is_in_service(&self, placement: Placement) -> bool {
         self.config().is_some_and(|newest| newest.has(placement.node))
             && self.copy(placement.node).is_some_and(|copy| copy.state == ReplicaState::Serving)
     }
