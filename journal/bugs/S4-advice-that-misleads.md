@@ -17,3 +17,6 @@ A timer would have to tell a stuck arbitration from one that has just begun in a
 [The experiment](../testing-the-claims.md) never met that advice once its faults had had time to show. It did meet a copy that was kept out with no advice at all, because it could not reach the witness. `status` now names that path.
 
 **Review.** An independent review read the fix, and saw its tests fail without it.
+
+**Later.** The manager now times the wait after all. Any new configuration, and any change in what the members wait for, begins a new one, which answers the objection above.
+After ten seconds the advice names the copies that a restarted survivor has to hear, and the preview of a promotion. `nobody_is_told_to_wait_for_an_arbitration_that_has_lasted` tests it.

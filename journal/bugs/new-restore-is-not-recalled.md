@@ -46,3 +46,4 @@ A sixth found that a restore stopped a rebuilt group that was serving at one sit
 `known_issue_a_backup_without_the_fork_takes_a_former_survivor_for_a_rebuilt_group` shows that.
 
 **Later.** In 0.4 [a witness waits when it is unsure](../waiting-when-unsure.md). That entry says what still remains.
+Copies that have moved since can now be promoted. The witness offers a copy that the configuration does not list, as an image of unknown age, if the site or the shard has no other. The manager takes the layout from it.

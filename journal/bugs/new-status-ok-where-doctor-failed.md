@@ -16,3 +16,5 @@ An attachment is only a name. So two histories look the same to the manager: the
 To warn of both would keep every deployment with such hosts from being OK. A gateway that an earlier manager has heard [is remembered](new-gateway-forgotten-at-a-restart.md).
 
 **Review.** An independent review saw each test fail without its part of the fix.
+
+**Later.** `status` no longer counts such a name for both sites. It lists the volume as one for which that is unknown, and stays OK.

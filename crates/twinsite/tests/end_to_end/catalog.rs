@@ -315,6 +315,53 @@ fn a_former_survivor_that_a_restore_has_stopped_gets_the_promoted_sites_data() {
 }
 
 #[test]
+fn copies_that_have_moved_since_a_restored_promotion_was_abandoned_can_be_promoted() {
+    let lab = Lab::up(&format!("{} --nodes-per-site 2", IN_MANAGER.flag));
+    let control = |steps: &[&str]| steps.iter().for_each(|it| drop(lab.control(it).succeeds()));
+    lab.add_volume("v", "g", "a", "1MiB");
+    let first = lab.group("g")["copies"].as_array().unwrap().clone();
+    lab.split(&[("g", "a")]);
+    lab.fill("a", "v", 0, MIB);
+    control(&["kill a", "heal"]);
+    lab.admin("group promote g --site b --accept-data-loss").succeeds();
+    eventually("the backup has the promotion", || {
+        lab.admin("catalog backup saved").succeeds();
+        let backup: Value = serde_json::from_slice(&fs::read(lab.path("saved")).unwrap()).unwrap();
+        backup.to_string().contains(r#""promotions":1"#)
+    });
+
+    // The group is rebuilt around the former survivor, and then moves to the other nodes.
+    control(&["kill b", "wipe b", "kill witness-0", "wipe witness-0"]);
+    while_stopped(&lab, IN_MANAGER, |dir| fs::remove_dir_all(dir).unwrap());
+    control(&["start witness-0", "start a", "start b"]);
+    vouch(&lab);
+    eventually("it is adopted", || lab.admin("catalog adopt").output().unwrap().status.success());
+    lab.wait_in_sync();
+    for node in first.iter().map(|copy| copy["node"].as_str().unwrap()) {
+        lab.admin(&format!("node drain {node}")).succeeds();
+        eventually("the copy has moved", || {
+            let copies = lab.report("status")["groups"][0]["copies"].take();
+            copies.as_array().unwrap().iter().all(|it| it["node"] != node)
+        });
+        control(&[&format!("kill {node}"), &format!("wipe {node}")]);
+    }
+    let newest = lab.fill("a", "v", 0, MIB);
+
+    control(&["kill a", "kill b", "kill witness-0"]);
+    while_stopped(&lab, IN_MANAGER, |dir| fs::remove_dir_all(dir).unwrap());
+    lab.admin("catalog restore saved").succeeds();
+    control(&["start witness-0", "start a", "start b"]);
+    lab.expect_status_says(&["No copy of group g is current"]);
+    let promote = "group promote g --site a --accept-data-loss";
+    eventually("the moved copy is offered", || {
+        let refusal = lab.admin(promote).output().unwrap().stderr;
+        String::from_utf8_lossy(&refusal).contains("--accept-older-image")
+    });
+    lab.admin(promote).arg("--accept-older-image").succeeds();
+    lab.expect_mirrored("g", "v", &newest);
+}
+
+#[test]
 fn a_former_survivor_that_a_restore_has_stopped_can_be_promoted() {
     let (lab, given_up, _) = stop_a_former_survivor_by_a_restore();
     for step in ["wipe b-node-0", "start b-node-0"] {

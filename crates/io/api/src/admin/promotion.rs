@@ -71,6 +71,10 @@ pub struct Image {
     /// The image has every write that was acknowledged before this time. Null if it is current, or
     /// of unknown age.
     pub as_of: Option<String>,
+    /// When the copy last left the group, if a manager saw that. An image of unknown age may be older,
+    /// or newer.
+    #[serde(default)]
+    pub last_left: Option<String>,
     /// Whether the copy has found damage on its disk, so that it may be unable to read any number of
     /// blocks, however old they are.
     pub lacks_blocks: bool,
@@ -111,6 +115,12 @@ impl std::fmt::Display for Image {
                 self.site.other()
             ),
             (_, None) => f.write_str("of unknown age, and may lack writes"),
+        }?;
+        match (self.kind, &self.as_of, &self.last_left) {
+            (ImageKind::Older, None, Some(time)) => {
+                write!(f, " (its copy last left the group at {time})")
+            }
+            _ => Ok(()),
         }
     }
 }

@@ -41,6 +41,9 @@ pub struct Status {
     /// The volumes that are attached to gateways of one site, and to nothing else.
     #[serde(default)]
     pub attached_at_one_site: Vec<Name>,
+    /// The volumes that may be: they have no gateway at some site, and a host whose site is unknown.
+    #[serde(default)]
+    pub attached_at_unknown_site: Vec<Name>,
     /// The other volumes whose guest no gateway of some site would serve as its present one does.
     #[serde(default)]
     pub served_at_one_site: Vec<Name>,
@@ -168,7 +171,8 @@ pub struct GroupView {
     pub name: Name,
     pub state: GroupState,
     /// The sites that have a current copy of every shard in service. If no site has, the sites that
-    /// have any shard in service.
+    /// have any shard in service. A held site is left out, and the other is listed if its hosts use
+    /// that site's copies.
     pub serving_sites: Vec<Site>,
     /// Whether each site has a current copy of only some shards, so that the group serves only
     /// while the link works.
@@ -185,6 +189,9 @@ pub struct GroupView {
     pub reason: Option<String>,
     /// What an unavailable group waits for: names of nodes, `witness`, `catalog`, `link` or `operator`.
     pub waiting_for: Vec<String>,
+    /// For how long this manager has seen it wait for just those.
+    #[serde(default)]
+    pub waited_seconds: u64,
     /// For an unavailable group, what a promotion would do, for each site that could be promoted.
     pub promotions: Vec<PromotionPlan>,
     /// Whether a reporting witness could arbitrate for the group now. A new witness must first hear
@@ -231,6 +238,12 @@ impl GroupView {
         self.state != GroupState::Unavailable
             && !self.needs_both_sites
             && self.serving_sites.contains(&site)
+            && self.copies.iter().any(|it| {
+                it.site == site
+                    && (it.in_sync
+                        || !self.held_sites.contains(&site.other())
+                        || it.condition == Condition::Refilling)
+            })
     }
 
     /// Whether some shard has only copies at `site` that may lack blocks.

@@ -36,6 +36,8 @@ pub(super) enum Problem {
     NeedsLink,
     /// No process that the group needs is missing, so the witness is presumably deciding.
     Arbitrating,
+    /// The same for longer than any arbitration takes. This site has the best images.
+    Undecided(Site),
     /// The group serves, but each site has only some of its shards.
     Crossed,
     CutLink,
@@ -123,6 +125,8 @@ fn is_missed(group: &GroupView, copy: &CopyView) -> bool {
         && matches!(copy.condition, Condition::Silent | Condition::Stalled)
 }
 
+const ARBITRATION_SECONDS_MAX: u64 = 10;
+
 fn outage(group: &GroupView, context: ClusterContext) -> Problem {
     let any = |holds: &dyn Fn(&CopyView) -> bool| group.copies.iter().any(holds);
     let awaits = |whom: &str| group.waiting_for.iter().any(|name| name == whom);
@@ -155,6 +159,11 @@ fn outage(group: &GroupView, context: ClusterContext) -> Problem {
         Problem::NeedsLink
     } else if lacks_witness {
         Problem::NeedsWitness
+    } else if !any(&is_missed)
+        && group.waited_seconds >= ARBITRATION_SECONDS_MAX
+        && !group.witness_disk_is_slow
+    {
+        Problem::Undecided(best.map_or(group.prefer, |plan| plan.site))
     } else if !any(&is_missed) {
         Problem::Arbitrating
     } else if let Some(plan) = best.filter(|plan| plan.loses_nothing()) {
@@ -177,6 +186,7 @@ pub(super) fn advise(problem: Problem, groups: &[&GroupView]) -> Advice {
         | Problem::NeedsWitnessAndLacksNode
         | Problem::NeedsNodesOrPromotion(_)
         | Problem::NeedsLink
+        | Problem::Undecided(_)
         | Problem::NeedsWitness
         | Problem::NeedsNodes => Advice::urgent(format!("Unavailable: {them}"), text),
         Problem::Arbitrating => Advice::urgent(format!("In arbitration: {them}"), text),
@@ -291,10 +301,19 @@ fn remedy(problem: Problem, groups: &[&GroupView]) -> String {
              What is gone for good calls for `twinsite group promote`.",
             awaited()
         ),
-        Problem::Arbitrating => format!(
-            "Wait a few seconds: the witness is deciding who serves {them}. If it lasts ten, \
-             waiting will not help: see `twinsite doctor` and `twinsite group show {name}`."
-        ),
+        Problem::Arbitrating => {
+            format!("Wait a few seconds: the witness is deciding who serves {them}.")
+        }
+        Problem::Undecided(site) => {
+            let away = nodes_of(&|copy| copy.condition != Condition::Waiting);
+            format!(
+                "Waiting will not help {them}. A copy that has restarted must first hear the other \
+                 copies and every witness, since its disk may be old. So let it reach {}, and mend the \
+                 link if that is down. Failing that, `twinsite group promote {name} --site {site}` \
+                 shows what going on without them would cost.",
+                if away.is_empty() { "them" } else { &away }
+            )
+        }
         Problem::CutLink => format!(
             "Mend the link: both sites are up, but cut apart, and hosts at the losing site of \
              {them} get errors. Resync then starts by itself. Until then restart nothing at a \

@@ -71,21 +71,28 @@ pub(super) fn shards_without(base: &Config, candidates: &[Candidate]) -> Vec<Sha
 }
 
 impl Proposer {
-    /// The best images at `site`, and the other site's for the shards that it lacks. A shard may
-    /// still be left with no candidate.
+    /// The best images at `site`, and the other site's for the shards that it lacks. Copies that
+    /// the configuration does not list come last. A shard may still be left with no candidate.
     pub(super) fn candidates(
         &self,
         base: &Config,
         site: Site,
         watermarks: Watermarks,
     ) -> Vec<Candidate> {
-        let mut candidates = self.best_images(base, site, watermarks);
-        let mut borrowed = self.best_images(base, site.other(), watermarks);
-        borrowed.retain(|it| {
-            candidates.iter().all(|candidate| candidate.placement.shard != it.placement.shard)
-        });
-        if !candidates.is_empty() && !borrowed.is_empty() {
-            candidates.append(&mut borrowed);
+        let listed = |site| self.best_images(base, base.placements(), site, watermarks);
+        let unlisted = |site| self.best_images(base, self.unlisted(base), site, watermarks);
+        let mut candidates = listed(site);
+        if candidates.is_empty() {
+            candidates = unlisted(site);
+        }
+        let own = candidates.len();
+        for mut more in [listed(site.other()), unlisted(site), unlisted(site.other())] {
+            more.retain(|it| {
+                own > 0 && candidates.iter().all(|had| had.placement.shard != it.placement.shard)
+            });
+            candidates.append(&mut more);
+        }
+        if candidates.len() > own {
             for candidate in candidates.iter_mut().filter(|candidate| candidate.age == Age::Latest)
             {
                 candidate.age = base
@@ -96,8 +103,28 @@ impl Proposer {
         candidates
     }
 
-    fn best_images(&self, base: &Config, site: Site, watermarks: Watermarks) -> Vec<Candidate> {
-        let at_site = base.placements().filter(|placement| placement.site == site);
+    /// The copies that report, and of which `base` knows nothing because they were made in another
+    /// timeline. Its promotion may have been abandoned, and brought back by an old catalog.
+    fn unlisted(&self, base: &Config) -> impl Iterator<Item = Placement> {
+        let reports = self.replicas.iter().filter_map(|(node, _)| self.live(node));
+        let unlisted = reports.filter(|it| {
+            let (Placement { shard, node, .. }, timeline) = (it.placement, it.log_point.timeline);
+            timeline < base.id.timeline
+                && base.has_shard(shard)
+                && base.placements().all(|listed| listed.node != node)
+                && base.restarts.iter().all(|(of, since)| *of != shard || *since <= timeline)
+        });
+        unlisted.map(|report| report.placement)
+    }
+
+    fn best_images(
+        &self,
+        base: &Config,
+        copies: impl Iterator<Item = Placement>,
+        site: Site,
+        watermarks: Watermarks,
+    ) -> Vec<Candidate> {
+        let at_site = copies.filter(|placement| placement.site == site);
         let mut candidates: Vec<_> =
             at_site.filter_map(|it| self.candidate(base, it, watermarks)).collect();
         candidates.sort_by_key(|candidate| {
@@ -177,6 +204,7 @@ impl Proposer {
             false => base.fallback.contains(&placement.node),
         };
         let age = match removed_replica {
+            None if base.placements().all(|it| it.node != placement.node) => Age::Abandoned,
             Some(removed_replica)
                 if removed_replica.omitted && !mutants::active(Mutant::PromoteOmitted) =>
             {

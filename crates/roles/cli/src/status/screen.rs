@@ -25,6 +25,7 @@ pub(super) fn draw(Report { summary, status }: &Report, term: TermSize) -> Strin
     text_block.field("up", [process_counts(&status.roles)]);
     text_block.field("version", status.versions.as_ref().map(crate::upgrade::summary));
     text_block.field("resync", resync(status));
+    text_block.field("hosts", unknown_hosts(status));
     text_block.list("to do", &summary.advice);
     let mut lines = text_block.lines();
 
@@ -91,6 +92,13 @@ fn writes(risk: &AtRisk) -> String {
         0 => "uncounted writes".to_owned(),
         writes => format!("{writes}+ writes ({})", size::show(risk.bytes)),
     }
+}
+
+/// A host that is not a known gateway never talks to the manager. That is no fault, so it gets no advice.
+fn unknown_hosts(status: &Status) -> Option<String> {
+    let volumes =
+        crate::output::some_of(status.attached_at_unknown_site.iter().map(|it| it.as_str()));
+    (!volumes.is_empty()).then(|| format!("unknown whether both sites have one for {volumes}"))
 }
 
 fn process_counts(roles: &Roles) -> String {

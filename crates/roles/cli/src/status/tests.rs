@@ -40,6 +40,7 @@ pub(crate) fn group(number: usize, state: GroupState, conditions: [Condition; 2]
         serving_sites: serving,
         served_volumes: None,
         waiting_for: silent.map(|it| it.node.clone()).collect(),
+        waited_seconds: 0,
         copies: copies.into(),
         resync: None,
         reason: (state != InSync).then(|| "a reason that is long ".repeat(9)),
@@ -182,6 +183,22 @@ fn a_witness_that_cannot_save_is_named_and_not_waited_for() {
             "{advice:?}"
         );
     }
+}
+
+#[test]
+fn nobody_is_told_to_wait_for_an_arbitration_that_has_lasted() {
+    let advice = |waited_seconds| {
+        let mut group = group(0, Unavailable, [Waiting, Silent]);
+        (group.waiting_for, group.waited_seconds) = (vec!["witness".into()], waited_seconds);
+        deployment([group]).summary.advice.join(" ")
+    };
+    assert!(advice(3).contains("Wait a few seconds"), "{}", advice(3));
+    let late = advice(30);
+    assert!(!late.contains("Wait a few"), "{late}");
+    assert!(
+        late.contains("reach b-node-0") && late.contains("group promote group-0 --site a"),
+        "{late}"
+    );
 }
 
 #[test]

@@ -8,6 +8,7 @@ use twinsite_protocol::types::config::{Config, ConfigId, Seal, TailLimit, Timeli
 use twinsite_protocol::types::ids::{NodeId, ShardIndex, Site};
 use twinsite_protocol::types::position::Index;
 use twinsite_protocol::types::status::{Exposure, GroupStatus, ReplicaStatus};
+use twinsite_protocol::types::time::WallTime;
 
 /// What the nodes and witnesses have reported of one group, merged over time.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,6 +44,10 @@ pub(crate) struct LastKnown {
     /// data. The configuration forgets a copy that has been replaced.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub left_out: BTreeSet<NodeId>,
+    /// When each copy that the configuration lists last left it. An admission forgets that, even if
+    /// the copy has given up.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub departures: Vec<(NodeId, WallTime)>,
     /// Where the timeline of `config` left the one before, if a manager saw that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fork: Option<Box<Fork>>,
@@ -159,6 +164,7 @@ impl LastKnown {
             omitted: BTreeSet::new(),
             keep_diverged: BTreeSet::new(),
             left_out: left_out.map(|it| it.node).collect(),
+            departures: config.removed_replicas.iter().map(|it| (it.node, it.at)).collect(),
             fork: None,
         }
     }
@@ -176,6 +182,8 @@ impl LastKnown {
                 self.left_out.retain(|node| !config.has(*node));
             }
             self.tail_limits.retain(|it| is_absent(config, it.node));
+            self.departures.retain(|(node, _)| config.has(*node));
+            self.departures.extend(config.removed_replicas.iter().map(|it| (it.node, it.at)));
             self.config = config.clone();
         }
     }

@@ -57,7 +57,8 @@ pub(crate) fn status(state: &State) -> Status {
     let full_nodes = Vec::from_iter(full.map(|node| node.name.clone()));
     let filling = capacity::nodes(state).into_iter().filter(|node| node.filling);
     let filling_nodes = filling.map(|it| it.name).filter(|it| !full_nodes.contains(it)).collect();
-    let attached_at_one_site = crate::rules::faults::attached_at_one_site(state);
+    let (attached_at_one_site, attached_at_unknown_site) =
+        crate::rules::faults::attached_at_one_site(state);
     let named: HashSet<_> = attached_at_one_site.iter().collect();
     let mut served_at_one_site = guests::served_at_one_site(state);
     served_at_one_site.retain(|volume| !named.contains(volume));
@@ -73,6 +74,7 @@ pub(crate) fn status(state: &State) -> Status {
         catalog_is_incomplete,
         awaited_node: names::may_hide_a_group(state).map(|node| state.fleet.name(node)),
         attached_at_one_site,
+        attached_at_unknown_site,
         served_at_one_site,
         anonymous_writes_at: state.gateways_with(twinsite_api::sync::AnonymousWrites::Allowed),
         roles: roles(state),

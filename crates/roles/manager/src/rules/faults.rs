@@ -73,16 +73,20 @@ pub(crate) fn expiring_certificates(state: &State) -> Vec<String> {
     others.map(|peer| state.name_of(peer)).chain(own).collect()
 }
 
-/// An attachment needs the manager and its catalog, which may be lost with the same site. The site
-/// of a host that is not a gateway is unknown, so such a host counts for both.
-pub(crate) fn attached_at_one_site(state: &State) -> Vec<Name> {
+/// The attached volumes that have no gateway at some site: those that have no other host, and those
+/// that have one whose site is unknown. An attachment needs the manager and its catalog, which may be
+/// lost with the same site.
+pub(crate) fn attached_at_one_site(state: &State) -> (Vec<Name>, Vec<Name>) {
     let sites = super::gateways::sites(state);
-    let volumes = state.wanted.groups().flat_map(|group| &group.volumes);
-    let one_sided = volumes.filter(|volume| {
-        let are_all_at = |site| volume.hosts.keys().all(|it| sites.get(it.as_str()) == Some(&site));
-        !volume.hosts.is_empty() && Site::BOTH.into_iter().any(are_all_at)
-    });
-    one_sided.map(|volume| volume.name.clone()).collect()
+    let (mut certain, mut unknown) = (Vec::new(), Vec::new());
+    for volume in state.wanted.groups().flat_map(|group| &group.volumes) {
+        let at = Vec::from_iter(volume.hosts.keys().map(|it| sites.get(it.as_str()).copied()));
+        if !at.is_empty() && Site::BOTH.into_iter().any(|site| !at.contains(&Some(site))) {
+            let list = if at.contains(&None) { &mut unknown } else { &mut certain };
+            list.push(volume.name.clone());
+        }
+    }
+    (certain, unknown)
 }
 
 #[cfg(test)]

@@ -162,5 +162,14 @@ fn newer_layout<'a>(state: &'a State, group: &Group) -> Option<&'a ReplicaStatus
     let copies = state.reports.all_copies(group.id);
     let newer =
         copies.filter(|(node, it)| it.layout_revision > group.revision && has_placement(*node));
-    newer.map(|(_, copy)| copy).max_by_key(|copy| copy.layout_revision)
+    let listed = newer.map(|(_, copy)| copy).max_by_key(|copy| copy.layout_revision);
+    // The copies may all have moved since the backup, in a timeline that its promotion has ended.
+    let is_stranded = |copy: &&ReplicaStatus| {
+        group.is_restored()
+            && copy.state == ReplicaState::Out
+            && !copy.volumes.is_empty()
+            && state.config(group.id).is_some_and(|it| it.id.timeline.promotions > 0)
+    };
+    let stranded = state.reports.all_copies(group.id).map(|(_, copy)| copy).filter(is_stranded);
+    listed.or_else(|| stranded.max_by_key(|copy| copy.layout_revision))
 }

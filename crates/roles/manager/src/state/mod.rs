@@ -362,6 +362,9 @@ impl State {
         }
         let sites = Site::BOTH.into_iter().filter(|site| health.serves_at(*site)).collect();
         let has_all_copies = health.has_all_copies();
+        let awaited =
+            (!health.serves()).then(|| (self.config(id).map(|it| it.id), health.waiting_for()));
+        self.reconfig_debounce.see_wait(id, awaited, self.now);
         self.reconfig_debounce.see(id, sites, self.now);
         self.reconfig_debounce.see_copies(id, has_all_copies, self.now);
     }

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use twinsite_protocol::types::config::ConfigId;
 use twinsite_protocol::types::ids::{GroupId, Site};
 use twinsite_protocol::util::tables::Map;
 
@@ -20,7 +21,12 @@ pub(crate) struct ReconfigDebounce {
     service: Map<GroupId, LastService>,
     /// The groups that had all their copies during a move, each with the time since which it has not.
     all_copies: Map<GroupId, Option<Moment>>,
+    /// What each group that does not serve has been waiting for, and since when.
+    waits: Map<GroupId, (Awaited, Moment)>,
 }
+
+/// A configuration, and the names of what its members wait for.
+pub(super) type Awaited = (Option<ConfigId>, Vec<String>);
 
 struct LastService {
     sites: Vec<Site>,
@@ -40,6 +46,22 @@ impl ReconfigDebounce {
     pub(super) fn forget(&mut self, group: GroupId) {
         self.service.swap_remove(&group);
         self.all_copies.swap_remove(&group);
+        self.waits.swap_remove(&group);
+    }
+
+    /// Any progress begins a new wait, so that a group which was long down gets its time to recover.
+    pub(super) fn see_wait(&mut self, group: GroupId, awaited: Option<Awaited>, now: Moment) {
+        match awaited {
+            None => drop(self.waits.swap_remove(&group)),
+            Some(awaited) if self.waits.get(&group).is_some_and(|it| it.0 == awaited) => {}
+            Some(awaited) => drop(self.waits.insert(group, (awaited, now))),
+        }
+    }
+
+    /// For how long the group has been waiting for just these.
+    pub(crate) fn has_waited(&self, group: GroupId, names: &[String], now: Moment) -> Duration {
+        let wait = self.waits.get(&group).filter(|((_, awaited), _)| awaited == names);
+        wait.map_or(Duration::ZERO, |(_, since)| now.saturating_sub(*since))
     }
 
     pub(super) fn see_copies(&mut self, group: GroupId, has_all: bool, now: Moment) {
@@ -75,6 +97,25 @@ mod tests {
                 debounce.just_had_all_copies(group, at(now))
             });
         assert_eq!(excused, [false, false, true, true, false]);
+    }
+
+    #[test]
+    fn a_wait_is_timed_from_its_last_change() {
+        let (mut debounce, group, at) =
+            (ReconfigDebounce::default(), GroupId(1), Duration::from_secs);
+        let seen = [
+            (0, Some("n")),
+            (20, Some("n")),
+            (21, Some("witness")),
+            (25, Some("witness")),
+            (26, None),
+        ];
+        let waited = seen.map(|(now, name)| {
+            let names = Vec::from_iter(name.map(str::to_owned));
+            debounce.see_wait(group, name.map(|_| (None, names.clone())), at(now));
+            debounce.has_waited(group, &names, at(now)).as_secs()
+        });
+        assert_eq!(waited, [0, 20, 0, 4, 0]);
     }
 
     #[test]

@@ -246,13 +246,15 @@ fn a_gateway_without_attachments_is_remembered_until_it_is_retired() {
 
 /// The manager cannot tell a gateway that it has never heard from a host with a certificate.
 #[test]
-#[should_panic(expected = "the volume is not named")]
-fn known_issue_a_gateway_that_was_never_heard_counts_for_both_sites() {
+fn the_site_of_a_host_that_was_never_heard_is_unknown() {
     let lab = Deployment::with_volume(GroupOptions::default());
     let gateway = lab.client.roles().unwrap().gateways.remove(0).name;
     for host in [&*gateway, "gateway-that-is-down"] {
         lab.client.attach(&name("v"), &name(host)).unwrap();
     }
-    let named = lab.client.status().unwrap().attached_at_one_site;
-    assert!(named == [name("v")], "the volume is not named");
+    let status = lab.client.status().unwrap();
+    assert_eq!(
+        (status.attached_at_one_site, status.attached_at_unknown_site),
+        (vec![], vec![name("v")])
+    );
 }

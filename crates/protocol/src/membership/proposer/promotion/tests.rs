@@ -404,9 +404,8 @@ fn a_joiner_that_has_given_up_its_seal_is_as_old_as_when_it_left() {
 }
 
 #[test]
-#[should_panic = "no time"]
-fn known_issue_a_void_admission_that_is_announced_hides_when_the_copy_left() {
-    refusal_of_unsealed_joiner(true, 20).expect("no time");
+fn a_joiner_that_has_heard_of_its_void_admission_is_of_unknown_age() {
+    assert_eq!(refusal_of_unsealed_joiner(true, 20), None);
 }
 
 #[test]

@@ -158,9 +158,14 @@ impl GroupHealth<'_> {
         .to_owned()
     }
 
-    pub(super) fn waiting_for(&self) -> Vec<String> {
+    pub(crate) fn waiting_for(&self) -> Vec<String> {
         let members = self.group.holders().filter(|placement| self.is_member(placement.node));
         let mut names: Vec<_> = members.flat_map(|placement| self.awaited_by(*placement)).collect();
+        // The members have lost their placements, so only a promotion of the other copies is left.
+        if !self.group.holders().any(|it| self.is_member(it.node)) && !self.promotions().is_empty()
+        {
+            names.push("operator".to_owned());
+        }
         names.sort();
         names.dedup();
         names

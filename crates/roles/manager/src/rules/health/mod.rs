@@ -17,7 +17,7 @@ use twinsite_api::sync::DivergedStatus;
 use twinsite_api::{Name, words};
 use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::ids::{NodeId, ShardIndex, Site};
-use twinsite_protocol::types::layout::{Placement, Resume};
+use twinsite_protocol::types::layout::{Placement, Resume, WhenStale};
 use twinsite_protocol::types::scrub::Completeness;
 use twinsite_protocol::types::status::{
     Exposure, GroupStatus, ReplicaState, ReplicaStatus, Slowness, Wait,
@@ -69,6 +69,8 @@ pub(crate) fn view_with_unlisted(state: &State, group: &Group, unlisted: usize) 
         view.serving_sites =
             Site::BOTH.into_iter().filter(|it| !view.held_sites.contains(it)).collect();
     }
+    view.waited_seconds =
+        state.reconfig_debounce.has_waited(group.id, &view.waiting_for, state.now).as_secs();
     view.written_elsewhere = state.writers.are_elsewhere(group);
     if group.shards().any(|shard| health.has_lost_blocks(shard)) {
         let former = state.reports.former(group).filter(|it| state.reports.hears(*it, state.now));
@@ -165,7 +167,13 @@ impl<'a> GroupHealth<'a> {
             GroupState::Unavailable => self.serves_a_shard_at(site),
             _ => self.is_shown_serving(site),
         };
-        let serves_hosts = |site: &Site| is_serving(*site) && !held_sites.contains(site);
+        let is_forwarded = |site: Site| {
+            is_serving(site.other())
+                && held_sites.contains(&site.other())
+                && self.forwards_from(site)
+        };
+        let serves_hosts =
+            |site: &Site| (is_serving(*site) || is_forwarded(*site)) && !held_sites.contains(site);
         // A count of zero is shown only for an unavailable group, whose survivor may have
         // acknowledged writes that it had no time to report.
         let is_real = |at_risk: &AtRisk| at_risk.writes > 0 || state == GroupState::Unavailable;
@@ -189,6 +197,7 @@ impl<'a> GroupHealth<'a> {
                 GroupState::Unavailable => self.waiting_for(),
                 _ => Vec::new(),
             },
+            waited_seconds: 0,
             promotions: match state {
                 GroupState::Unavailable => self.promotions(),
                 _ => Vec::new(),
@@ -349,6 +358,15 @@ impl<'a> GroupHealth<'a> {
     pub(crate) fn is_in_sync_without(&self, copy: &Placement) -> bool {
         let mut others = self.group.holders().filter(|it| it.shard == copy.shard);
         others.any(|other| !other.node.shares_disk_with(copy.node) && self.is_in_sync(*other))
+    }
+
+    /// Whether the hosts at `site` may use the other site's members, and the link to those works.
+    fn forwards_from(&self, site: Site) -> bool {
+        let is_there =
+            |node: &NodeId| self.group.holders().any(|it| (it.node, it.site) == (*node, site));
+        let mut servers = self.copies.iter().filter(|it| self.is_in_service(it.placement));
+        self.group.options.when_stale == WhenStale::Forward
+            && servers.any(|it| it.within_reach.iter().any(is_there))
     }
 
     fn serves_a_shard_at(&self, site: Site) -> bool {

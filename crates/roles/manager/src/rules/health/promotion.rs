@@ -210,6 +210,17 @@ impl GroupHealth<'_> {
         let has_lost = self.copy(image.placement.node).is_some_and(|copy| copy.lost_blocks > 0);
         let lacks_blocks = has_lost || !self.is_whole(image.placement.node);
         let has_shorter_log = image.age == ImageAge::Shorter;
-        Image { node, site, kind, as_of: as_of.map(clock::rfc3339), lacks_blocks, has_shorter_log }
+        let mut departures = self.last_known.iter().flat_map(|it| &it.departures);
+        let last_left =
+            departures.find(|it| it.0 == image.placement.node).map(|it| clock::rfc3339(it.1));
+        Image {
+            node,
+            site,
+            kind,
+            as_of: as_of.map(clock::rfc3339),
+            last_left,
+            lacks_blocks,
+            has_shorter_log,
+        }
     }
 }

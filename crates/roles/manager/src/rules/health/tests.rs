@@ -350,6 +350,54 @@ fn a_site_is_held_until_its_loss_is_acknowledged() {
 }
 
 #[test]
+fn a_site_whose_hosts_use_the_copies_of_a_held_site_serves() {
+    use twinsite_protocol::types::layout::WhenStale::{Forward, Refuse};
+
+    for (when_stale, has_link, serves) in
+        [(Forward, true, true), (Forward, false, false), (Refuse, true, false)]
+    {
+        let mut fixture = pair("a0").says("a0", Serving).says("b0", Out);
+        fixture.last_known.config.last_unclean_exit = [1, 0];
+        (fixture.group.options.resume, fixture.group.options.when_stale) =
+            (ResumeMode::Manual, when_stale);
+        fixture.copies[0].within_reach.extend(has_link.then(|| node("b0")));
+        let view = fixture.view();
+        assert_eq!(view.serving_sites, Vec::from_iter(serves.then_some(Site::B)));
+        assert!(!view.is_wholly_served_at(Site::B));
+    }
+}
+
+#[test]
+fn an_image_of_unknown_age_is_shown_with_the_time_when_its_copy_last_left() {
+    use twinsite_protocol::types::config::RemovedReplica;
+    use twinsite_protocol::types::status::{ImageAge, PromotedImage};
+
+    let (mut fixture, admission) = (pair("a0"), pair("a0 b0").last_known.config);
+    let (at, log_point) =
+        (twinsite_protocol::types::time::WallTime(86_400_000), Default::default());
+    let (omitted, passed_over, deposed) = Default::default();
+    let mut split = fixture.last_known.config.clone();
+    split.removed_replicas.push(RemovedReplica {
+        node: node("b0"),
+        at,
+        log_point,
+        omitted,
+        passed_over,
+        deposed,
+    });
+    // The copy gives up an admission that then becomes active, and that forgets when it had left.
+    for (epoch, mut config) in (1..).zip([split, admission]) {
+        config.id.epoch = epoch;
+        fixture.last_known.see_config(&config);
+    }
+    let mut fixture = fixture.says("b0", Out).witness_awaits("a0");
+    let image = PromotedImage { placement: fixture.copies[0].placement, age: ImageAge::Unknown };
+    fixture.witness_status.as_mut().unwrap().promoted_images[Site::B.index()] = vec![image];
+    let reason = fixture.view().reason.unwrap();
+    assert!(reason.contains("its copy last left the group at 1970-01-02T00:00:00"), "{reason}");
+}
+
+#[test]
 fn a_copy_that_lacks_blocks_serves_but_is_not_in_sync() {
     for completeness in [Completeness::Unscrubbed, Completeness::Repairing] {
         let mut fixture = pair("a0 b0").says("a0 b0", Serving);
