@@ -159,7 +159,16 @@ impl Fences {
             seat.for_each(|seat| seat.line.retain(|it| !(is_own_opening(it) && it.is_connected())));
             return Err(Fenced::Stale.into());
         }
-        let (seat, may_be_own) = (self.table().get(id), |it: &Occupant| it.may_belong_to(guest));
+        let table = self.table();
+        let mut members = table.get(id).occupants().filter(|it| it.errand != Errand::Opened);
+        let source = members.find(|it| it.is_connected() || !kind.is_handover());
+        if id != SeatId::NONE
+            && !matches!(kind, ClaimKind::Seize | ClaimKind::Start)
+            && source.is_some_and(|it| table.splits.keep_out(it, table.plain.last_write))
+        {
+            return Err(Fenced::CutOff.into());
+        }
+        let (seat, may_be_own) = (table.get(id), |it: &Occupant| it.may_belong_to(guest));
         match kind {
             _ if mutants::active(Mutant::IgnoreOwner) => Ok(()),
             ClaimKind::Seize => Ok(()),
@@ -316,7 +325,7 @@ impl Fences {
         if id == SeatId::NONE {
             self.table().fence_older_than(holder.number());
         }
-        self.table().list(id, name)?.give_to(holder);
+        self.table().list(id, name)?.give_to(Occupant { seen: now, ..holder });
         self.note_new_holder(now, id);
         Ok(())
     }

@@ -39,10 +39,20 @@ impl Splits {
 
     /// Whether it must ask for its seat again before it writes.
     pub(super) fn is_in_doubt(&self, member: &Occupant) -> bool {
-        let mut sites =
-            Site::BOTH.into_iter().filter(|it| member.site.is_none_or(|own| own == *it));
-        sites.any(|it| self.lost[it.index()] > member.cleared)
-            && !mutants::active(Mutant::IgnoreSplit)
+        self.doubted_since(member).is_some()
+    }
+
+    /// Whether its memory must not move to another grant, which no split would count against.
+    pub(super) fn keep_out(&self, member: &Occupant, last: Option<LastWrite>) -> bool {
+        let has_missed =
+            self.doubted_since(member).zip(last).is_some_and(|(since, it)| it.index > since);
+        member.tenant.is_cut_off || has_missed
+    }
+
+    fn doubted_since(&self, member: &Occupant) -> Option<Index> {
+        let sites = Site::BOTH.into_iter().filter(|it| member.site.is_none_or(|own| own == *it));
+        let losses = sites.map(|it| self.lost[it.index()]).filter(|at| *at > member.cleared);
+        losses.min().filter(|_| !mutants::active(Mutant::IgnoreSplit))
     }
 
     /// The entry since which a member with this `reach` may have been out, if it has lost a split since it

@@ -1,7 +1,7 @@
 //! Who may displace whom, where the models do not reach.
 
 use super::*;
-use crate::types::fence::{ClaimKind, Ending, GuestId, Owner};
+use crate::types::fence::{ClaimKind, Ending, GuestId, Newcomer, Owner, SeatRequest};
 
 const OURS: GuestId = GuestId(1);
 const HERE: GatewayId = GatewayId(1);
@@ -180,4 +180,19 @@ fn known_issue_an_abandoned_destination_follows_a_source_that_ends_without_a_wor
     source.write(&mut shard, None).unwrap();
     source.leave(&mut shard);
     assert!(destination.write(&mut shard, None).is_err(), "the destination has written");
+}
+
+#[test]
+fn the_silence_of_a_lost_holder_does_not_count_against_its_successor() {
+    let mut shard = Shard::new(Access::Auto);
+    let [lost, first, second] = [(); 3].map(|()| shard.start(&local()).1);
+    shard.take(lost).unwrap();
+    let began = shard.now();
+    let mut take = |token| {
+        let newcomer = Some(Newcomer { first_use: began, ..Default::default() });
+        let request =
+            SeatRequest { newcomer, was_quiet: true, waited_since: Some(began), reach: None };
+        shard.change(FenceChange::Occupy { token, request }).map(drop)
+    };
+    assert_eq!([take(first), take(second)], [Ok(()), LOCKED]);
 }

@@ -58,7 +58,7 @@ impl Process {
         Process { seat: Some(seat), ..unclaimed }.acquire(shard, ClaimKind::Start, None).unwrap()
     }
 
-    fn acquire(
+    pub(super) fn acquire(
         mut self,
         shard: &mut Shard,
         kind: ClaimKind,

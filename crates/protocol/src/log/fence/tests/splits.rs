@@ -2,7 +2,7 @@
 
 use self::Op::*;
 use super::*;
-use crate::types::fence::{GuestId, Release, SiteRoll};
+use crate::types::fence::{ClaimKind, GuestId, Release, SiteRoll};
 use crate::types::ids::Site;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -144,4 +144,13 @@ fn a_member_that_answered_after_its_sites_loss_outlasts_a_later_restart_of_its_g
 fn the_planted_bug_is_caught() {
     mutants::plant(Some(Mutant::IgnoreSplit));
     assert!(World::new().explore(4).unwrap_err().ends_with("the loser overwrites the survivor"));
+}
+
+#[test]
+fn a_member_that_was_cut_off_may_be_started_anew_but_not_migrated() {
+    let mut world = World::new();
+    [LoserWrites, Cut, SurvivorWrites, Heal].into_iter().try_for_each(|op| world.step(op)).unwrap();
+    let mut claim = |kind| world.loser.acquire(&mut world.shard, kind, None).map(drop);
+    assert_eq!(claim(ClaimKind::Handover { source: None }), Err(Fenced::CutOff.into()));
+    assert_eq!(claim(ClaimKind::Start), Ok(()));
 }
