@@ -11,7 +11,7 @@ use twinsite_nbd::wire::{
     option_reply,
 };
 
-use crate::{Claimed, Connection, Gateway, NEEDS_TLS};
+use crate::{Claimed, Connection, Gateway, NeedsTls};
 
 const MALFORMED: &str = "the gateway's reply is malformed";
 
@@ -79,7 +79,7 @@ impl Connection {
         loop {
             match reply {
                 (option_reply::ACK, _) => return Ok(replies),
-                (option_reply::TLS_REQUIRED, _) => bail!(NEEDS_TLS),
+                (option_reply::TLS_REQUIRED, _) => bail!(NeedsTls),
                 (option_reply::ERROR.., text) => bail!("{}", String::from_utf8_lossy(&text)),
                 (_, data) => replies.push(data),
             }

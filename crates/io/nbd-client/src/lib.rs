@@ -13,7 +13,7 @@ use anyhow::{Context, bail, ensure};
 use bytes::{Buf, BufMut};
 use rustls::{ClientConnection, StreamOwned};
 use socket2::{SockRef, TcpKeepalive};
-use twinsite_api::{Announced, Announcement, ExportName};
+use twinsite_api::{Announcement, ExportName, GuestStep};
 use twinsite_identity::{Credential, Identity, Role, server_name};
 use twinsite_nbd::Terms;
 use twinsite_nbd::wire::{handshake_flag, magic, option, option_reply};
@@ -26,7 +26,9 @@ const TIMEOUT: Duration = Duration::from_secs(20);
 /// A guest that has nothing to claim waits for no shard, and must start without the gateway.
 const MENTION_TIMEOUT: Duration = Duration::from_secs(2);
 
-const NEEDS_TLS: &str = "the gateway requires TLS: give --certificates";
+#[derive(Debug, thiserror::Error)]
+#[error("the gateway requires TLS: give --certificates")]
+pub struct NeedsTls;
 
 const REPLY_MAX: usize = 8 << 10;
 
@@ -59,30 +61,39 @@ impl Gateway<'_> {
             match kind {
                 option_reply::SERVER => Ok(Claimed::Granted(text(4).parse()?)),
                 option_reply::POLICY => Ok(Claimed::Shared(text(0).into())),
+                option_reply::UNSUPPORTED if terms.is_post_copy => {
+                    bail!("that is not a gateway of twinsite 0.5 or later")
+                }
                 option_reply::UNSUPPORTED => {
                     bail!("that is not a gateway of twinsite 0.4 or later")
                 }
-                option_reply::TLS_REQUIRED => bail!(NEEDS_TLS),
+                option_reply::TLS_REQUIRED => bail!(NeedsTls),
                 _ => bail!("{}", text(0)),
             }
         };
         claim().with_context(|| format!("cannot claim {export} at {}", self.address))
     }
 
-    /// Returns nothing if the gateway is too old to keep a guest's claims.
-    pub fn announce(&self, announcement: &Announcement) -> anyhow::Result<Option<Announced>> {
+    pub fn announce(&self, announcement: &Announcement) -> anyhow::Result<()> {
         let announce = || {
-            let timeout = if announcement.written.is_empty() { MENTION_TIMEOUT } else { TIMEOUT };
+            let timeout = if announcement.needs_gateway() { TIMEOUT } else { MENTION_TIMEOUT };
             let (kind, data) = self
                 .connect_within(timeout)?
                 .ask(option::GUEST, &serde_json::to_vec(announcement)?)?;
-            match kind {
-                option_reply::SERVER => {
-                    Ok(Some(serde_json::from_slice(data.get(4..).unwrap_or_default())?))
+            match (kind, String::from_utf8_lossy(&data)) {
+                (option_reply::SERVER, _) => Ok(()),
+                // A gateway of 0.4.1 has made the claims at an earlier step.
+                (_, text)
+                    if announcement.step == GuestStep::Started
+                        && text == Announcement::MALFORMED =>
+                {
+                    Ok(())
                 }
-                option_reply::UNSUPPORTED => Ok(None),
-                option_reply::TLS_REQUIRED => bail!(NEEDS_TLS),
-                _ => bail!("{}", String::from_utf8_lossy(&data)),
+                (option_reply::UNSUPPORTED, _) => {
+                    bail!("that is not a gateway of twinsite 0.4.1 or later")
+                }
+                (option_reply::TLS_REQUIRED, _) => bail!(NeedsTls),
+                (_, text) => bail!("{text}"),
             }
         };
         announce().with_context(|| format!("cannot claim them at {}", self.address))
@@ -190,16 +201,13 @@ impl Connection {
 mod tests {
     use std::net::TcpListener;
 
-    use twinsite_api::GuestStep;
-
     use super::*;
 
     #[test]
     fn a_guest_with_nothing_to_claim_does_not_wait_out_a_frozen_gateway() {
         let frozen = TcpListener::bind("127.0.0.1:0").unwrap();
         let (address, began) = (&frozen.local_addr().unwrap().to_string(), Instant::now());
-        let (guest, uuid, written, others) = Default::default();
-        let announcement = Announcement { guest, uuid, step: GuestStep::Prepare, written, others };
+        let announcement = Announcement::default();
         assert!(Gateway { address, certificates: None }.announce(&announcement).is_err());
         assert!(began.elapsed() < TIMEOUT);
     }

@@ -201,18 +201,31 @@ pub struct Bitmap {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Terms {
     pub is_handover: bool,
+    /// It counts only for a handover.
+    pub is_post_copy: bool,
     pub locks: bool,
 }
 
 impl Terms {
     /// The option of the handshake that says so.
     pub fn option(self) -> u32 {
-        match (self.is_handover, self.locks) {
-            (false, false) => option::CLAIM,
-            (true, false) => option::CLAIM_HANDOVER,
-            (false, true) => option::LOCK,
-            (true, true) => option::LOCK_HANDOVER,
+        match (self.is_handover, self.is_post_copy, self.locks) {
+            (false, _, false) => option::CLAIM,
+            (true, false, false) => option::CLAIM_HANDOVER,
+            (true, true, false) => option::CLAIM_POST_COPY,
+            (false, _, true) => option::LOCK,
+            (true, false, true) => option::LOCK_HANDOVER,
+            (true, true, true) => option::LOCK_POST_COPY,
         }
+    }
+
+    pub(crate) fn of_option(code: u32) -> Option<Terms> {
+        let terms = |bits| Terms {
+            is_handover: bits & 1 != 0,
+            is_post_copy: bits & 2 != 0,
+            locks: bits & 4 != 0,
+        };
+        (0..8).map(terms).find(|it| it.option() == code)
     }
 }
 

@@ -37,6 +37,9 @@ pub mod option {
     /// The same two, for a guest whose disk only another claim may take.
     pub const LOCK: u32 = u32::from_be_bytes(*b"TWLC");
     pub const LOCK_HANDOVER: u32 = u32::from_be_bytes(*b"TWLH");
+    /// A handover whose first write does not wait for the holder to end, without a lock and with one.
+    pub const CLAIM_POST_COPY: u32 = u32::from_be_bytes(*b"TWPC");
+    pub const LOCK_POST_COPY: u32 = u32::from_be_bytes(*b"TWLP");
     /// Announces a guest of the server's machine. The answer is that of `LIST`, with one text in place of
     /// a name. The backend defines that and the data.
     pub const GUEST: u32 = u32::from_be_bytes(*b"TWGU");

@@ -19,12 +19,17 @@ pub struct Args {
     /// The volume, or one seat of a shared volume.
     #[arg(value_name = "VOLUME[/SEAT]")]
     export: ExportName,
-    /// For the destination of a live migration: the holder goes on until the new grant's first write.
+    /// For the destination of a live migration: the holder goes on, and the new grant writes once that has ended.
     #[arg(long)]
     handover: bool,
-    /// While the guest is connected, let only another claim take its disk, and no process by itself.
-    // It keeps a stray writer off an idle guest's disk. It is off because every later start and migration
-    // then needs a claim, so turn it on where a hook makes those. See `journal/grants-remainders.md`.
+    /// With --handover: the new grant's first write fences the holder, which need not have ended.
+    // A post-copy migration cannot finish without it. It is off because the destination of an aborted
+    // migration could then overwrite its source. See `journal/when-a-guest-claims.md`.
+    #[arg(long, requires = "handover")]
+    post_copy: bool,
+    /// Keep the disk for its guest even while that one's gateway is away.
+    // It keeps a stray writer off the disk while a gateway restarts. It is off because a start after the
+    // loss of that machine then needs a claim, so turn it on where every start makes one. See `journal/grants-remainders.md`.
     #[arg(long)]
     lock: bool,
     /// The gateway to ask: HOST:PORT, or the path of a Unix socket. The default is /run/twinsite/nbd.
@@ -46,9 +51,10 @@ pub fn run(args: &Args, names_a_deployment: bool) -> anyhow::Result<()> {
     );
     let address = args.gateway.as_deref().unwrap_or(DEFAULT_SOCKET);
     let gateway = Gateway { address, certificates: args.certificates.as_deref() };
-    let export = match gateway
-        .claim(&args.export, Terms { is_handover: args.handover, locks: args.lock })?
-    {
+    let export = match gateway.claim(
+        &args.export,
+        Terms { is_handover: args.handover, is_post_copy: args.post_copy, locks: args.lock },
+    )? {
         Claimed::Granted(export) => export.to_string(),
         Claimed::Shared(reason) => bail!("cannot claim {}: {reason}", args.export),
     };

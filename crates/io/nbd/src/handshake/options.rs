@@ -49,17 +49,11 @@ impl ClientOption<'_> {
             option::STRUCTURED_REPLY => ClientOption::StructuredReply,
             option::LIST_META_CONTEXT => ClientOption::ListContexts(contexts(rest)?),
             option::SET_META_CONTEXT => ClientOption::SetContexts(contexts(rest)?),
-            option::CLAIM | option::CLAIM_HANDOVER | option::LOCK | option::LOCK_HANDOVER => {
-                ClientOption::Claim {
-                    export: text(rest, rest.len())?,
-                    terms: crate::Terms {
-                        is_handover: matches!(code, option::CLAIM_HANDOVER | option::LOCK_HANDOVER),
-                        locks: matches!(code, option::LOCK | option::LOCK_HANDOVER),
-                    },
-                }
-            }
             option::GUEST => return Some(ClientOption::Guest(data)),
-            _ => return Some(ClientOption::Unsupported),
+            _ => match crate::Terms::of_option(code) {
+                Some(terms) => ClientOption::Claim { export: text(rest, rest.len())?, terms },
+                None => return Some(ClientOption::Unsupported),
+            },
         };
         rest.is_empty().then_some(option)
     }

@@ -147,7 +147,7 @@ impl Fenced {
                 "the volume has been rolled back, renamed or undeleted since the client began to use it; restart the client"
             }
             Fenced::Stale => {
-                "the volume has changed since this guest's memory was saved, or that was on another machine; \
+                "the volume has changed since this guest's memory was saved, or that may not be its last save; \
                  discard the saved memory and boot the guest, or run `twinsite volume release` if you know \
                  that nothing has written it since the save"
             }

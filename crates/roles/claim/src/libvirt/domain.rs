@@ -13,26 +13,47 @@ pub(super) struct Disk {
     /// `HOST:PORT`, or the path of a Unix socket.
     pub(super) address: String,
     pub(super) uses_tls: bool,
-    /// Whether the guest is to be its only writer.
-    pub(super) is_written: bool,
+    pub(super) usage: Usage,
 }
 
-/// All that the guest opens by NBD, in the order of the XML: disks, what lies beneath their overlays, and
-/// its firmware's variables. It leaves out those with a name that no gateway serves.
-pub(super) fn disks(xml: &str) -> Result<Vec<Disk>, roxmltree::Error> {
-    let document = Document::parse(xml)?;
-    let parts = ["os", "devices"];
-    let parts =
-        document.root_element().children().filter(|it| parts.contains(&it.tag_name().name()));
-    Ok(parts.flat_map(|it| it.descendants()).filter_map(disk).collect())
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Usage {
+    /// The guest is to be its only writer.
+    Written,
+    /// It writes beside other guests, and has named no seat.
+    Shareable,
+    Read,
 }
 
-/// What libvirt passes to the guest's emulator as `-uuid`.
-pub(super) fn uuid_of_emulator(xml: &str) -> Option<String> {
-    let document = Document::parse(xml).ok()?;
-    let domain = document.root_element();
-    child(child(domain, "devices")?, "emulator")?;
-    Some(child(domain, "hwuuid").or(child(domain, "uuid"))?.text()?.trim().into())
+/// What the description says of the guest itself.
+pub(super) struct Domain {
+    pub(super) uuid: Option<String>,
+    /// What libvirt passes to the guest's emulator as `-uuid`.
+    pub(super) uuid_of_emulator: Option<String>,
+    /// Whether its `<metadata>` has twinsite's `<post-copy/>`.
+    pub(super) is_post_copy: bool,
+    /// All that it opens by NBD, in the order of the XML: disks, what lies beneath their overlays, and its
+    /// firmware's variables. Those with a name that no gateway serves are left out.
+    pub(super) disks: Vec<Disk>,
+}
+
+const NAMESPACE: &str = "urn:twinsite";
+
+impl Domain {
+    pub(super) fn parse(xml: &str) -> Result<Domain, roxmltree::Error> {
+        let document = Document::parse(xml)?;
+        let root = document.root_element();
+        let text = |tag| Some(child(root, tag)?.text()?.trim().to_owned());
+        let emulator = child(root, "devices").and_then(|it| child(it, "emulator"));
+        let parts = root.children().filter(|it| ["os", "devices"].contains(&it.tag_name().name()));
+        let mut metadata = child(root, "metadata").into_iter().flat_map(|it| it.children());
+        Ok(Domain {
+            uuid: text("uuid"),
+            uuid_of_emulator: emulator.and(text("hwuuid").or(text("uuid"))),
+            is_post_copy: metadata.any(|it| it.has_tag_name((NAMESPACE, "post-copy"))),
+            disks: parts.flat_map(|it| it.descendants()).filter_map(disk).collect(),
+        })
+    }
 }
 
 fn disk(source: Node) -> Option<Disk> {
@@ -42,16 +63,20 @@ fn disk(source: Node) -> Option<Disk> {
     let within = |tag| source.ancestors().find(|it| it.has_tag_name(tag));
     let is = |flag| within("disk").and_then(|disk| child(disk, flag)).is_some();
     // The writes to a transient disk go to a file. Many overlays may have one base, unless it has a grant.
-    let is_open_to_others = is("readonly")
-        || is("transient")
-        || is("shareable") && export.seat.is_none()
-        || within("backingStore").is_some() && export.grant.is_none();
+    let is_base = within("backingStore").is_some() && export.grant.is_none();
+    let usage = if is("readonly") || is("transient") || is_base {
+        Usage::Read
+    } else if is("shareable") && export.seat.is_none() {
+        Usage::Shareable
+    } else {
+        Usage::Written
+    };
     Some(Disk {
         export,
         place_of_name: name.range_value(),
         address: address(child(source, "host")?)?,
         uses_tls: source.attribute("tls") == Some("yes"),
-        is_written: !is_open_to_others,
+        usage,
     })
 }
 
@@ -90,9 +115,9 @@ mod tests {
         ];
         let disks = disks.map(|disk| format!("<disk>{disk}</disk>")).concat();
         let xml = format!("<domain><name>é</name><devices>{disks}</devices></domain>");
-        let mut found = super::disks(&xml).unwrap();
+        let mut found = super::Domain::parse(&xml).unwrap().disks;
         assert_eq!(found.len(), 8);
-        found.retain(|it| it.is_written);
+        found.retain(|it| it.usage == super::Usage::Written);
         let found =
             found.iter().map(|it| (&xml[it.place_of_name.clone()], &*it.address, it.uses_tls));
         assert_eq!(

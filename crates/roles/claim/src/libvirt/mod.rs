@@ -1,25 +1,23 @@
-//! `twinsite libvirt-hook`: has all of a guest's disks claimed before libvirt starts its QEMU.
+//! `twinsite libvirt-hook`: tells this machine's gateway of each guest that libvirt starts.
 //!
-//! libvirt saves and copies a guest's XML, so that is no place for a grant. The hook announces the guest to
-//! the gateway of its machine, which makes the claims and keeps them for the guest's process. Every rightful
-//! successor of the guest thus comes with a claim, so each claim locks the disk.
-//!
-//! The hook writes a migration's handovers into the XML only where no gateway can keep them: over TCP,
-//! behind a proxy, and until an upgrade has been finalised.
+//! libvirt saves and copies a guest's XML, so that is no place for a grant. The gateway makes the claims,
+//! and gives them to the guest's process. The hook writes a migration's handovers into the XML only where
+//! no gateway can see that process: over TCP, and behind a proxy.
 
 mod domain;
+mod ending;
 
 use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use twinsite_api::{Announced, Announcement, ExportName, GuestStep};
+use twinsite_api::{Announcement, ExportName, GuestEnding, GuestStep};
 use twinsite_nbd::Terms;
-use twinsite_nbd_client::{Claimed, Gateway};
+use twinsite_nbd_client::{Claimed, Gateway, NeedsTls};
 use twinsite_settings::DEFAULT_SOCKET;
 
-use self::domain::Disk;
+use self::domain::{Disk, Domain, Usage};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -30,11 +28,14 @@ pub struct Args {
     /// This host's certificates, for disks that use TLS.
     #[arg(long, value_name = "DIR", default_value = "/etc/pki/libvirt-nbd")]
     certificates: PathBuf,
+    /// The folder of libvirt's logs of guests, which say whether a guest was saved.
+    #[arg(long, value_name = "DIR", default_value = "/var/log/libvirt/qemu")]
+    logs: PathBuf,
     /// The guest's name. Its XML is read from standard input.
     guest: String,
-    /// What libvirt is about to do. Only `prepare`, `migrate`, `restore` and `release` have an effect.
+    /// What libvirt is doing. Only `migrate`, `restore`, `prepare`, `started` and `release` have an effect.
     operation: String,
-    /// libvirt's further arguments, which are ignored.
+    /// libvirt's further arguments.
     more: Vec<String>,
 }
 
@@ -42,11 +43,11 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     // libvirt takes a hook that leaves its input unread for one that has failed.
     let xml = io::read_to_string(io::stdin()).context("cannot read the guest's XML")?;
     let operation: fn(&Guest) -> _ = match args.operation.as_str() {
-        "prepare" => |guest| guest.prepare(),
         "migrate" => |guest| guest.migrate(),
         "restore" => |guest| guest.restore(),
-        // Claims also expire, and a guest must be able to stop without its gateway.
-        "release" => |guest| guest.mention(GuestStep::Release).or(Ok(())),
+        "prepare" => |guest| guest.announce(GuestStep::Prepare, ending::of_last_run(&guest.log())),
+        "started" => |guest| guest.announce(GuestStep::Started, None),
+        "release" => |guest| guest.release(),
         _ => return Ok(()),
     };
     Guest::new(args, &xml)
@@ -57,7 +58,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 struct Guest<'a> {
     args: &'a Args,
     xml: &'a str,
-    disks: Vec<Disk>,
+    domain: Domain,
     /// Those of this machine's gateways, by their [`resolved`] paths.
     sockets: BTreeMap<PathBuf, &'a str>,
 }
@@ -73,48 +74,44 @@ fn plain_name(disk: &Disk) -> ExportName {
 
 impl<'a> Guest<'a> {
     fn new(args: &'a Args, xml: &'a str) -> anyhow::Result<Guest<'a>> {
-        let disks = domain::disks(xml).context("its XML is not valid")?;
+        let domain = Domain::parse(xml).context("its XML is not valid")?;
         let sockets = args.gateway.iter().filter(|it| it.contains('/'));
-        Ok(Guest { args, xml, disks, sockets: sockets.map(|it| (resolved(it), &**it)).collect() })
-    }
-
-    fn prepare(&self) -> anyhow::Result<()> {
-        for socket in self.sockets.values() {
-            if self.announce(socket, GuestStep::Prepare)?.is_none() {
-                // The gateway has yet to be upgraded. It gives each lock to the next process that writes.
-                let is_plain = |disk: &&Disk| disk.is_written && disk.export.grant.is_none();
-                for disk in self.disks_at(socket).filter(is_plain) {
-                    self.claim(disk, false)?;
-                }
-            }
-        }
-        Ok(())
+        Ok(Guest { args, xml, domain, sockets: sockets.map(|it| (resolved(it), &**it)).collect() })
     }
 
     fn migrate(&self) -> anyhow::Result<()> {
-        let mut keep_claims = Vec::new();
-        for (path, socket) in &self.sockets {
-            let answer = self.announce(socket, GuestStep::Expect)?;
-            keep_claims.extend(answer.filter(|it| !it.needs_names).map(|_| path));
-        }
+        self.announce(GuestStep::Expect, None)?;
         self.print_renamed(|disk| {
-            let has_identity = self.is_local(disk) || disk.export.grant.is_some();
-            if disk.is_written && has_identity && !keep_claims.contains(&&resolved(&disk.address)) {
-                Ok(self.claim(disk, true)?.or(Some(plain_name(disk))))
+            if self.is_local(disk) {
+                Ok(Some(plain_name(disk)))
+            } else if disk.usage == Usage::Written && disk.export.grant.is_some() {
+                self.claim_handover(disk).map(Some)
             } else {
-                Ok(self.is_local(disk).then(|| plain_name(disk)))
+                Ok(None)
             }
         })
     }
 
     /// The gateway ignores a grant that is left in a name, but a release that it may go back to does not.
     fn restore(&self) -> anyhow::Result<()> {
-        self.mention(GuestStep::Restore)?;
+        self.announce(GuestStep::Restore, ending::of_last_run(&self.log()))?;
         let is_stale = |disk: &Disk| self.is_local(disk) && disk.export.grant.is_some();
-        if self.disks.iter().any(is_stale) {
+        if self.domain.disks.iter().any(is_stale) {
             self.print_renamed(|disk| Ok(is_stale(disk).then(|| plain_name(disk))))?;
         }
         Ok(())
+    }
+
+    fn release(&self) -> anyhow::Result<()> {
+        let ending = match self.args.more.get(1).filter(|it| *it != "-") {
+            Some(reason) => ending::of_reason(reason),
+            None => ending::of_last_process(&self.log()),
+        };
+        self.announce(GuestStep::Release, ending)
+    }
+
+    fn log(&self) -> String {
+        ending::read_log(&self.args.logs, &self.args.guest)
     }
 
     /// Gives libvirt the XML with the new names of those disks that have one.
@@ -124,7 +121,7 @@ impl<'a> Guest<'a> {
     ) -> anyhow::Result<()> {
         let mut xml = self.xml.to_owned();
         // From the end, so that the places of the other names stay right.
-        for disk in self.disks.iter().rev() {
+        for disk in self.domain.disks.iter().rev() {
             if let Some(export) = new_name(disk)? {
                 xml.replace_range(disk.place_of_name.clone(), &export.to_string());
             }
@@ -136,42 +133,55 @@ impl<'a> Guest<'a> {
         self.sockets.contains_key(&resolved(&disk.address))
     }
 
-    fn mention(&self, step: GuestStep) -> anyhow::Result<()> {
-        for socket in self.sockets.values().filter(|it| self.disks_at(it).next().is_some()) {
-            self.announce(socket, step)?;
+    /// A guest is announced even to a gateway at which it has no disk, since it may be given one.
+    fn announce(&self, step: GuestStep, ending: Option<GuestEnding>) -> anyhow::Result<()> {
+        for (path, socket) in &self.sockets {
+            let disks = self.domain.disks.iter().filter(|it| resolved(&it.address) == *path);
+            let names = |usages: &[Usage]| {
+                let those = disks.clone().filter(|it| usages.contains(&it.usage));
+                those.map(|it| it.export.to_string()).collect()
+            };
+            let announcement = Announcement {
+                guest: Announcement::guest_at(&self.args.guest, socket),
+                uuid: self.domain.uuid_of_emulator.clone(),
+                name: Some(self.args.guest.clone()),
+                identity: self.domain.uuid.clone(),
+                step,
+                written: names(&[Usage::Written]),
+                others: names(&[Usage::Read, Usage::Shareable]),
+                shareable: names(&[Usage::Shareable]),
+                is_post_copy: self.domain.is_post_copy,
+                ending,
+            };
+            let uses_tls = disks.clone().any(|it| it.uses_tls);
+            let told = self.call(socket, uses_tls, |it| it.announce(&announcement));
+            if announcement.needs_gateway() {
+                told?;
+            }
         }
         Ok(())
     }
 
-    fn disks_at(&self, socket: &str) -> impl Iterator<Item = &Disk> {
-        let path = resolved(socket);
-        self.disks.iter().filter(move |disk| resolved(&disk.address) == path)
-    }
-
-    /// A guest that writes no disk there is announced too, since it may be given one. But it must start
-    /// without that gateway.
-    fn announce(&self, socket: &str, step: GuestStep) -> anyhow::Result<Option<Announced>> {
-        let [written, others] = [true, false].map(|is_written| {
-            let disks = self.disks_at(socket).filter(|it| it.is_written == is_written);
-            Vec::from_iter(disks.map(|it| it.export.to_string()))
-        });
-        let guest = Announcement::guest_at(&self.args.guest, socket);
-        let (uuid, is_needed) = (domain::uuid_of_emulator(self.xml), !written.is_empty());
-        self.gateway(socket, self.disks_at(socket).any(|it| it.uses_tls))
-            .announce(&Announcement { guest, uuid, step, written, others })
-            .or_else(|error| if is_needed { Err(error) } else { Ok(None) })
-    }
-
     /// A shared volume has nothing to claim.
-    fn claim(&self, disk: &Disk, is_handover: bool) -> anyhow::Result<Option<ExportName>> {
-        let gateway = self.gateway(&disk.address, disk.uses_tls);
-        Ok(match gateway.claim(&disk.export, Terms { is_handover, locks: true })? {
-            Claimed::Granted(export) => Some(export),
-            Claimed::Shared(_) => None,
+    fn claim_handover(&self, disk: &Disk) -> anyhow::Result<ExportName> {
+        let terms =
+            Terms { is_handover: true, is_post_copy: self.domain.is_post_copy, locks: true };
+        Ok(match self.call(&disk.address, disk.uses_tls, |it| it.claim(&disk.export, terms))? {
+            Claimed::Granted(export) => export,
+            Claimed::Shared(_) => plain_name(disk),
         })
     }
 
-    fn gateway<'b>(&'b self, address: &'b str, uses_tls: bool) -> Gateway<'b> {
-        Gateway { address, certificates: uses_tls.then_some(&*self.args.certificates) }
+    /// A disk also uses TLS if that is libvirt's default, which the XML does not show.
+    fn call<T>(
+        &self,
+        address: &str,
+        uses_tls: bool,
+        ask: impl Fn(Gateway) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        let ask = |tls: bool| {
+            ask(Gateway { address, certificates: tls.then_some(&*self.args.certificates) })
+        };
+        ask(uses_tls).or_else(|error| if error.is::<NeedsTls>() { ask(true) } else { Err(error) })
     }
 }

@@ -151,8 +151,16 @@ async fn serve(
 
     let records = records.map(Rc::new).inspect(|it| drop(spawn_local(it.clone().keep_swept())));
     let (owners, in_force) = (owners.into(), manager.in_force.clone());
-    let reception =
-        Rc::new(Reception { volumes, acl, anonymous, records, owners, lanes, in_force });
+    let reception = Rc::new_cyclic(|this| Reception {
+        this: this.clone(),
+        volumes,
+        acl,
+        anonymous,
+        records,
+        owners,
+        lanes,
+        in_force,
+    });
     spawn_local(reception.clone().report_departures());
     started.get_or_init(|| reception.clone());
     spawn_local(twinsite_nbd::accept(listener, Some(tls), reception, Limits::default()));

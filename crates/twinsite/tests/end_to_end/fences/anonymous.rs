@@ -20,6 +20,23 @@ fn leave_the_lab(lab: &Lab, settings: &str) {
     restart_gateway(lab, "a");
 }
 
+/// A lab with the volume `v`, in which version 19 is still in force.
+pub(super) fn lab_in_mid_upgrade() -> Lab {
+    let lab = Lab::unstarted();
+    let (old, version) = (lab.path("old"), Version::SAFEGUARDS);
+    fs::write(
+        &old,
+        format!("#!/bin/sh\nTWINSITE_NEWEST_VERSION={version} exec '{TWINSITE}' \"$@\"\n"),
+    )
+    .unwrap();
+    fs::set_permissions(&old, Permissions::from_mode(0o755)).unwrap();
+    lab.run(old.to_str().unwrap(), &format!("lab up --dir lab --detach {SMALL_JOURNAL}"))
+        .succeeds();
+    lab.add_volume("v", "g", "a", "8MiB");
+    control(&lab, &["down", "up --detach"]);
+    lab
+}
+
 fn allowed_at(lab: &Lab) -> Value {
     lab.report("status")["anonymous_writes_at"].take()
 }
@@ -51,18 +68,7 @@ fn a_plain_name_over_tcp_is_read_only_unless_the_gateway_allows_more() {
 
 #[test]
 fn an_upgrade_is_not_finalised_while_that_would_cut_off_a_writer() {
-    let lab = Lab::unstarted();
-    let (old, version) = (lab.path("old"), Version::SAFEGUARDS);
-    fs::write(
-        &old,
-        format!("#!/bin/sh\nTWINSITE_NEWEST_VERSION={version} exec '{TWINSITE}' \"$@\"\n"),
-    )
-    .unwrap();
-    fs::set_permissions(&old, Permissions::from_mode(0o755)).unwrap();
-    lab.run(old.to_str().unwrap(), &format!("lab up --dir lab --detach {SMALL_JOURNAL}"))
-        .succeeds();
-    lab.add_volume("v", "g", "a", "8MiB");
-    control(&lab, &["down", "up --detach"]);
+    let lab = lab_in_mid_upgrade();
     leave_the_lab(&lab, "");
     let (host, mut connection) = writer(&lab, Way::Anonymous, "a", 1);
     eventually("the writer is an obstacle", || {

@@ -5,110 +5,204 @@ use std::path::Path;
 use std::process::Command;
 
 use super::*;
+use crate::harness::nbd::FLUSH;
 use crate::harness::{SITES, TWINSITE};
 
 const HOOK: &str = include_str!("../../../../../packaging/libvirt/hook");
 const PAGE: &str = include_str!("../../../../../docs/attaching.md");
 
-fn guest_xml(socket: &str, exports: &[impl AsRef<str>]) -> String {
-    let (disk, _) = PAGE.split_once("```xml").unwrap().1.split_once("```").unwrap();
-    let disk = |export: &str| disk.replace("'data'", &format!("'{export}'"));
-    let disks = String::from_iter(exports.iter().map(|export| disk(export.as_ref())));
-    format!("<domain><devices>{}</devices></domain>", disks.replace("/run/twinsite/nbd", socket))
-}
-
-fn exports(xml: &str) -> Vec<String> {
-    xml.split("'nbd' name='").skip(1).map(|rest| rest.split_once('\'').unwrap().0.into()).collect()
-}
-
-fn hook(lab: &Lab, site: &str, operation: &str, xml: &str) -> Command {
-    let script =
-        HOOK.replace("/usr/bin/twinsite", TWINSITE).replace("/run/twinsite/nbd", &lab.socket(site));
-    let input = lab.path(&format!("guest-{site}.xml"));
-    fs::write(lab.path(&format!("hook-{site}")), script).unwrap();
-    fs::write(&input, xml).unwrap();
-    let mut command = lab.run("sh", &format!("hook-{site} db {operation} begin -"));
-    command.stdin(File::open(input).unwrap());
-    command
-}
-
 const DISKS: [&str; 4] = ["v", "w", "journal/db1", "journal"];
 
-/// A guest that has written to each of its disks at site a.
-fn lab_with_guest() -> (Lab, [(Host, Connection); 4]) {
+/// A guest's definition at one site. Its name is also its uuid.
+#[derive(Clone)]
+struct Domain<'a> {
+    lab: &'a Lab,
+    site: &'a str,
+    name: &'a str,
+    exports: &'a [&'a str],
+    xml: String,
+}
+
+/// Stands for a guest's QEMU.
+struct Qemu {
+    process: Host,
+    disks: Vec<Connection>,
+}
+
+impl<'a> Domain<'a> {
+    fn new(lab: &'a Lab, site: &'a str, name: &'a str, exports: &'a [&'a str]) -> Domain<'a> {
+        let (disk, _) = PAGE.split_once("```xml").unwrap().1.split_once("```").unwrap();
+        let disks =
+            String::from_iter(exports.iter().map(|it| disk.replace("'data'", &format!("'{it}'"))));
+        let disks = disks.replace("/run/twinsite/nbd", &lab.socket(site));
+        let xml =
+            format!("<domain><uuid>{name}</uuid><devices><emulator/>{disks}</devices></domain>");
+        Domain { lab, site, name, exports, xml }
+    }
+
+    fn with(&self, text: &str, replacement: &str) -> Domain<'a> {
+        Domain { xml: self.xml.replace(text, replacement), ..self.clone() }
+    }
+
+    fn hook(&self, words: &str) -> Command {
+        let Domain { lab, site, name, .. } = self;
+        let script = HOOK
+            .replace("/usr/bin/twinsite", TWINSITE)
+            .replace("/run/twinsite/nbd", &lab.socket(site));
+        let input = lab.path(&format!("guest-{site}.xml"));
+        fs::write(lab.path(&format!("hook-{site}")), script).unwrap();
+        fs::write(&input, &self.xml).unwrap();
+        let mut command = lab.run("sh", &format!("hook-{site} {name} {words}"));
+        command.stdin(File::open(input).unwrap());
+        command
+    }
+
+    /// Its QEMU opens every disk, and looks at its first sector.
+    fn launch(&self, options: &str) -> Qemu {
+        let arguments = format!("-name guest={0} -uuid {0} {options}", self.name);
+        let process = Host::with_arguments(self.lab, self.site, &arguments);
+        let mut qemu = Qemu { process, disks: Vec::new() };
+        self.exports.iter().for_each(|export| qemu.plug(export));
+        qemu
+    }
+
+    fn prepare(&self) -> Qemu {
+        self.hook("prepare begin -").succeeds();
+        self.launch("")
+    }
+
+    fn start(&self) -> Qemu {
+        let qemu = self.prepare();
+        self.hook("started begin -").succeeds();
+        qemu
+    }
+
+    fn migrate(&self) -> Qemu {
+        assert_eq!(self.hook("migrate begin -").succeeds(), self.xml);
+        self.hook("prepare begin -").succeeds();
+        let qemu = self.launch("-incoming defer");
+        self.hook("started begin -").succeeds();
+        qemu
+    }
+
+    fn end(&self, mut qemu: Qemu, reason: &str) {
+        qemu.disks.drain(..).for_each(disconnect);
+        drop(qemu);
+        self.hook(&format!("release end {reason}")).succeeds();
+    }
+}
+
+impl Qemu {
+    fn plug(&mut self, export: &str) {
+        self.process.export = export.into();
+        let mut disk = self.process.connect();
+        disk.read(0, 512).unwrap();
+        self.disks.push(disk);
+    }
+
+    /// Writes all disks at once, since a refusal may take seconds.
+    fn writes(&mut self) -> Vec<bool> {
+        std::thread::scope(|scope| {
+            let writes =
+                self.disks.iter_mut().map(|it| scope.spawn(|| write(it, rand::random()).is_ok()));
+            Vec::from_iter(writes).into_iter().map(|it| it.join().unwrap()).collect()
+        })
+    }
+}
+
+fn lab_with_disks() -> Lab {
     let lab = Lab::with_volume("8MiB");
     lab.admin("volume create w --group g --size 8MiB --access exclusive").succeeds();
     lab.admin("volume create journal --group g --size 8MiB --access shared").succeeds();
-    let mut guest = start(&lab, "a", DISKS.map(String::from));
-    assert_eq!(writable(&mut guest), [true; 4]);
-    (lab, guest)
+    lab
 }
 
-/// It reads beyond sector 0, as a boot does, or the destination of a migration with qcow2.
-fn start(lab: &Lab, site: &str, exports: [String; 4]) -> [(Host, Connection); 4] {
-    exports.map(|export| {
-        let host = Host::start(lab, Way::Process, site, &export);
-        let mut connection = host.connect();
-        connection.read(0, BLOCK).unwrap();
-        (host, connection)
-    })
+fn at_both_sites<'a>(lab: &'a Lab, exports: &'a [&'a str]) -> [Domain<'a>; 2] {
+    SITES.map(|site| Domain::new(lab, site, "db", exports))
 }
 
-fn writable(guest: &mut [(Host, Connection); 4]) -> [bool; 4] {
-    guest.each_mut().map(|(_, connection)| write(connection, rand::random()).is_ok())
+/// Which of the disks that are not open to everybody a stray process can write.
+fn tool_writes(lab: &Lab) -> Vec<bool> {
+    Domain::new(lab, "a", "tool", &DISKS[..3]).launch("").writes()
 }
-
-const FENCED: [bool; 4] = [false, false, false, true];
 
 #[test]
-fn a_cold_start_fences_the_old_guest_on_all_its_disks_before_the_new_one_reads() {
-    let (lab, mut old) = lab_with_guest();
-    let xml = guest_xml(&lab.socket("b"), &DISKS);
-    for operation in ["start", "started", "stopped", "release", "reconnect", "restore"] {
-        assert_eq!(hook(&lab, "b", operation, &xml).succeeds(), "");
-    }
-    hook(&lab, "b", "prepare", &xml.replace("</disk>", "<readonly/></disk>")).succeeds();
+fn a_start_fences_the_old_guest_on_all_its_disks_once_it_really_begins_and_no_sooner() {
+    let lab = lab_with_disks();
+    let [a, b] = at_both_sites(&lab, &DISKS);
+    let mut old = a.start();
+    b.end(b.prepare(), "failed");
+    drop(b.with("</disk>", "<readonly/></disk>").start());
     // For all that this hook knows, that socket is another program's.
-    hook(&lab, "a", "prepare", &xml).succeeds();
-    assert_eq!(writable(&mut old), [true; 4]);
+    Domain { site: "a", ..b.clone() }.hook("started begin -").succeeds();
+    let mut new = b.prepare();
+    assert_eq!(old.writes(), [true; 4]);
 
-    hook(&lab, "b", "prepare", &xml).succeeds();
-    assert_eq!(writable(&mut old), FENCED);
-    assert_eq!(writable(&mut start(&lab, "b", DISKS.map(String::from))), [true; 4]);
+    new.disks[1].read(0, BLOCK).unwrap();
+    assert_eq!((old.writes(), new.writes()), (vec![false; 4], vec![true; 4]));
+    let mut idle = a.start();
+    assert_eq!(new.writes(), [false; 4]);
+    idle.disks.iter_mut().for_each(|it| it.call(FLUSH, 0, 0, &[]).unwrap());
+    assert_eq!(idle.writes(), [true; 4]);
 }
 
 #[test]
-fn a_migration_leaves_the_source_alone_until_the_destination_writes() {
-    let (lab, mut source) = lab_with_guest();
-    let mut names = DISKS.map(String::from);
-    for site in ["b", "a"] {
-        let xml = hook(&lab, site, "migrate", &guest_xml(&lab.socket(site), &names)).succeeds();
-        names = exports(&xml).try_into().unwrap();
-        assert_eq!(xml, guest_xml(&lab.socket(site), &names));
-        hook(&lab, site, "prepare", &xml).succeeds();
-        let mut destination = start(&lab, site, names.clone());
-        assert_eq!(writable(&mut source), [true; 4]);
-        assert_eq!(writable(&mut destination), [true; 4]);
-        assert_eq!(writable(&mut source), FENCED);
-        source = destination;
-    }
+fn another_guest_gets_no_locked_disk_and_its_own_seat_on_a_shared_one() {
+    let lab = lab_with_disks();
+    let mut first = Domain::new(&lab, "a", "db", &["w", "journal"]).start();
+    let (_tool, mut other) = writer(&lab, Way::Process, "a", 1);
+    Domain::new(&lab, "b", "copy", &["w"]).hook("prepare begin -").fails_saying("twinsite claim");
+    Domain::new(&lab, "b", "db", &["v", "w"])
+        .hook("prepare begin -")
+        .fails_saying("twinsite claim");
+    let member =
+        Domain::new(&lab, "b", "member", &["journal"]).with("</disk>", "<shareable/></disk>");
+    let mut old = member.start();
+    let mut second = member.start();
+    second.plug("w");
+    assert_eq!((old.writes(), second.writes()), (vec![false], vec![true, false]));
+    assert_eq!(first.writes(), [true; 2]);
+    write(&mut other, 2).unwrap();
 }
 
 #[test]
-fn no_stray_writer_takes_the_disks_of_an_idle_guest_that_the_hook_has_started_or_migrated() {
-    let (lab, _) = lab_with_guest();
-    for is_migrated in [false, true] {
-        let mut xml = guest_xml(&lab.socket("b"), &DISKS);
-        if is_migrated {
-            xml = hook(&lab, "b", "migrate", &xml).succeeds();
-        }
-        hook(&lab, "b", "prepare", &xml).succeeds();
-        let names = exports(&xml).try_into().unwrap();
-        let mut guest = start(&lab, "b", names);
-        assert_eq!(writable(&mut guest), [true; 4]);
-        assert_eq!(writable(&mut start(&lab, "a", DISKS.map(String::from))), FENCED);
-        assert_eq!(writable(&mut guest), [true; 4]);
-    }
+fn a_guest_has_its_locks_from_when_it_opens_its_disks() {
+    let lab = lab_with_disks();
+    let mut guest = Domain::new(&lab, "b", "db", &DISKS[..2]).prepare();
+    guest.plug(DISKS[2]);
+    assert_eq!((tool_writes(&lab), guest.writes()), (vec![false; 3], vec![true; 3]));
+}
+
+#[test]
+fn a_destination_writes_only_once_its_source_has_been_migrated() {
+    let lab = lab_with_disks();
+    let [a, b] = at_both_sites(&lab, &DISKS);
+    let mut source = a.start();
+    let mut aborted = b.migrate();
+    assert_eq!((aborted.writes(), source.writes()), (vec![false; 4], vec![true; 4]));
+    b.end(aborted, "failed");
+    let mut destination = b.migrate();
+    a.end(source, "migrated");
+    assert_eq!((tool_writes(&lab), destination.writes()), (vec![false; 3], vec![true; 4]));
+
+    let mut frozen = a.migrate();
+    assert_eq!(destination.writes(), [true; 4]);
+    b.end(destination, "shutdown");
+    assert_eq!(frozen.writes(), [false; 4]);
+}
+
+#[test]
+fn a_post_copy_destination_writes_beside_its_source() {
+    let lab = lab_with_disks();
+    let [a, b] = at_both_sites(&lab, &DISKS);
+    let mut source = a.start();
+    let mark = "<metadata><t:post-copy xmlns:t='urn:twinsite'/></metadata><devices>";
+    let mut destination = b.with("<devices>", mark).migrate();
+    assert_eq!(source.writes(), [true; 4]);
+    assert_eq!((destination.writes(), source.writes()), (vec![true; 4], vec![false; 4]));
+
+    let claimed = lab.claim("a", "v --handover --post-copy").succeeds();
+    write(&mut Host::start(&lab, Way::Anonymous, "a", claimed.trim()).connect(), 1).unwrap();
 }
 
 #[test]
@@ -116,57 +210,93 @@ fn a_guest_whose_disks_cannot_be_claimed_is_not_started() {
     let lab = Lab::with_volume("8MiB");
     let link = lab.path("link");
     std::os::unix::fs::symlink(Path::new(&lab.socket("a")).parent().unwrap(), link).unwrap();
+    let domain = |exports| Domain::new(&lab, "a", "db", exports).with(&lab.socket("a"), "link/nbd");
     for operation in ["prepare", "migrate"] {
-        hook(&lab, "a", operation, &guest_xml("link/nbd", &["w"]))
-            .fails_saying("no volume is called");
-        hook(&lab, "a", operation, "<domain>").fails_saying("XML is not valid");
+        domain(&["w"]).hook(operation).fails_saying("no volume is called");
+        domain(&["v"]).with("</domain>", "").hook(operation).fails_saying("XML is not valid");
     }
     lab.control("kill a-gateway-0").succeeds();
-    hook(&lab, "a", "prepare", &guest_xml("link/nbd", &["v"]))
-        .fails_saying("no gateway can be reached");
+    domain(&["v"]).hook("prepare").fails_saying("no gateway can be reached");
+    domain(&["v"]).hook("release").succeeds();
+    domain(&[]).hook("prepare").succeeds();
 }
 
 #[test]
 fn of_two_starts_at_once_one_has_every_disk_and_the_other_none() {
-    let (lab, _) = lab_with_guest();
+    let lab = lab_with_disks();
+    let mut former = Vec::new();
     for _ in 0..8 {
-        let hooks = SITES.map(|it| hook(&lab, it, "prepare", &guest_xml(&lab.socket(it), &DISKS)));
-        std::thread::scope(|scope| _ = hooks.map(|mut it| scope.spawn(move || it.succeeds())));
-        let [mut a, mut b] = SITES.map(|site| start(&lab, site, DISKS.map(String::from)));
-        let first = [write(&mut a[0].1, 1).is_ok(), write(&mut b[1].1, 2).is_ok()];
-        assert_ne!(first[0], first[1]);
-        let expected = first.map(|has_won| if has_won { [true; 4] } else { FENCED });
-        assert_eq!([writable(&mut a), writable(&mut b)], expected);
+        let mut guests = at_both_sites(&lab, &DISKS).map(|it| it.prepare());
+        std::thread::scope(|scope| {
+            for (disk, guest) in guests.iter_mut().enumerate() {
+                scope.spawn(move || drop(guest.disks[disk].read(0, BLOCK)));
+            }
+        });
+        let mut writes = guests.each_mut().map(Qemu::writes);
+        writes.sort();
+        assert_eq!(writes, [[false; 4], [true; 4]]);
+        former.splice(.., guests);
     }
 }
 
 #[test]
 fn claims_and_locks_outlast_restarts_of_the_gateway_and_end_with_their_guest() {
-    let (lab, mut source) = lab_with_guest();
-    let xml = hook(&lab, "b", "migrate", &guest_xml(&lab.socket("b"), &DISKS)).succeeds();
+    let lab = lab_with_disks();
+    let [a, b] = at_both_sites(&lab, &DISKS);
+    let mut source = a.start();
+    b.hook("migrate begin -").succeeds();
     let restart = || {
         restart_gateway(&lab, "b");
         lab.await_connection("b", "v");
     };
     restart();
     // This is the end of an earlier attempt.
-    hook(&lab, "b", "release", &xml).succeeds();
-    hook(&lab, "b", "prepare", &xml).succeeds();
+    b.hook("release end -").succeeds();
+    b.hook("prepare begin -").succeeds();
     restart();
-    let guest = start(&lab, "b", exports(&xml).try_into().unwrap());
-    assert_eq!(writable(&mut source), [true; 4]);
+    let guest = b.launch("-incoming defer");
+    assert_eq!(source.writes(), [true; 4]);
     drop(source);
     restart();
-    let tool = || writable(&mut start(&lab, "a", DISKS.map(String::from)));
-    assert_eq!(tool(), FENCED);
+    assert_eq!(tool_writes(&lab), [false; 3]);
     drop(guest);
-    eventually("the locks have ended", || tool() == [true; 4]);
+    eventually("the locks have ended", || tool_writes(&lab) == [true; 3]);
+}
+
+#[test]
+fn a_guest_whose_process_cannot_be_recognised_has_its_disks_claimed_beforehand() {
+    let lab = lab_with_disks();
+    let [a, b] = at_both_sites(&lab, &DISKS[..3]);
+    let mut old = a.start();
+    let mut new = b.with("<emulator/>", "").prepare();
+    assert_eq!((old.writes(), new.writes()), (vec![false; 3], vec![true; 3]));
 }
 
 #[test]
 fn a_restored_guest_has_plain_names() {
     let lab = Lab::with_volume("8MiB");
-    let xml = |name: &str| guest_xml(&lab.socket("a"), &[name]);
-    let saved = xml("v~0000000000000007-0-1");
-    assert_eq!(hook(&lab, "a", "restore", &saved).succeeds(), xml("v"));
+    let [saved, plain] =
+        [&["v~0000000000000007-0-1"], &["v"]].map(|it| Domain::new(&lab, "a", "db", it));
+    assert_eq!(saved.hook("restore begin -").succeeds(), plain.xml);
+}
+
+#[test]
+fn guests_start_and_migrate_before_an_upgrade_is_finalised_and_are_known_after_it() {
+    let lab = super::anonymous::lab_in_mid_upgrade();
+    lab.admin("volume create w --group g --size 8MiB").succeeds();
+    let [a, b] = at_both_sites(&lab, &DISKS[..2]);
+    let mut old = b.start();
+    a.end(a.prepare(), "failed");
+    assert_eq!(old.writes(), [true; 2]);
+    let source = a.start();
+    assert_eq!(old.writes(), [false; 2]);
+    b.end(old, "destroyed");
+    let mut migrated = b.migrate();
+    a.end(source, "migrated");
+    write(&mut migrated.disks[0], 1).unwrap();
+
+    lab.admin("upgrade finalize --yes").succeeds();
+    Domain::new(&lab, "a", "copy", &["w"]).hook("prepare begin -").fails_saying("twinsite claim");
+    assert_eq!(migrated.writes(), [true; 2]);
+    assert_eq!((a.start().writes(), migrated.writes()), (vec![true; 2], vec![false; 2]));
 }

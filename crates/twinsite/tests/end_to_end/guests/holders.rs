@@ -76,6 +76,7 @@ fn a_guest_that_was_frozen_and_replaced_is_paused_when_it_wakes() {
         // So it wakes to a closed connection, makes a new one, and sends its write again.
         restart_gateway(&lab, "a");
         expect_journal(&lab, "old");
+        lab.claim(site, "v").succeeds();
         let mut new = Guest::boot(&lab, site, &["v"]);
         assert_eq!(new.run(READ), "old");
         commit(&mut new, "new");

@@ -158,8 +158,10 @@ fn write_and_read_through_a_crash(guest: &mut Guest) {
     // The client is root's, so this shows that the confined gateway has told it from others.
     let (disk, _) = ATTACHING.split_once("```xml").unwrap().1.split_once("```").unwrap();
     guest.run(&format!(
-        "echo \"<domain><devices>{disk}</devices></domain>\" | {HOOK} db prepare begin -"
+        "if echo \"<domain><devices>{disk}</devices></domain>\" | {HOOK} db prepare begin - 2>/tmp/said; \
+         then false; else grep 'twinsite claim' /tmp/said; fi"
     ));
+    follow(guest, ATTACHING, "twinsite claim data");
     guest.run("if dd if=/dev/zero of=/dev/nbd0 bs=64k count=1 oflag=direct; then false; fi");
     guest.run("dd if=/dev/nbd0 bs=64k count=4 iflag=direct | cmp - /tmp/data");
     follow(guest, ATTACHING, "nbd-client -disconnect");
@@ -169,5 +171,5 @@ fn write_and_read_through_a_crash(guest: &mut Guest) {
         guest.run(since),
         guest.run(&format!("systemctl restart twinsite-gateway; {since}"))
     );
-    follow(guest, ATTACHING, "twinsite claim data");
+    guest.run("twinsite claim data");
 }

@@ -53,8 +53,14 @@ impl Host {
             drop(Host::start(lab, Way::Anonymous, site, &export).try_connect());
             export = lab.claim(site, &format!("{export} --handover")).succeeds().trim().into();
         }
-        let dialler = (way == Way::Process).then(|| Dialler::start(&lab.socket(site)));
+        let dialler = (way == Way::Process).then(|| Dialler::start(&lab.socket(site), ""));
         Host { export, address: lab.gateway(site), dialler }
+    }
+
+    /// A process on the Unix socket with these words on its command line. It has no export yet.
+    pub(crate) fn with_arguments(lab: &Lab, site: &str, arguments: &str) -> Host {
+        let dialler = Some(Dialler::start(&lab.socket(site), arguments));
+        Host { export: String::new(), address: lab.gateway(site), dialler }
     }
 
     #[track_caller]
@@ -107,11 +113,15 @@ while control.recv(1):
 ";
 
 impl Dialler {
-    fn start(path: &str) -> Dialler {
+    fn start(path: &str, arguments: &str) -> Dialler {
         let (control, its_end) = UnixStream::pair().unwrap();
         let mut python = Command::new("python3");
-        let process =
-            python.args(["-c", DIAL, path]).stdin(OwnedFd::from(its_end)).spawn().unwrap();
+        let process = python
+            .args(["-c", DIAL, path])
+            .args(arguments.split_whitespace())
+            .stdin(OwnedFd::from(its_end))
+            .spawn()
+            .unwrap();
         Dialler { process, control }
     }
 

@@ -46,7 +46,7 @@ pub(in crate::gateway) struct Target {
 #[derive(Clone, Copy, PartialEq)]
 pub(in crate::gateway) enum Purpose {
     Use,
-    /// The gateway tells the log that a process has ended, which needs no attachment.
+    /// The gateway tells the log that a process has ended or is idle, which needs no attachment.
     Departure,
 }
 
@@ -103,7 +103,9 @@ impl Backend {
             has_been_fenced,
         });
         self.connections.borrow_mut().insert(id, connection.clone());
-        self.volumes.open().insert(id, target.address.volume);
+        if target.purpose == Purpose::Use {
+            self.volumes.open().insert(id, target.address.volume);
+        }
         let Target { mut address, snapshot, attachment, client_address, .. } = *target;
         address.volume = snapshot.map_or(address.volume, |it| it.image_of(address.volume));
         let host = target.host.clone().or_else(|| client_address.and_then(name_of_address));

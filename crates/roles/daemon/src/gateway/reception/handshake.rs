@@ -5,14 +5,12 @@ use std::io;
 use twinsite_api::{BadExportName, ExportName, Name};
 use twinsite_nbd::{Caller, Export, Origin, Refusal, Terms};
 use twinsite_protocol::gateway::{Accepted, Identity};
-use twinsite_protocol::types::fence::{
-    ClaimKind, ClaimTerms, Fenced, ProcessRecord, Profile, Role,
-};
+use twinsite_protocol::types::fence::{ClaimKind, ClaimTerms, Fenced};
 use twinsite_protocol::types::outcome::Failure;
 
 use super::Reception;
 use crate::gateway::backend::{Berth, Purpose, Target};
-use crate::gateway::records::{Disk, Key, Standing};
+use crate::gateway::records::{Key, Standing};
 use crate::gateway::translate;
 
 const HIDDEN: &str = "the gateway cannot see the calling process in /proc; run the gateway in the \
@@ -133,14 +131,18 @@ impl Reception {
         &self,
         name: &str,
         caller: Caller<'_>,
-        Terms { is_handover, locks }: Terms,
+        Terms { is_handover, is_post_copy, locks }: Terms,
     ) -> Result<String, Refusal> {
         let (name, target) = self.resolve(name, caller).await?;
         let seat = seat_of(&name);
         let is_remote = matches!(caller.origin, Origin::Tcp(_));
         let shown = name.grant.filter(|it| it.volume == target.address.volume);
         let source = shown.map(|it| it.id);
-        let kind = if is_handover { ClaimKind::Handover { source } } else { ClaimKind::Seize };
+        let kind = match (is_handover, is_post_copy) {
+            (false, _) => ClaimKind::Seize,
+            (true, false) => ClaimKind::Handover { source },
+            (true, true) => ClaimKind::PostCopy,
+        };
         let terms = ClaimTerms { kind, locks, ..ClaimTerms::default() };
         let claim = Identity::Claim { seat, terms, is_remote };
         let (_, Accepted { grant, .. }) = self.connect_as(&target, claim).await?;
@@ -166,45 +168,31 @@ impl Reception {
         key: Key,
         caller: Caller<'_>,
     ) -> Result<Option<(Berth, Accepted)>, Refusal> {
-        let (records, seat) = (self.records(), seat_of(name));
+        let records = self.records();
         let _turn = records.turn(&key).await;
-        let (recorder, unplugged) = records.recorder(key.clone());
-        self.report_unplugging(target, name, unplugged);
+        let (this, process, host) = (self.shared(), key.0, caller.host.map(String::from));
+        let (recorder, unplugged) = records.recorder(key.clone(), async move || {
+            let claimed = this.claim_for(process, host.as_deref()).await;
+            claimed.map_err(|why| {
+                io::Error::other(format!("its guest cannot have its disks: {why:?}"))
+            })
+        });
+        self.report_unplugging(key.clone(), unplugged);
+        if records.standing(&key) == Standing::New {
+            self.recognise(process, caller.host).await?;
+        }
         let identity = match records.standing(&key) {
             Standing::Recorded(record) if record.grant.volume != target.address.volume => {
                 return Err(Refusal::Other(NAME_REUSED.into()));
             }
-            Standing::Recorded(record) => Identity::Process { seat, record },
-            Standing::New => {
-                self.recognise(key.0, caller).await?;
-                let is_guest = records.guests().of(key.0).next().is_some();
-                let kept = records.change_guests(|it| it.take(&key)).await.map_err(unrecorded)?;
-                if is_guest || kept.is_some() {
-                    records.watch(key.0);
-                }
-                let role_if_recorded = |role| if self.records_roles() { role } else { Role::Plain };
-                match kept {
-                    Some(Disk::Claimed(grant)) => {
-                        let record =
-                            ProcessRecord::new(grant, false, role_if_recorded(Role::Claimed));
-                        Identity::Process {
-                            seat,
-                            record: recorder.save(record).await.map_err(unrecorded)?,
-                        }
-                    }
-                    None | Some(Disk::Named) if name.grant.is_some() => return Ok(None),
-                    _ => {
-                        let role =
-                            role_if_recorded(if is_guest { Role::Guest } else { Role::Plain });
-                        Identity::NewProcess {
-                            seat,
-                            is_inherited: false,
-                            role,
-                            profile: Profile::PLAIN,
-                        }
-                    }
-                }
-            }
+            Standing::Recorded(record) => Identity::Process {
+                seat: self.seat_for(&key, name),
+                record: self.with_guest(process, record),
+            },
+            Standing::New => match self.new_identity(&key, name, caller.host).await? {
+                Some(identity) => identity,
+                None => return Ok(None),
+            },
             Standing::Forgotten if name.grant.is_some() => return Ok(None),
             Standing::Forgotten => return Err(Refusal::Other(FORGOTTEN.into())),
         };

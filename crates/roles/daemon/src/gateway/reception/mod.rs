@@ -1,19 +1,20 @@
 //! Answers the handshakes of NBD clients, on the main thread, and sends each client to its shard's lane.
 
+mod announcements;
+mod claims;
 mod departures;
 mod guests;
 mod handshake;
 mod snapshots;
 
 use std::cell::RefCell;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::sync::Arc;
 
 use twinsite_formats::InForce;
 use twinsite_nbd::{Bitmap, Caller, Client, Export, Exports, Refusal, Terms};
 use twinsite_protocol::gateway::{Accepted, Identity, Owners};
 use twinsite_protocol::types::outcome::Failure;
-use twinsite_protocol::types::version::Version;
 
 use self::snapshots::{NO_CLAIM, SnapshotExport};
 use super::anonymous::AnonymousRule;
@@ -23,6 +24,7 @@ use super::listen::ExportAcl;
 use super::records::{Recorder, Records};
 
 pub(super) struct Reception {
+    pub(super) this: Weak<Reception>,
     pub(super) volumes: Volumes,
     pub(super) acl: ExportAcl,
     pub(super) anonymous: Arc<AnonymousRule>,
@@ -38,9 +40,9 @@ impl Reception {
         self.records.as_ref().expect("a gateway with a socket keeps records")
     }
 
-    /// Whether a process's record may have a role other than the default.
-    fn records_roles(&self) -> bool {
-        self.in_force.get() >= Version::SAFEGUARDS
+    /// For work that outlasts the handshake which has begun it.
+    fn shared(&self) -> Rc<Reception> {
+        self.this.upgrade().expect("a reception that is called exists")
     }
 
     /// Finds a volume in the directory.

@@ -98,7 +98,7 @@ impl Reception {
             Standing::Forgotten => return Err(Refusal::Other(FORGOTTEN.into())),
             Standing::Recorded(_) | Standing::New => {}
         }
-        let (recorder, _) = self.records().recorder(key);
+        let (recorder, _) = self.records().recorder(key, async || Ok(()));
         let export = self.connect_to_snapshot(&target, Some(recorder.clone())).await?;
         let record =
             ProcessRecord::new(Grant { volume, id: GrantId::default() }, false, Role::Plain);

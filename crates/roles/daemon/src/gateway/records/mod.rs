@@ -4,6 +4,7 @@
 //! other processes. A record stays for as long as its process lives, above all once its grant is
 //! dead: without it, the process would pass for a new one when it reconnects.
 
+mod emulator;
 mod file;
 mod guests;
 mod recorder;
@@ -22,11 +23,13 @@ use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::task::{spawn_blocking, spawn_local};
 use twinsite_formats::InForce;
 use twinsite_nbd::Process;
-use twinsite_protocol::types::fence::ProcessRecord;
+use twinsite_protocol::types::fence::{ProcessRecord, Role};
 
+pub(super) use self::emulator::Emulator;
 use self::file::{Header, Line, Past};
 pub(super) use self::guests::{Disk, Guest, Guests};
 pub(super) use self::recorder::Recorder;
+use super::backend::Berth;
 
 /// The most records, and the most of one process, so that none can use them all up.
 const RECORDS_MAX: usize = 1 << 17;
@@ -52,6 +55,13 @@ pub(super) struct Records {
     connections: RefCell<HashMap<Key, usize>>,
     /// The processes whose records stay until the logs know that they have ended: all that may have a seat.
     watched: RefCell<HashSet<Process>>,
+    /// The connections that the gateway holds for idle processes, so that the logs know them to be there.
+    stand_ins: RefCell<HashMap<Key, Berth>>,
+    /// The last record of each disk that a guest has closed. QEMU closes them all as it ends, before the
+    /// hook says how it has ended.
+    closed: RefCell<HashMap<Key, ProcessRecord>>,
+    /// The guests that the last sweep has found ended. They stay until the next, for the hook's last word.
+    ended_guests: RefCell<HashSet<Process>>,
 }
 
 /// A process, and the export name that it has asked for.
@@ -186,6 +196,9 @@ impl Records {
             is_file_whole: true.into(),
             turns: RefCell::default(),
             connections: RefCell::default(),
+            stand_ins: RefCell::default(),
+            closed: RefCell::default(),
+            ended_guests: RefCell::default(),
         })
     }
 
@@ -236,7 +249,8 @@ impl Records {
         self.table.borrow().get(key).is_none().then_some(turn)
     }
 
-    /// Once this has succeeded, the record that it returns outlives the gateway.
+    /// Once this has succeeded, the record that it returns outlives the gateway. A guest's claim takes the
+    /// place of the grant with which it has opened the disk.
     pub(super) async fn save(
         self: Rc<Self>,
         key: Key,
@@ -245,6 +259,10 @@ impl Records {
         let mut is_whole = self.is_file_whole.lock().await;
         let known = self.table.borrow().get(&key);
         match known {
+            Some(known) if (known.role, record.role) == (Role::Claimed, Role::Guest) => {
+                record = known
+            }
+            Some(known) if (known.role, record.role) == (Role::Guest, Role::Claimed) => {}
             Some(known) => {
                 let contradiction = || io::Error::other("the process has another grant");
                 record = known.updated(record).ok_or_else(contradiction)?;
@@ -295,7 +313,23 @@ impl Records {
     }
 
     pub(super) fn unwatch(&self, process: Process) {
+        self.drop_stand_ins(process);
         self.watched.borrow_mut().remove(&process);
+    }
+
+    /// Holds a connection until the process has ended, or has closed one of its own to that export.
+    pub(super) fn stand_in(&self, key: Key, berth: Berth) {
+        if self.is_watched(key.0) && self.table.borrow().get(&key).is_some() {
+            self.stand_ins.borrow_mut().insert(key, berth);
+        }
+    }
+
+    pub(super) fn drop_stand_ins(&self, process: Process) {
+        self.stand_ins.borrow_mut().retain(|key, _| key.0 != process);
+    }
+
+    pub(super) fn is_watched(&self, process: Process) -> bool {
+        self.watched.borrow().contains(&process)
     }
 
     pub(super) fn watched(&self) -> HashSet<Process> {
@@ -309,6 +343,11 @@ impl Records {
 
     pub(super) fn of(&self, process: Process) -> HashMap<String, ProcessRecord> {
         self.table.borrow().processes.get(&process).cloned().unwrap_or_default()
+    }
+
+    /// The record of a guest's disk, even if it has closed that.
+    pub(super) fn last(&self, key: &Key) -> Option<ProcessRecord> {
+        self.table.borrow().get(key).or(self.closed.borrow().get(key).copied())
     }
 
     async fn rewrite(&self, added: Option<Line>) -> io::Result<()> {
@@ -326,15 +365,35 @@ impl Records {
         }
     }
 
+    /// A guest that has opened no disk is forgotten only once it is known not to run.
+    async fn find_overdue_guests(&self, wait: Duration) -> io::Result<()> {
+        if !self.guests().has_overdue(wait) {
+            return Ok(());
+        }
+        let emulators = spawn_blocking(Emulator::all).await??;
+        let _writing = self.is_file_whole.lock().await;
+        let change = |guests: &mut Guests| {
+            emulators.iter().for_each(|(process, it)| guests.recognise(*process, it));
+            guests.drop_overdue(wait);
+        };
+        change(&mut self.header.borrow_mut().guests);
+        self.rewrite(None).await
+    }
+
     async fn sweep(&self) -> io::Result<()> {
+        self.find_overdue_guests(guests::PROCESS_WAIT).await?;
         let mut all = Vec::from_iter(self.table.borrow().processes.keys().copied());
         all.extend(self.guests().processes());
         all.retain(|it| !self.watched.borrow().contains(it));
         let path = self.path.clone();
         let look =
             move || (Vec::from_iter(all.into_iter().filter(|it| it.has_ended())), path.exists());
-        let (ended, has_file) = spawn_blocking(look).await?;
+        let (mut ended, has_file) = spawn_blocking(look).await?;
+        let guests = ended.iter().copied().filter(|it| self.guests().has(*it)).collect();
+        let earlier = self.ended_guests.replace(guests);
+        ended.retain(|it| earlier.contains(it) || !self.guests().has(*it));
         self.header.borrow_mut().guests.sweep(&ended);
+        self.closed.borrow_mut().retain(|(process, _), _| self.guests().has(*process));
         if ended.is_empty() && has_file {
             return Ok(());
         }

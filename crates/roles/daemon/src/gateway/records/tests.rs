@@ -1,6 +1,8 @@
-use std::io::Write;
+use std::io::{Read, Write};
+use std::process::{Command, Stdio};
 
 use tempfile::TempDir;
+use twinsite_api::Announcement;
 use twinsite_protocol::types::position::Index;
 
 use super::*;
@@ -173,4 +175,23 @@ async fn one_process_cannot_fill_the_table_and_leaves_nothing_once_it_has_ended(
     assert_eq!(records.table.borrow().len, 1);
     assert_eq!(fs::read_to_string(machine.file()).unwrap().lines().count(), 2);
     assert_eq!(machine.restart_gateway().standing(&living), Standing::Recorded(record(3, None)));
+}
+
+#[tokio::test]
+async fn a_guest_that_has_opened_no_disk_is_kept_for_as_long_as_it_runs() {
+    let (machine, uuid) = (Machine::new(), rand::random::<u64>().to_string());
+    let records = machine.install();
+    for (guest, uuid) in [("runs".to_owned(), &*uuid), ("has failed".to_owned(), "other")] {
+        let announcement = Announcement { guest, uuid: Some(uuid.into()), ..Default::default() };
+        records.header.borrow_mut().guests.add(Guest::new(&announcement, false));
+    }
+    let mut shell = Command::new("sh");
+    let shell = shell.args(["-c", "echo; read line", "-uuid", &uuid]);
+    let mut guest = shell.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    guest.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    records.find_overdue_guests(Duration::ZERO).await.unwrap();
+    let records = machine.restart_gateway();
+    assert!(records.guests().has(Process::with_pid(guest.id() as i32).unwrap()));
+    assert!(records.guests().latest("has failed").is_none());
+    guest.wait().unwrap();
 }

@@ -120,11 +120,63 @@ fn a_disk_that_is_plugged_in_is_locked_until_it_is_unplugged_and_may_then_return
         a.virsh("create vm.xml").succeeds();
         for _ in 0..2 {
             a.virsh("attach-device vm disk.xml").succeeds();
-            assert!(a.io("write", "v"));
             assert!(!tool_writes(lab, "b", "v"));
+            assert!(a.io("write", "v"));
             a.virsh("detach-device vm disk.xml").succeeds();
             eventually("the lock has ended", || tool_writes(lab, "b", "v"));
             eventually("libvirt knows", || !a.virsh("dumpxml vm").succeeds().contains("sdv"));
         }
+    });
+}
+
+#[test]
+fn neither_a_copy_under_another_uuid_nor_a_start_that_fails_disturbs_the_guest() {
+    with_hypervisors(|lab, a, b| {
+        // QEMU has opened the volumes by the time that it finds this file locked.
+        fs::write(lab.path("file"), [0; 4096]).unwrap();
+        let file = format!("<source file='{}'/><target dev='vda'/>", lab.path("file").display());
+        describe(lab, &format!("{}{}<disk type='file'>{file}</disk>", disk("v"), disk("w")));
+        a.virsh("create vm.xml").succeeds();
+        let xml = fs::read_to_string(lab.path("vm.xml")).unwrap();
+        fs::write(lab.path("copy.xml"), xml.replace("1b4e28ba", "00000000")).unwrap();
+        b.virsh("create copy.xml").fails_saying("twinsite claim");
+        b.virsh("create vm.xml").fails_saying("another process using the image");
+        assert_eq!(a.writes(), [true; 2]);
+    });
+}
+
+#[test]
+fn saved_memory_is_restored_only_if_its_disks_have_not_been_written_since() {
+    with_hypervisors(|lab, a, b| {
+        a.virsh("define vm.xml").succeeds();
+        a.virsh("start vm").succeeds();
+        a.virsh("managedsave vm").succeeds();
+        b.virsh("create vm.xml").succeeds();
+        assert_eq!(b.writes(), [true; 2]);
+        a.virsh("start vm").fails_saying("cannot have its disks");
+        assert_eq!(b.writes(), [true; 2]);
+        b.virsh("save vm memory").succeeds();
+        a.virsh("start vm").fails_saying("cannot have its disks");
+
+        b.virsh("restore memory").succeeds();
+        assert_eq!(b.writes(), [true; 2]);
+        b.virsh("destroy vm").succeeds();
+        b.virsh("restore memory").fails_saying("volume release");
+        for volume in ["v", "w"] {
+            lab.admin(&format!("volume release {volume} --yes")).succeeds();
+        }
+        a.virsh("restore memory").succeeds();
+        assert_eq!(a.writes(), [true; 2]);
+    });
+}
+
+#[test]
+fn a_guest_migrates_after_its_read_only_disk_has_had_a_new_writer() {
+    with_hypervisors(|lab, a, b| {
+        describe(lab, &(disk("v") + &disk("w").replace("</disk>", "<readonly/></disk>")));
+        a.virsh("create vm.xml").succeeds();
+        assert!(a.io("read", "w") && tool_writes(lab, "b", "w"));
+        a.migration(b).succeeds();
+        assert!(b.io("write", "v") && b.io("read", "w"));
     });
 }

@@ -139,7 +139,8 @@ async fn with_scene(test: impl AsyncFnOnce(Scene)) {
             Rc::new(Backend::new(Lane(0), gateway, services, monitor, BusyPoll::new(false)));
         backend.add_front_end(Nbd::new(Limits::default().into()));
         let (owners, (inbox, orders)) = (Owners::new(Site::A, NonZeroU8::MIN).into(), Inbox::new());
-        let reception = Rc::new(Reception {
+        let reception = Rc::new_cyclic(|this| Reception {
+            this: this.clone(),
             anonymous: crate::gateway::anonymous::AnonymousRule::allowing(),
             volumes,
             acl,

@@ -1,0 +1,47 @@
+//! What the command line of a guest's QEMU says.
+
+use std::{fs, io};
+
+use twinsite_nbd::Process;
+
+pub(in crate::gateway) struct Emulator {
+    pub uuid: String,
+    pub name: Option<String>,
+    /// Whether its memory comes from a migration or a file.
+    pub is_incoming: bool,
+}
+
+impl Emulator {
+    /// Returns nothing for a process without a `-uuid`. It may block.
+    pub(in crate::gateway) fn of(process: Process) -> io::Result<Option<Emulator>> {
+        let arguments = process.arguments()?;
+        let value_of = |option| arguments.iter().skip_while(|it| *it != option).nth(1);
+        Ok(value_of("-uuid").map(|uuid| Emulator {
+            uuid: uuid.clone(),
+            name: value_of("-name").and_then(|it| name_of_guest(it)),
+            is_incoming: value_of("-incoming").is_some(),
+        }))
+    }
+
+    /// All that run on this machine. It blocks.
+    pub(super) fn all() -> io::Result<Vec<(Process, Emulator)>> {
+        let emulator = |entry: io::Result<fs::DirEntry>| {
+            let process =
+                Process::with_pid(entry.ok()?.file_name().to_str()?.parse().ok()?).ok()?;
+            Some((process, Emulator::of(process).ok()??))
+        };
+        Ok(fs::read_dir("/proc")?.filter_map(emulator).collect())
+    }
+}
+
+/// The name in what libvirt puts after `-name`, where a comma is doubled unless it ends the name.
+fn name_of_guest(options: &str) -> Option<String> {
+    let options = options.strip_prefix("guest=")?.replace(",,", "\0");
+    Some(options.split(',').next()?.replace('\0', ","))
+}
+
+#[test]
+fn a_guests_name_is_found_among_its_options() {
+    let names = ["guest=db", "guest=a,,b,,,debug-threads=on", "db"].map(name_of_guest);
+    assert_eq!(names, [Some("db".into()), Some("a,b,".into()), None]);
+}
