@@ -300,3 +300,18 @@ fn guests_start_and_migrate_before_an_upgrade_is_finalised_and_are_known_after_i
     assert_eq!(migrated.writes(), [true; 2]);
     assert_eq!((a.start().writes(), migrated.writes()), (vec![true; 2], vec![false; 2]));
 }
+
+#[test]
+fn without_the_hook_only_a_destination_may_read_a_header_while_its_source_writes() {
+    let lab = Lab::with_volume("8MiB");
+    let [a, b] = at_both_sites(&lab, &["v"]);
+    let mut source = a.launch("");
+    let [mut second, mut destination] =
+        ["", "-incoming defer"].map(|it| b.launch(&format!("-drive format=luks {it}")));
+    for guest in [&mut second, &mut destination] {
+        guest.disks[0].read(0, BLOCK).unwrap();
+    }
+    assert_eq!(source.writes(), [true]);
+    drop(source);
+    assert_eq!((second.writes(), destination.writes()), (vec![false], vec![true]));
+}

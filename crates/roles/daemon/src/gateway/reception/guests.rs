@@ -112,7 +112,10 @@ impl Reception {
         }
         let role = if records.guests().has(key.0) { Role::Guest } else { Role::Plain };
         let guest = guest.filter(|_| role == Role::Guest);
-        let profile = Profile { guest, is_reader: disk == Some(Disk::Unclaimed), ..Profile::PLAIN };
+        let process = key.0;
+        let rereads = role == Role::Plain
+            && spawn_blocking(move || Emulator::reads_early(process)).await.unwrap_or_default();
+        let profile = Profile { guest, is_reader: disk == Some(Disk::Unclaimed), rereads };
         Ok(Some(Identity::NewProcess {
             seat: self.seat_for(key, name),
             is_inherited: false,

@@ -23,6 +23,12 @@ impl Emulator {
         }))
     }
 
+    /// Whether a process is a migration's destination that reads the header of a disk before it is its turn.
+    /// It may block.
+    pub(in crate::gateway) fn reads_early(process: Process) -> bool {
+        process.arguments().is_ok_and(|it| reads_early(&it))
+    }
+
     /// All that run on this machine. It blocks.
     pub(super) fn all() -> io::Result<Vec<(Process, Emulator)>> {
         let emulator = |entry: io::Result<fs::DirEntry>| {
@@ -32,6 +38,15 @@ impl Emulator {
         };
         Ok(fs::read_dir("/proc")?.filter_map(emulator).collect())
     }
+}
+
+fn reads_early(arguments: &[String]) -> bool {
+    let has_header = |options: &String| {
+        let options = options.replace(['"', ' '], "").replace(':', "=");
+        let mut settings = options.split([',', '{', '}']).filter_map(|it| it.split_once('='));
+        settings.any(|it| matches!(it, ("driver" | "format", "qcow2" | "luks")))
+    };
+    arguments.iter().any(|it| it == "-incoming") && arguments.iter().any(has_header)
 }
 
 /// The name in what libvirt puts after `-name`, where a comma is doubled unless it ends the name.
@@ -44,4 +59,20 @@ fn name_of_guest(options: &str) -> Option<String> {
 fn a_guests_name_is_found_among_its_options() {
     let names = ["guest=db", "guest=a,,b,,,debug-threads=on", "db"].map(name_of_guest);
     assert_eq!(names, [Some("db".into()), Some("a,b,".into()), None]);
+}
+
+#[test]
+fn only_a_destination_with_a_format_that_has_a_header_reads_early() {
+    for (line, expected) in [
+        ("-incoming defer -blockdev driver=luks,file=d", true),
+        (r#"-incoming defer -blockdev {"file":"d","driver":"qcow2"}"#, true),
+        ("-incoming defer -drive format=raw,file=qcow2", false),
+        ("-drive format=qcow2,file=d", false),
+    ] {
+        assert_eq!(
+            reads_early(&Vec::from_iter(line.split(' ').map(String::from))),
+            expected,
+            "{line}"
+        );
+    }
 }
