@@ -43,3 +43,34 @@ A doubt must end too, or each crash would leave records that no gateway can ever
 - A new write of the same bytes still gets one error. After a volume has been made shared, so can any write of its former holder, if that lost its connection before it had shown what it had read.
 
 ## Numbers
+9a8089a6 and d46b55f5 ran in turn, three times each, on 32 idle cores with the lab in memory. The second also has the first changes of the formats and the front ends.
+`fio --thread` wrote 4 KiB at random to a shared volume on the Unix socket, with 32 in flight on each connection, for 4 s. These are writes a second, with the p99 in ms.
+
+| Load | Before | After |
+|---|---|---|
+| Eight connections, 16 blocks | 29,161 (15.1), 30,022 (14.6), 31,217 (13.7) | 87,730 (3.9), 86,333 (4.1), 80,976 (4.4) |
+| Eight connections, 1 GiB | 29,918 (15.9), 31,299 (12.9), 32,507 (12.9) | 82,528 (4.3), 84,993 (4.2), 83,196 (4.3) |
+| One connection, 1 GiB | 17,110 (3.4), 18,081 (2.3), 18,255 (2.4) | 17,731 (3.4), 18,226 (2.1), 18,297 (2.2) |
+
+`peak` ran for 10 s on 3,000 volumes at 200,000 writes a second.
+
+| | Before | After |
+|---|---|---|
+| p50 in ms | 654, 2.49, 2.41 | 2.67, 2.65, 2.53 |
+| p99 in ms | 10,033, 4.99, 4.62 | 7.77, 6.02, 6.08 |
+| CPU for a write in µs | 118.5, 97.3, 97.4 | 99.3, 98.3, 98.8 |
+
+Apart from the old build's first run, which collapsed, the p99 was over 1 ms worse, at the nodes by its stages. Each checkpoint cloned the lookups of all shared volumes on the lane's thread. With that ended, and with other changes since, the same comparison gave:
+
+| | Before | After |
+|---|---|---|
+| p50 in ms | 408, 2.49, 2.34 | 2.48, 2.31, 2.36 |
+| p99 in ms | 9,840, 5.01, 5.01 | 5.28, 4.82, 4.89 |
+| CPU for a write in µs | 118.8, 97.8, 97.7 | 99.1, 99.0, 98.7 |
+
+So the p99 is back, and a write takes about 1% more CPU, of which this rule's share was not measured. The first run on each fresh machine collapsed, which was always the old build's. Its cause is not known.
+An earlier series gave no figures, since its machine had no `fio`.
+
+Beside three writes of 8 MiB on a link of 40 Mb/s, none of 1,000 small writes failed. With 0.4.1, 500 did.
+
+A trial with 5,000 repeats found that each error waited for its write to expire, so that a queue of 32 got 16 errors a second. The log gives every duplicate the same verdict, so the error now comes at once.

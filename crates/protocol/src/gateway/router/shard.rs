@@ -773,7 +773,7 @@ impl Shard {
             }
             // The log refuses every duplicate of this write too, so there is no need to wait for
             // them to expire.
-            Reply::Failed(failure @ Failure::Fenced(_)) => {
+            Reply::Failed(failure @ (Failure::Fenced(_) | Failure::InDoubt)) => {
                 pending.live_until = now;
                 self.fail(now, jobs, id, failure);
             }

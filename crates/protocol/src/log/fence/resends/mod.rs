@@ -100,7 +100,7 @@ struct SoleWrite {
 }
 
 /// What one volume keeps.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Resends {
     /// By grant. None is empty.
     writers: BTreeMap<Index, Writer>,
@@ -110,6 +110,13 @@ pub(super) struct Resends {
     /// It follows from `writers`, and is made when it is first needed.
     #[serde(skip)]
     lookup: Option<Box<Lookup>>,
+}
+
+/// Each checkpoint clones a lane's logs on that lane's thread, and has no use for the lookup.
+impl Clone for Resends {
+    fn clone(&self) -> Resends {
+        Resends { writers: self.writers.clone(), lookup: None, ..*self }
+    }
 }
 
 impl PartialEq for Resends {
@@ -136,7 +143,7 @@ impl Key {
     }
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Debug, Default)]
 struct Lookup {
     /// The entries of the writes that nobody has overwritten, and those of the others.
     intact: BTreeMap<Key, Index>,
