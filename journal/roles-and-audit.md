@@ -20,3 +20,8 @@ The limit is in the certificate, within the URI that states the role. In a field
 
 Each row of the table of routes names a right, and where the request names its groups. The layer refuses a limited caller whose groups it cannot make out, since serde also takes a struct as an array.
 Names can change their meaning between that check and the commit, and `group delete` purges without saying so. So each commit is checked too: it may touch only groups within reach, and only an admin's may order a purge.
+
+## Revocation
+It is by name, and not by serial number, since processes renew their certificates and a rotation issues them all anew. The price is that a name can never be used again.
+The names travel with the signed list of removed nodes, which every process already saves and shows to each manager. They are checked in the one TLS verifier, and by the check that already closes connections after a rotation, so no role needs code of its own but for hosts' open connections.
+A removal can be undone, so a manager adopts one only if several processes agree. A revocation cannot, so one list with a manager's signature is enough.

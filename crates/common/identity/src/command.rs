@@ -146,7 +146,7 @@ fn keep_etcd_apart<'a>(mut all: impl Iterator<Item = &'a Identity> + Clone) -> a
     }
 }
 
-fn issued_in(dir: &Path) -> Vec<(Identity, Terms)> {
+pub(crate) fn issued_in(dir: &Path) -> Vec<(Identity, Terms)> {
     let holder = |path: PathBuf| {
         let files = [path.join("client-cert.pem"), path.join("server-cert.pem"), path];
         let certificate = files.iter().find_map(|file| CertificateDer::from_pem_file(file).ok())?;

@@ -14,7 +14,7 @@ use rustls::server::danger::ClientCertVerifier;
 use rustls::sign::CertifiedKey;
 
 use crate::authority::deployment_of;
-use crate::{Error, Identity, Role, identity, renewal, secret, tls};
+use crate::{Error, Identity, Revoked, Role, identity, renewal, secret, tls};
 
 /// A warning is logged this long before a credential expires.
 const NOTICE: Duration = Duration::from_secs(60 * 24 * 3600);
@@ -27,9 +27,9 @@ pub struct Credential {
     pub(crate) current: Arc<Current>,
 }
 
-/// The version that the next handshake will use.
+/// The version that the next handshake will use, and whom it refuses.
 #[derive(Debug)]
-pub(crate) struct Current(RwLock<Arc<CredentialVersion>>);
+pub(crate) struct Current(RwLock<Arc<CredentialVersion>>, Revoked);
 
 /// One version of the file. It can exist only if its parts belong together and it had not expired
 /// when it was read.
@@ -91,6 +91,11 @@ impl Credential {
         &self.identity
     }
 
+    /// A name that is added to these gets no handshake, and is no longer [trusted](crate::PeerCertificate).
+    pub fn revoked(&self) -> &Revoked {
+        self.current.revoked()
+    }
+
     /// When the current certificate expires.
     pub fn expires(&self) -> SystemTime {
         self.current.get().expires
@@ -115,11 +120,16 @@ impl Credential {
     pub(crate) fn parse(text: &str) -> Result<Credential, Error> {
         let version = CredentialVersion::parse(text)?;
         let identity = version.identity.clone();
-        Ok(Credential { identity, current: Current(RwLock::new(version.into())).into() })
+        let current = Current(RwLock::new(version.into()), Revoked::default()).into();
+        Ok(Credential { identity, current })
     }
 }
 
 impl Current {
+    pub(crate) fn revoked(&self) -> &Revoked {
+        &self.1
+    }
+
     pub(crate) fn get(&self) -> Arc<CredentialVersion> {
         self.0.read().expect("no holder of the lock can panic").clone()
     }

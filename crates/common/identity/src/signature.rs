@@ -50,7 +50,9 @@ impl Credential {
         let known = all.mapping.iter().filter(|(scheme, _)| SCHEMES.contains(scheme));
         let mut algorithms = known.filter_map(|(_, algorithms)| algorithms.first());
         let is_signed = algorithms.any(|it| it.verify_signature(key, &message, signature).is_ok());
-        Identity::stated_in(&parsed).ok().filter(|_| is_signed)
+        Identity::stated_in(&parsed)
+            .ok()
+            .filter(|it| is_signed && !self.revoked().contains(it.name()))
     }
 }
 

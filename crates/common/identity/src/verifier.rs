@@ -1,7 +1,7 @@
 //! Passes rustls's requests during a handshake to the current version of the credential.
 //!
-//! rustls labels every custom verifier as dangerous. These make no decisions, and delegate every
-//! check to rustls's own verifiers.
+//! rustls labels every custom verifier as dangerous. These refuse revoked names, and delegate every
+//! other check to rustls's own verifiers.
 
 use std::sync::Arc;
 
@@ -41,6 +41,7 @@ impl ServerCertVerifier for Current {
         ocsp: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
+        self.revoked().check(certificate)?;
         self.get().servers.verify_server_cert(certificate, intermediates, name, ocsp, now)
     }
 
@@ -89,6 +90,7 @@ impl ClientCertVerifier for Clients {
         intermediates: &[CertificateDer],
         now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
+        self.current.revoked().check(certificate)?;
         self.current.get().clients.verify_client_cert(certificate, intermediates, now)
     }
 

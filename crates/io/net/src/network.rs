@@ -336,7 +336,10 @@ impl<P: Payload> Network<P> {
         for peer in self.unchecked.split_off(self.unchecked.len().saturating_sub(TRUST_CHECKS)) {
             let Some(connection) = self.connections.get_mut(&peer) else { continue };
             if !(connection.heartbeat.is_trusted() && connection.data.is_trusted()) {
-                tracing::info!(?peer, "closed a connection that was opened under an old authority");
+                tracing::info!(
+                    ?peer,
+                    "closed a connection that was opened under an old authority, or with a revoked certificate"
+                );
                 self.remove(peer);
                 deliver(Arrival::Disconnected(peer));
             }

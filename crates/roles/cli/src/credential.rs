@@ -6,19 +6,27 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde_json::json;
 use twinsite_api::Name;
-use twinsite_api::admin::{Client, CredentialRole, IssueCredential};
+use twinsite_api::admin::{Client, CredentialRole, CredentialView, IssueCredential};
 use twinsite_identity::joining::Parts;
 
-use crate::output::{Format, date};
+use crate::confirm::Confirmation;
+use crate::output::{Format, date, some_of, table};
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
     /// Make a credential for a person or a tool, for use with --credential. Its key never leaves this machine.
     Issue(Issue),
+    /// List the certificates that the manager knows of, and the revoked names.
+    List {
+        #[command(flatten)]
+        format: Format,
+    },
+    /// Have every process refuse all certificates with this name, for good. It may be a gateway's or a host's.
+    Revoke(Revoke),
 }
 
 #[derive(Debug, clap::Args)]
@@ -40,6 +48,18 @@ pub struct Issue {
     format: Format,
 }
 
+#[derive(Debug, clap::Args)]
+pub struct Revoke {
+    name: Name,
+    /// Accept a name that `credential list` lacks, such as one that was issued away from the manager.
+    #[arg(long)]
+    unlisted: bool,
+    #[command(flatten)]
+    confirmation: Confirmation,
+    #[command(flatten)]
+    format: Format,
+}
+
 fn role_parser() -> impl TypedValueParser<Value = CredentialRole> {
     let names = ["admin", "operator", "viewer"];
     PossibleValuesParser::new(names).try_map(|name| serde_json::from_value(name.into()))
@@ -48,7 +68,38 @@ fn role_parser() -> impl TypedValueParser<Value = CredentialRole> {
 pub(crate) fn run(client: &Client, command: Command) -> anyhow::Result<()> {
     match command {
         Command::Issue(args) => issue(client, args),
+        Command::List { format } => list(client, format),
+        Command::Revoke(args) => revoke(client, args),
     }
+}
+
+fn list(client: &Client, format: Format) -> anyhow::Result<()> {
+    let all = client.credentials()?;
+    let cells = |it: &CredentialView| {
+        let end = it.expires.as_deref().map_or("-".into(), date);
+        let end = if it.revoked { "revoked".into() } else { end };
+        [it.name.clone(), it.rights.clone().unwrap_or("-".into()), end]
+    };
+    format.print(&json!({"credentials": all}), |_| {
+        table(["NAME", "ROLE", "EXPIRES"], all.iter().map(cells))
+    })
+}
+
+fn revoke(client: &Client, args: Revoke) -> anyhow::Result<()> {
+    let Revoke { name, unlisted, confirmation, format } = args;
+    confirmation.ask(&name, || {
+        Ok(format!("This shuts out {name} at once, and no certificate can have that name again."))
+    })?;
+    let revocation = client.revoke_credential(&name, unlisted)?;
+    format.print(&revocation, |it| match some_of(it.unheard.iter().map(String::as_str)) {
+        none if none.is_empty() => format!("Revoked {name}."),
+        names => format!("Revoked {name}. These accept it until they reach a manager: {names}."),
+    })?;
+    ensure!(
+        revocation.is_enforced,
+        "some process has not saved that; see the logs, and run this again"
+    );
+    Ok(())
 }
 
 fn issue(client: &Client, args: Issue) -> anyhow::Result<()> {

@@ -86,7 +86,7 @@ pub enum Command {
     /// Settle a command whose outcome was unknown.
     #[command(subcommand, name = "command")]
     Settlement(command::Command),
-    /// Manage the credentials of admins, operators and viewers.
+    /// Issue, list and revoke credentials.
     #[command(subcommand)]
     Credential(credential::Command),
 }

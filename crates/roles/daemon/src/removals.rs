@@ -1,4 +1,4 @@
-//! The list of removed nodes on disk, so that a process refuses them while the manager is down.
+//! The removed nodes and revoked names on disk, so that a process refuses them while the manager is down.
 
 use std::io;
 use std::path::Path;
@@ -39,9 +39,11 @@ pub(crate) fn load_with(
     if !is_ours && std::mem::take(&mut durable) != SavedRemovals::default() {
         tracing::warn!("ignored {}, which was saved under another authority", path.display());
     }
+    credential.revoked().add(&durable.revoked);
     revocations.set(durable.enforced.removed_nodes().map(Peer::Node));
     let (enforced, credential) = (revocations.clone(), credential.clone());
     let known = KnownRemovals::new(durable, move |removals| {
+        credential.revoked().add(&removals.revoked);
         enforced.set(removals.enforced.removed_nodes().map(Peer::Node));
         let (path, credential, removals) = (path.clone(), credential.clone(), removals.clone());
         run(Box::new(move || checksummed::save(&path, &(credential.authorities(), removals))))

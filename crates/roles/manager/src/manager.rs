@@ -81,6 +81,8 @@ impl Manager {
         let mut state = State::new(nodes, catalog.load()?);
         state.versions.recorded.into_iter().for_each(|version| in_force.learn(version));
         in_force.check().map_err(|outdated| CatalogError(outdated.into()))?;
+        credential.revoked().add(&state.revoked.names());
+        state.revoked = credential.revoked().clone();
         state.record_cut_off_commands();
         state.versions.in_force = in_force;
         state.versions.had_groups = state.wanted.groups().next().is_some();

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::sync::OnceLock;
 
+use serde::Deserialize;
 use serde_json::Value;
 use twinsite_api::Name;
 
@@ -35,6 +36,9 @@ impl Request {
     }
 
     pub(crate) fn set_body(&self, body: &Value) {
+        if let Ok(group) = Name::deserialize(&body["group"]) {
+            self.set_group(&group);
+        }
         self.fields.get_or_init(|| {
             let Value::Object(fields) = without_secrets(body) else { return String::new() };
             let fields = fields.iter().filter(|(_, value)| !value.is_null());

@@ -38,6 +38,7 @@ mod restores;
 mod resync;
 mod resync_bench;
 mod retention;
+mod revocation;
 mod rollbacks;
 mod rolling_restart;
 mod rolling_upgrade;

@@ -41,3 +41,30 @@ pub struct IssuedCredential {
     pub certificates: String,
     pub expires: String,
 }
+
+/// One name that certificates have been issued to.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct CredentialView {
+    pub name: String,
+    /// The role, and any limit, such as `gateway/a/3` or `operator/db-*`. Null if only the name is known.
+    pub rights: Option<String>,
+    pub expires: Option<String>,
+    pub revoked: bool,
+}
+
+/// The query string of a revocation.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, JsonSchema)]
+pub struct RevokeCredential {
+    /// Accept a name that the manager does not list.
+    #[serde(default)]
+    pub unlisted: bool,
+}
+
+/// How far a revocation has got.
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct Revocation {
+    /// Whether every process that reports has saved it.
+    pub is_enforced: bool,
+    /// The processes that do not report. They accept the certificate until they reach a manager.
+    pub unheard: Vec<String>,
+}

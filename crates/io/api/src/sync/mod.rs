@@ -40,7 +40,7 @@ pub use introduction::{
     AnonymousWrites, INTRODUCTION_HEADER, Introducer, Introduction, RETURNING_HEADER,
 };
 pub use metrics::{Connectivity, MetricsCell, ProcessMetrics, Requests};
-pub use removals::{KnownRemovals, Removal, Removals, SavedRemovals, SignedRemovals};
+pub use removals::{KnownRemovals, REVOKED_MAX, Removal, Removals, SavedRemovals, SignedRemovals};
 pub use roles::{LaneStatus, NodeStatus, WitnessSync, gateway, node, witness};
 pub use tracker::Update;
 pub use versions::{BUILD_HEADER, Build, DATE_HEADER, IN_FORCE_HEADER, VersionInquiry};

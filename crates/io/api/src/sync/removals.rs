@@ -1,12 +1,16 @@
-//! The list of removed nodes, which every process uses to refuse their credentials.
+//! The removed nodes and the revoked names, which every process uses to refuse their credentials.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::{fmt, io};
 
 use serde::{Deserialize, Serialize};
 use twinsite_identity::{Credential, Role};
 use twinsite_protocol::types::ids::NodeId;
+use twinsite_protocol::util::{codec, since_20};
+
+/// The most names that can be revoked.
+pub const REVOKED_MAX: usize = 1 << 13;
 
 /// The latest [`Removal`] of each node that has ever been removed. Lists are merged and never
 /// replaced, so a manager with a stale or empty catalog cannot let a removed node back in.
@@ -59,24 +63,34 @@ pub struct SignedRemovals {
     pub removals: Removals,
     pub certificate: Vec<u8>,
     signature: Vec<u8>,
+    /// The names whose certificates have been revoked.
+    #[serde(default, with = "since_20")]
+    pub revoked: BTreeSet<String>,
 }
 
 impl SignedRemovals {
+    /// It has the names that `signer` refuses.
     pub fn new(removals: Removals, signer: &Credential) -> SignedRemovals {
-        let (certificate, signature) = signer.sign(&statement(&removals));
-        SignedRemovals { removals, certificate, signature }
+        let revoked = signer.revoked().names();
+        let (certificate, signature) = signer.sign(&statement(&removals, &revoked));
+        SignedRemovals { removals, certificate, signature, revoked }
     }
 
     /// Whether a manager has signed the list, under an authority that `reader` trusts.
     pub fn is_genuine(&self, reader: &Credential) -> bool {
-        let SignedRemovals { removals, certificate, signature } = self;
-        let signer = reader.signer_of(&statement(removals), certificate, signature);
+        let SignedRemovals { removals, certificate, signature, revoked } = self;
+        let signer = reader.signer_of(&statement(removals, revoked), certificate, signature);
         signer.is_some_and(|it| it.role() == Role::Manager)
     }
 }
 
-fn statement(removals: &Removals) -> Vec<u8> {
-    postcard::to_stdvec(&("removals", removals)).expect("a list is plain data")
+/// Without revoked names it is what 0.4.1 signs.
+fn statement(removals: &Removals, revoked: &BTreeSet<String>) -> Vec<u8> {
+    let mut statement = codec::to_vec(&("removals", removals));
+    if !revoked.is_empty() {
+        codec::append(revoked, &mut statement);
+    }
+    statement
 }
 
 /// What a process keeps on its disk.
@@ -86,6 +100,9 @@ pub struct SavedRemovals {
     pub enforced: Removals,
     /// The latest of those lists.
     pub signed: Option<SignedRemovals>,
+    /// Every name that any of them has revoked.
+    #[serde(default, with = "since_20")]
+    pub revoked: BTreeSet<String>,
 }
 
 type Enforce = dyn Fn(&SavedRemovals) -> io::Result<()> + Send + Sync;
@@ -117,7 +134,8 @@ impl KnownRemovals {
     pub fn learn(&mut self, signed: SignedRemovals) {
         let mut enforced = self.durable.enforced.clone();
         enforced.merge(&signed.removals);
-        let removals = SavedRemovals { enforced, signed: Some(signed) };
+        let revoked = &self.durable.revoked | &signed.revoked;
+        let removals = SavedRemovals { enforced, signed: Some(signed), revoked };
         let outcome = (self.enforce)(&removals);
         let was_failing = std::mem::replace(&mut self.failing, outcome.is_err());
         match outcome {

@@ -48,6 +48,7 @@ impl Validate for Removals {
 
 impl Validate for SignedRemovals {
     fn validate(&self) -> Validity {
+        at_most(self.revoked.len(), super::REVOKED_MAX)?;
         at_most(self.certificate.len(), TEXT_LEN_MAX).and(self.removals.validate())
     }
 }

@@ -126,6 +126,7 @@ async fn serve(
     let mut owners = Owners::new(settings.site, count);
     let parts = deal(&mut owners, Saved { points, cuts }, &volumes.current());
     let services = Services {
+        revoked: manager.credential.revoked().clone(),
         volumes: volumes.clone(),
         acl: acl.clone(),
         in_force: manager.in_force.clone(),

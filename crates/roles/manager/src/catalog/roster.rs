@@ -22,6 +22,9 @@ pub(crate) struct Roster {
     /// When a group last changed, or a lock ended. A restore takes up each lock as it stood then.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub changed: Option<Reading>,
+    /// The names whose certificates have been revoked.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub revoked: BTreeSet<String>,
     /// The next manager records an event for each of these.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub unfinished: BTreeSet<Unfinished>,

@@ -5,14 +5,14 @@ use std::time::Duration;
 use aide::axum::ApiRouter;
 use axum::body::Bytes;
 use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
-use axum::extract::{Path, Query, Request, State};
+use axum::extract::{ConnectInfo, Path, Query, Request, State};
 use axum::middleware::{map_request, map_request_with_state};
 use axum::{Json, Router};
 use twinsite_api::Name;
 use twinsite_api::admin::*;
 use twinsite_protocol::util::codec;
 
-use super::auth::Acting;
+use super::auth::{Acting, Caller};
 use super::openapi::{described_routes, document};
 use super::strict::Strict;
 use super::unexpected;
@@ -51,6 +51,8 @@ pub(super) fn routes_that_need_reports() -> ApiRouter<Manager> {
         get_with "/audit" audit (Look, Cluster): "The audit trail, oldest first",
         post_with "/commands" new_ticket (Look, NoGroup): "Take the id for a command that is about to be sent",
         post_with "/commands/{command}/settle" settle (Operate, NoGroup): "Say what has become of a command, and make it void if it has not begun",
+        get_with "/credentials" list_credentials (Look, Cluster): "List the certificates that the manager knows of, and the revoked names",
+        delete_with "/credentials/{name}" revoke_credential (Administer, Cluster): "Refuse every certificate with this name, for good",
         post_with "/credentials" issue_credential (Administer, Cluster): "Certify the key of an admin, an operator or a viewer",
         post_with "/wait/in-sync" wait_in_sync (Look, Sifted): "Wait until every copy of every group is current",
         get_with "/groups" list_groups (Look, Sifted): "List the groups",
@@ -137,9 +139,14 @@ pub(super) fn immediate_routes() -> ApiRouter<Manager> {
     }
 }
 
-async fn after_first_reports(State(manager): State<Manager>, request: Request) -> Request {
+/// The reports also bring the revocations that the catalog has lost.
+async fn after_first_reports(
+    State(manager): State<Manager>,
+    request: Request,
+) -> Result<Request, Error> {
     inspect::await_first_reports(&manager).await;
-    request
+    let caller = request.extensions().get::<ConnectInfo<Caller>>();
+    caller.map_or(Ok(()), |it| it.must_not_be_revoked(&manager)).map(|()| request)
 }
 
 /// Runs a command in its own task, so that it completes or rolls back even if the client
@@ -179,6 +186,18 @@ async fn new_ticket(
 
 async fn settle(State(manager): State<Manager>, by: Operator, id: NamePath) -> Answer<Settlement> {
     commands::settle(&manager, &by, id?.0).await.map(Json)
+}
+
+async fn list_credentials(State(manager): State<Manager>) -> Json<Vec<CredentialView>> {
+    Json(credentials::list(&manager).await)
+}
+
+async fn revoke_credential(
+    Acting(manager): Acting,
+    name: NamePath,
+    options: Result<Query<RevokeCredential>, QueryRejection>,
+) -> Answer<Revocation> {
+    credentials::revoke(manager, name?.0, options?.0).await.map(Json)
 }
 
 async fn issue_credential(

@@ -46,6 +46,12 @@ impl Caller {
         self.require(matches!(self.role(), Role::Gateway(..)), "speak for a gateway")
     }
 
+    /// Its connection is closed within a second too.
+    pub(super) fn must_not_be_revoked(&self, manager: &Manager) -> Result<(), Error> {
+        let is_revoked = manager.credential().revoked().contains(self.identity.name());
+        self.require(!is_revoked, "do anything, since its certificate has been revoked")
+    }
+
     fn require(&self, allowed: bool, act: &'static str) -> Result<(), Error> {
         if allowed { Ok(()) } else { Err(Error::Forbidden { caller: self.identity.clone(), act }) }
     }

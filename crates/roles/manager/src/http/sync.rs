@@ -84,6 +84,7 @@ async fn read<T: DeserializeOwned>(
     if let Ok(node) = caller.must_be_a_node() {
         manager.state().check_not_removed(node)?;
     }
+    caller.must_not_be_revoked(manager)?;
     let _turn = caller.bodies.acquire().await;
     let body = timeout(BODY_TIMEOUT, to_bytes(body, BODY_LEN_MAX)).await;
     let body = body.map_err(nonsense)?.map_err(nonsense)?;
@@ -110,6 +111,7 @@ async fn exchange<R: Role>(
     call.validate().and(signed.validate()).map_err(nonsense)?;
     caller.must_be(R::PEER(call.id))?;
     let proven = proven_removals(&manager, signed.as_ref());
+    let revocations = learn_revocations(&manager, signed.as_ref());
     let arrived = Instant::now();
     let (id, applied, is_greeting) = (call.id, call.applied, call.report.is_none());
     let (run, metrics, enforced) = (call.run, call.metrics.take(), call.removals.clone());
@@ -122,6 +124,7 @@ async fn exchange<R: Role>(
             call.report.as_ref().map(|it| it.gathered_after).filter(|it| it.manager == state.run);
         state.reports.twins.hear(shown_at, R::PEER(id), run, stamp.map(|it| it.elapsed));
         let (mut heard, now) = (R::hear(&mut state, call)?, state.now);
+        state.reports.revocations.insert(R::PEER(id), revocations);
         let known = state.removals.clone();
         state.hear_removals(R::PEER(id), enforced.clone(), proven.clone());
         heard.had_changes |= is_new || state.removals != known;
@@ -172,6 +175,18 @@ fn reply<R: Role>(
     Reply { stamp, wants_full, orders, cursor, removals: None }
 }
 
+/// Takes in the revocations that the catalog has lost, if a manager has signed them. Returns how many of the
+/// known ones the caller has.
+fn learn_revocations(manager: &Manager, signed: Option<&SignedRemovals>) -> usize {
+    let (Some(signed), known) = (signed, manager.credential().revoked()) else { return 0 };
+    let count = signed.revoked.iter().filter(|name| known.contains(name)).count();
+    if count < signed.revoked.len() && signed.is_genuine(manager.credential()) {
+        known.add(&signed.revoked);
+        manager.reconcile_soon();
+    }
+    count
+}
+
 /// The caller's signed list, if it is genuine. It is checked only if it has something new.
 fn proven_removals(manager: &Manager, signed: Option<&SignedRemovals>) -> Removals {
     let new = signed.filter(|it| !manager.state().removals.includes(&it.removals));
@@ -192,5 +207,7 @@ fn removals_for(
     let current = signed.filter(|it| it.certificate == credential.certificate());
     let has_all =
         enforced.includes(&proven) && current.map_or(&none, |it| &it.removals).includes(&proven);
-    (!has_all).then(|| SignedRemovals::new(proven, credential))
+    let revoked = credential.revoked().names();
+    let has_revoked = current.map_or(revoked.is_empty(), |it| it.revoked.is_superset(&revoked));
+    (!(has_all && has_revoked)).then(|| SignedRemovals::new(proven, credential))
 }

@@ -107,7 +107,9 @@ impl Server {
                     return io::Error::other("a token's connection has lasted too long");
                 }
                 if !certificate.is_trusted() {
-                    return io::Error::other("its certificate is from an old authority");
+                    return io::Error::other(
+                        "its certificate is revoked, or from an old authority",
+                    );
                 }
             }
         };

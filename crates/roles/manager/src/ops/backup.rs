@@ -75,6 +75,9 @@ fn last_revision(records: &[Record]) -> u64 {
 pub(crate) async fn restore(manager: Manager, file: Vec<u8>) -> Result<Restored, Error> {
     let records = parse(&file)?;
     check(&records).map_err(refusal)?;
+    let roster =
+        records.iter().find_map(|it| if let Record::Roster(it) = it { Some(it) } else { None });
+    let revoked = roster.map(|it| it.revoked.clone()).unwrap_or_default();
     let _fast_reports = manager.request_fast_reports();
     let have_answered = |state: &State| {
         let mut heard = state.reports.gateways(state.now).filter(|(_, is_heard)| *is_heard);
@@ -97,6 +100,7 @@ pub(crate) async fn restore(manager: Manager, file: Vec<u8>) -> Result<Restored,
     let survivors = former_survivors(&manager.state(), &last_known_states);
     restored.stopped_groups = HashSet::<_>::from_iter(survivors.iter().map(|it| it.group)).len();
     manager.update(|state| {
+        state.revoked.add(&revoked);
         schedules.into_iter().for_each(|it| state.record_as(EventKind::Warning, None, it));
         for FormerSurvivor { group_name, node, .. } in &survivors {
             let message = format!(

@@ -67,7 +67,7 @@ impl Registrar {
 
     async fn take_name(&self, holder: &Identity) -> Result<(), Error> {
         let (folder, taker, name) = (self.folder(), holder.clone(), holder.name());
-        let taking = tokio::task::spawn_blocking(move || names::take(&folder, &taker));
+        let taking = tokio::task::spawn_blocking(move || names::take(&folder, &taker, None));
         let Err(error) = joined(taking).await else { return Ok(()) };
         let file = names::record(&self.folder(), name);
         let file = file.display();
@@ -195,6 +195,7 @@ impl Registrar {
 /// It is random, because a catalog that is old or lost does not know which ids have been given out.
 fn free_id(state: &State, name: &Name, is_certified: bool) -> Result<u64, Error> {
     if is_certified
+        || state.revoked.contains(name.as_str())
         || state.fleet.nodes().iter().any(|it| it.name == name.as_str())
         || gateways::sites(state).contains_key(name.as_str())
     {

@@ -82,6 +82,7 @@ fn roster(state: &State) -> Roster {
             roster.witnesses.insert(*id, call.name.clone());
         }
     }
+    roster.revoked.extend(state.revoked.names());
     // A lone manager is left out, so that it can be given another name.
     roster.managers.extend(other_managers.iter().flat_map(|it| [it.0.clone(), own_name.clone()]));
     state.failure_detector.once_lost().into_iter().for_each(|it| roster.lost_nodes.clone_from(it));

@@ -45,6 +45,7 @@ use twinsite_api::Name;
 use twinsite_api::admin::{AdminState, Event, EventKind, LoadBalancing, ResyncControl};
 use twinsite_api::sync::Removals;
 use twinsite_api::sync::wire::RunId;
+use twinsite_identity::Revoked;
 use twinsite_protocol::types::ids::{GatewayId, GroupId, NodeId, Peer, Site};
 use twinsite_protocol::types::snapshot::LogDate;
 use twinsite_protocol::types::status::{Exposure, ReplicaState};
@@ -78,6 +79,8 @@ pub(crate) struct State {
     /// The removed nodes, merged from the catalog and from what other processes agree on. Reconciliation saves any that
     /// the catalog lacks.
     pub removals: Removals,
+    /// The same for revoked names. The manager's credential shares it, so it takes effect at once.
+    pub revoked: Revoked,
     pub wanted: wanted::Wanted,
     /// The groups that have a [`Record::Disregarded`].
     pub disregarded: BTreeMap<GroupId, Disregard>,
@@ -129,6 +132,7 @@ impl State {
             fleet: Fleet::new(nodes),
             versions: KnownVersions::default(),
             removals: Removals::default(),
+            revoked: Revoked::default(),
             wanted: Default::default(),
             disregarded: BTreeMap::new(),
             saved_gateways: BTreeMap::new(),
@@ -240,7 +244,10 @@ impl State {
                 self.versions.record(version);
                 self.share_resync_cap();
             }
-            Edit::Put(Record::Roster(roster)) => self.set_roster(roster),
+            Edit::Put(Record::Roster(roster)) => {
+                self.revoked.add(&roster.revoked);
+                self.set_roster(roster);
+            }
             Edit::Remove(Key::Version | Key::Roster) => unreachable!("these are only replaced"),
             Edit::Put(Record::Gateways(gateways)) => self.set_gateways(gateways),
             Edit::Remove(Key::Gateways) => self.saved_gateways.clear(),

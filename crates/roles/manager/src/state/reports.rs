@@ -50,6 +50,8 @@ pub(crate) struct Reports {
     pub twins: super::twins::Twins,
     /// The node removals that each process enforces, with the time of its latest accepted call.
     pub removals: BTreeMap<Peer, (Moment, Removals)>,
+    /// How many of the revoked names it had saved by that call.
+    pub revocations: BTreeMap<Peer, usize>,
     /// The list that each process has shown with a manager's signature, if it has anything new.
     pub(super) proven_removals: BTreeMap<Peer, Removals>,
     /// For each witness, its run and the last notice taken from it.
@@ -104,6 +106,12 @@ impl Reports {
         let refused = |peer| removals.removed_nodes().any(|node| Peer::Node(node) == peer);
         let mut in_reach = self.removals.iter().filter(|(_, (at, _))| is_recent(*at, now));
         in_reach.all(|(peer, (_, enforced))| enforced.includes(removals) || refused(*peer))
+    }
+
+    /// Whether every reachable process refuses this many revoked names.
+    pub(crate) fn all_refuse(&self, count: usize, now: Moment) -> bool {
+        let mut in_reach = self.removals.iter().filter(|(_, (at, _))| is_recent(*at, now));
+        in_reach.all(|(peer, _)| self.revocations.get(peer) >= Some(&count))
     }
 
     pub(crate) fn any_refuses(&self, node: NodeId) -> bool {

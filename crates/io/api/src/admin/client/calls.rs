@@ -439,6 +439,14 @@ impl Client {
         self.post_empty(&format!("catalog/adopt?{query}"), Some(CHANGE_TIMEOUT))
     }
 
+    pub fn credentials(&self) -> Result<Vec<CredentialView>, Error> {
+        self.get("credentials")
+    }
+
+    pub fn revoke_credential(&self, name: &Name, unlisted: bool) -> Result<Revocation, Error> {
+        self.delete(&format!("credentials/{name}?unlisted={unlisted}"))
+    }
+
     pub fn issue_credential(&self, request: &IssueCredential) -> Result<IssuedCredential, Error> {
         self.post("credentials", request, Some(CHANGE_TIMEOUT))
     }

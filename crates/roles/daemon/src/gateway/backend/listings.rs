@@ -52,6 +52,9 @@ impl Backend {
 
     /// Why the directory no longer lets a client use the volume that it has looked up.
     pub(super) fn bar(&self, target: &Target, directory: &Directory) -> Option<Failure> {
+        if self.is_revoked(target) {
+            return Some(Failure::Fenced(Fenced::Detached));
+        }
         match listing_of(target, directory) {
             None => Some(Failure::OutOfRange),
             Some(listing)
@@ -63,7 +66,12 @@ impl Backend {
         }
     }
 
+    fn is_revoked(&self, target: &Target) -> bool {
+        target.host.as_ref().is_some_and(|host| self.revoked.contains(host))
+    }
+
     /// The network closes the connections of the `revoked` peers before it next reads from any.
+    /// A revoked name comes with the same news, and its host is barred.
     pub(in crate::gateway) async fn follow_removals(
         self: Rc<Backend>,
         mut revoked: watch::Receiver<BTreeSet<Peer>>,
@@ -74,6 +82,12 @@ impl Backend {
         while revoked.changed().await.is_ok() {
             let nodes = revoked.borrow_and_update().iter().filter_map(node).collect();
             self.machine.tell(GatewayInput::Removed(nodes));
+            for (id, connection) in self.connections.borrow().iter() {
+                if self.is_revoked(&connection.target) {
+                    let bar = Some(Failure::Fenced(Fenced::Detached));
+                    self.machine.tell(GatewayInput::Host(*id, HostEvent::Barred(bar)));
+                }
+            }
         }
     }
 

@@ -69,6 +69,7 @@ pub(super) struct Backend {
     machine: Rc<SharedMachine>,
     volumes: Volumes,
     acl: ExportAcl,
+    revoked: twinsite_identity::Revoked,
     in_force: InForce,
     connections: Connections,
     /// The placements that the state machine has been given. They cover only groups that hosts have
@@ -93,6 +94,7 @@ pub(super) struct Backend {
 pub(super) struct Services {
     pub(super) volumes: Volumes,
     pub(super) acl: ExportAcl,
+    pub(super) revoked: twinsite_identity::Revoked,
     pub(super) in_force: InForce,
     pub(super) points: Arc<Appender>,
     pub(super) saves_in_background: bool,
@@ -104,7 +106,7 @@ impl Backend {
     pub(super) fn new(
         lane: Lane,
         gateway: Gateway,
-        Services { volumes, acl, in_force, points, saves_in_background, cuts }: Services,
+        Services { volumes, acl, revoked, in_force, points, saves_in_background, cuts }: Services,
         monitor: Monitor,
         busy_poll: BusyPoll,
     ) -> Backend {
@@ -114,6 +116,7 @@ impl Backend {
             answers,
             volumes,
             acl,
+            revoked,
             in_force,
             connections: Connections::default(),
             placements: RefCell::default(),

@@ -128,6 +128,7 @@ async fn with_scene(test: impl AsyncFnOnce(Scene)) {
         let services = Services {
             volumes: volumes.clone(),
             acl: acl.clone(),
+            revoked: Default::default(),
             in_force: Default::default(),
             saves_in_background: false,
             points: Appender::new(PointsFile::open(dir.path(), None).unwrap().0),
