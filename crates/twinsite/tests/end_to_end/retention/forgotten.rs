@@ -55,6 +55,19 @@ fn a_locked_volume_that_a_backup_calls_purged_is_listed_as_deleted() {
 }
 
 #[test]
+fn a_locked_group_that_a_backup_calls_deleted_can_be_adopted() {
+    let edit = |record: &mut Value| {
+        let group = &record["group"];
+        *record = json!({"tombstone": {"id": group["id"], "id_high": group["id_high"],
+            "placements": group["placements"], "deleted_volumes": as_purged(group)}});
+    };
+    check_edited_backup(edit, |lab| {
+        eventually("it is shown", || lab.report("status")["groups"][0].is_object());
+        adopt(lab);
+    });
+}
+
+#[test]
 fn an_adopted_volume_is_in_no_snapshot_that_is_older() {
     let lab = lab_with_own_catalog();
     lab.admin("snapshot create named --group g").succeeds();
