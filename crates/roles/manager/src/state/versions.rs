@@ -40,7 +40,6 @@ impl KnownVersions {
     }
 
     /// The gate of every command that needs a version after the oldest.
-    #[allow(dead_code, reason = "a version may add no command")]
     pub(crate) fn require(&self, needed: Version, feature: &str) -> Result<(), Error> {
         let in_force = self.in_force.get();
         if in_force >= needed {
