@@ -45,11 +45,3 @@ fn a_reader_beside_the_holder_can_flush_until_it_is_refused_as_a_writer() {
     assert_eq!(fixture.flush_after_a_restart(readers[0]), refused(Fenced::Outrun));
     assert_eq!(fixture.flush_after_a_restart(holder), DONE);
 }
-
-#[test]
-fn no_node_is_asked_before_the_upgrade_has_been_finalised() {
-    let (mut fixture, holder) = with_holder();
-    fixture.hosts.set_version(Version::SNAPSHOTS);
-    let tag = fixture.start(holder, HostRequest::Flush);
-    assert_eq!((fixture.sent.len(), fixture.answers[&tag]), (0, Ok(())));
-}

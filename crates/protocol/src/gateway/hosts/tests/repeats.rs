@@ -8,9 +8,10 @@ fn write_at(sector: u64) -> HostRequest {
     HostRequest::Write(Piece { offset: sector * SECTOR, content })
 }
 
-/// One process with so many connections to a shared volume.
+/// One process with so many connections to a shared volume, whose log has yet to be raised.
 fn process(connections: usize) -> (Fixture, Vec<ConnectionId>) {
-    let mut fixture = Fixture::new(Access::Shared);
+    let mut fixture = Fixture::of_version(Version::SAFEGUARDS, Access::Shared);
+    fixture.hosts.set_version(Version::NEWEST);
     let mut all = vec![fixture.connect(NEW_PROCESS)];
     assert_eq!(fixture.request(all[0], write_at(5000)), DONE);
     for _ in 1..connections {
