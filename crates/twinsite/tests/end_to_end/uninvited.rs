@@ -166,6 +166,19 @@ fn with_tls_required_only_the_attached_host_gets_in() {
     assert!(claim("vm").succeeds().starts_with("v~"));
     claim("neighbour").fails_saying("not attached");
     lab.claim("a", "v").fails_saying("--certificates");
+    // Where TLS is libvirt's default, a guest's XML does not mention it.
+    let (name, (host, port)) = (claim("vm").succeeds(), gateway.split_once(':').unwrap());
+    let source = format!(
+        "<source protocol='nbd' name='{}'><host name='{host}' port='{port}'/></source>",
+        name.trim()
+    );
+    fs::write(lab.path("vm.xml"), format!("<domain><devices>{source}</devices></domain>")).unwrap();
+    let mut hook = lab.run(
+        TWINSITE,
+        "libvirt-hook --gateway lab/none --certificates lab/credentials/vm vm migrate",
+    );
+    let xml = hook.stdin(fs::File::open(lab.path("vm.xml")).unwrap()).succeeds();
+    assert!(xml.contains("'v~") && !xml.contains(name.trim()), "{xml}");
     qemu_io(&lab, "lab/credentials/neighbour", "write 0 4k").fails_saying("not attached");
     qemu_io(&lab, "anonymous", "write 0 4k").fails_saying("can't open");
     lab.run("qemu-img", &format!("info nbd://{gateway}/v")).fails_saying("requires TLS");
