@@ -159,7 +159,7 @@ fn write_and_read_through_a_crash(guest: &mut Guest) {
     let (disk, _) = ATTACHING.split_once("```xml").unwrap().1.split_once("```").unwrap();
     guest.run(&format!(
         "if echo \"<domain><devices>{disk}</devices></domain>\" | {HOOK} db prepare begin - 2>/tmp/said; \
-         then false; else grep 'twinsite claim' /tmp/said; fi"
+         then false; else cat /tmp/said; grep 'twinsite claim' /tmp/said; fi"
     ));
     follow(guest, ATTACHING, "twinsite claim data");
     guest.run("if dd if=/dev/zero of=/dev/nbd0 bs=64k count=1 oflag=direct; then false; fi");
