@@ -1,6 +1,7 @@
 //! A resync keeps the last good copy of a block, whatever has become of the snapshots during the split.
 
 use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 
 use crate::harness::{Expect, KIB, Lab, SITES, eventually, noise};
 use crate::snapshots::{rewrite, take};
@@ -13,13 +14,17 @@ fn lab() -> (Lab, Vec<u8>) {
     (lab, block)
 }
 
-pub(crate) fn spoil_at_site_a(lab: &Lab, block: &[u8]) {
+fn await_stored(lab: &Lab, block: &[u8]) -> (PathBuf, u64) {
     let mut place = None;
     eventually("a checkpoint has stored the block", || {
         place = lab.find_block("a-node-0", block);
         place.is_some()
     });
-    let (path, offset) = place.unwrap();
+    place.unwrap()
+}
+
+pub(crate) fn spoil_at_site_a(lab: &Lab, block: &[u8]) {
+    let (path, offset) = await_stored(lab, block);
     let file = std::fs::File::options().write(true).open(path).unwrap();
     file.write_all_at(&noise(9, BLOCK), offset).and_then(|()| file.sync_all()).unwrap();
 }
@@ -71,7 +76,13 @@ fn write_a_sector_and_spoil_it(lab: &Lab, volume: &str, old: &[u8], seed: u64) {
     let sector = noise(seed, 512);
     let mut host = lab.await_connection("a", volume);
     eventually("the write is taken", || host.write(0, &sector).is_ok());
-    spoil_at_site_a(lab, &[&sector, &old[512..]].concat());
+    let block = [&sector, &old[512..]].concat();
+    // A node has a good copy in memory until its checkpoint ends, as it has once the next begins.
+    let later = noise(!seed, BLOCK);
+    await_stored(lab, &block);
+    host.write(16 * BLOCK, &later).unwrap();
+    await_stored(lab, &later);
+    spoil_at_site_a(lab, &block);
 }
 
 fn expect_all_but_the_first_sector(lab: &Lab, images: &[(&str, &[u8])]) {
@@ -84,7 +95,8 @@ fn expect_all_but_the_first_sector(lab: &Lab, images: &[(&str, &[u8])]) {
                 let read = host.read(512, BLOCK - 512);
                 read.inspect(|it| assert!(*it == old[512..], "{image} is wrong")).is_ok()
             });
-            assert!(host.read(0, 512).is_err(), "{image} has an old sector at site {site}");
+            let is_old = host.read(0, 512).ok().map(|it| it == old[..512]);
+            assert_eq!(is_old, None, "the spoilt sector of {image} is served at site {site}");
         }
     }
 }
