@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use super::runs::SavedRuns;
 use crate::membership::Proposer;
 use crate::types::claim::{Claim, Claims};
 use crate::types::config::{Config, ConfigId, LogPoint, TailLimit, Timeline};
@@ -13,6 +14,7 @@ use crate::types::layout::Placement;
 use crate::types::position::{Index, Position, View};
 use crate::types::status::Exposure;
 use crate::types::validate::Validate;
+use crate::util::since_20;
 use crate::util::tables::{SmallMap, SmallVec};
 use crate::wire::message::{Progress, Raise, Watermark, WatermarkRequest};
 
@@ -26,6 +28,8 @@ pub struct GroupRecord {
     shards: SmallMap<ShardIndex, ShardProgress, 1>,
     /// At most one for each absent copy.
     tail_limits: Vec<TailLimit>,
+    #[serde(default, with = "since_20")]
+    pub(super) runs: SavedRuns,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -142,6 +146,7 @@ impl GroupRecord {
             has_decided,
             shards: SmallMap::default(),
             tail_limits: Vec::new(),
+            runs: old.map(|it| it.runs.clone()).unwrap_or_default(),
         };
         old.into_iter().for_each(|old| group_record.inherit(old));
         // Another shard may acknowledge writes before this one's members have sent their own limits.

@@ -1,9 +1,9 @@
 //! The witness, which decides each group's membership.
 //!
 //! The rules are in [`crate::membership`]. This module runs one proposer for each group, and adds
-//! connections, timers and the disk. When a group's active configuration changes, the witness saves
-//! its [`GroupRecord`], and sends no announcement about the group until that save is durable. The
-//! shards' progress is saved periodically, and nothing waits for that. A survivor does wait for its
+//! connections, timers and the disk. When a group's active configuration changes, or a member has a
+//! new run, the witness saves its [`GroupRecord`], and sends no announcement about the group until that save
+//! is durable. The shards' progress is saved periodically, and nothing waits for that. A survivor does wait for its
 //! position to be saved: see `node/replica/watermark.rs`.
 //!
 //! Members stop committing when they accept a change, and go on only once the witness has saved it.
@@ -46,6 +46,7 @@ use crate::types::report::Report;
 use crate::types::status::{Arbitration, Changes, GroupStatus, Rule, Slowness};
 use crate::types::time::{DISK_TIMEOUT, Instant, WallTime};
 use crate::types::validate::{self, Validate};
+use crate::types::version::Version;
 use crate::util::ready_queue::ReadyQueue;
 use crate::util::rng::Rng;
 use crate::util::tables::{Map, Set};
@@ -85,6 +86,8 @@ pub enum WitnessInput {
     Saved(SaveId),
     /// The time of day, for reports. A driver sends it with every tick.
     WallTime(WallTime),
+    /// The version that the witness may use in what it saves.
+    InForce(Version),
     /// The operator's order to promote a site. It is answered by one [`WitnessOutput::Promotion`].
     Promote(GroupId, Promotion),
     DeleteGroup(GroupId),
@@ -102,6 +105,7 @@ impl WitnessInput {
                 vec![(lanes.of_group(group), self)]
             }
             Self::WallTime(wall) => lanes.all().map(|lane| (lane, Self::WallTime(wall))).collect(),
+            Self::InForce(it) => lanes.all().map(|lane| (lane, Self::InForce(it))).collect(),
             Self::Recall(mut all) => {
                 let part = |lane| {
                     let own = all.extract_if(.., |it| lanes.of_group(it.group) == lane);
@@ -153,6 +157,7 @@ pub struct Witness {
     id: WitnessId,
     rng: Rng,
     wall: WallTime,
+    in_force: Version,
     nodes: Nodes,
     groups: Map<GroupId, Box<GroupState>>,
     quotas: Quotas,
@@ -210,6 +215,7 @@ impl Witness {
             id,
             rng: Rng::new(seed),
             wall: WallTime::default(),
+            in_force: Version::OLDEST,
             nodes: Nodes::new(lane, lanes, now),
             changed: group_records().map(|(group, _)| *group).collect(),
             groups: group_records().cloned().map(reopen).collect(),
@@ -230,6 +236,10 @@ impl Witness {
     /// disk and a survivor's have both gone back, only the manager can show that.
     pub fn awaiting_recall(self, now: Instant) -> Witness {
         Witness { awaits_recall: Some(now), ..self }
+    }
+
+    pub fn with_version(self, in_force: Version) -> Witness {
+        Witness { in_force, ..self }
     }
 
     /// Takes another lane's mail. See `lanes.rs` for when a driver must call this.
@@ -528,6 +538,7 @@ impl Witness {
                 }
             }
             WitnessInput::WallTime(wall) => self.wall = wall,
+            WitnessInput::InForce(version) => self.in_force = version,
             WitnessInput::Promote(group, promotion) => {
                 let promote =
                     |proposer: &mut Proposer, it: &StepContext| proposer.promote(promotion, it);
@@ -698,8 +709,7 @@ impl Witness {
         rule: Option<Rule>,
     ) -> Option<()> {
         let state = self.groups.get_mut(&group)?;
-        let group_record =
-            GroupRecord::updated(state.group_record.as_ref(), state.key, &state.proposer)?;
+        let group_record = state.next_record(self.in_force)?;
         let config = group_record.active_config().clone();
         let news = rule.map(|rule| Arbitration { group, at: self.wall, config, rule });
         let replaced = state.group_record.replace(group_record);

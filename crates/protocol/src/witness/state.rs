@@ -14,6 +14,7 @@ use crate::membership::{Announcement, HealthCheck, Proposer, Report, Timeout};
 use crate::types::config::Term;
 use crate::types::ids::{GroupId, GroupKey, NodeId, ShardIndex};
 use crate::types::time::Instant;
+use crate::types::version::Version;
 use crate::util::tables::SmallMap;
 use crate::wire::message::{GroupMessage, Progress};
 use crate::wire::named::Named;
@@ -71,6 +72,7 @@ impl GroupState {
             key: group_record.key,
             charges: Charges::of_saved(group_record.active_config()),
             proposer: group_record.reopen(),
+            runs: Runs::reopen(&group_record.runs),
             group_record: Some(group_record),
             ..GroupState::default()
         }
@@ -103,6 +105,19 @@ impl GroupState {
         self.told.remove(node);
         self.to_repeat.remove(node);
         self.questions.lose(node);
+    }
+
+    /// The record that must be durable before the next announcement, unless the present one will do.
+    pub(super) fn next_record(&self, in_force: Version) -> Option<GroupRecord> {
+        let old = self.group_record.as_ref();
+        let updated = GroupRecord::updated(old, self.key, &self.proposer);
+        if in_force < Version::TAGGED {
+            return updated;
+        }
+        let lacks_a_run = |it: &&GroupRecord| self.runs.are_ahead_of(&it.runs, it.active_config());
+        let mut record = updated.or_else(|| old.filter(lacks_a_run).cloned())?;
+        record.runs = self.runs.to_save(record.active_config());
+        Some(record)
     }
 
     /// The change that saves the whole record.

@@ -402,10 +402,8 @@ fn a_restarted_witness_that_has_heard_a_clone_keeps_the_replaced_process_from_go
     wake_beside_a_restarted_witness(true);
 }
 
-/// The witness keeps the runs that it has heard only in memory.
 #[test]
-#[should_panic = "it serves without its peer's word"]
-fn known_issue_a_restarted_witness_lets_a_replaced_process_go_on_alone() {
+fn so_does_one_that_has_heard_the_clone_only_before_its_restart() {
     wake_beside_a_restarted_witness(false);
 }
 

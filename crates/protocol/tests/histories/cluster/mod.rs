@@ -21,6 +21,7 @@ use twinsite_protocol::types::outcome::{Failure, Outcome};
 use twinsite_protocol::types::scrub::Completeness;
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 use twinsite_protocol::types::time::{Instant, TICK};
+use twinsite_protocol::types::version::Version;
 use twinsite_protocol::wire::message::{Message, Reply};
 use twinsite_protocol::witness::{GroupRecord, SaveId, Witness};
 
@@ -267,7 +268,8 @@ impl Cluster {
             unsynced: None,
         };
         let witness = |id| WitnessHost {
-            witness: Witness::new(WitnessId(id), id.into(), Vec::new(), now),
+            witness: Witness::new(WitnessId(id), id.into(), Vec::new(), now)
+                .with_version(Version::NEWEST),
             disk: WitnessDisk::new(),
             hangs: false,
             saving: None,

@@ -5,6 +5,7 @@ use std::time::Duration;
 use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::ids::{NodeId, Peer, Site, WitnessId};
 use twinsite_protocol::types::status::GroupStatus;
+use twinsite_protocol::types::version::Version;
 use twinsite_protocol::witness::{Promotion, Recollection, Witness, WitnessInput, WitnessOutput};
 use twinsite_protocol::{Event, Machine};
 
@@ -44,7 +45,8 @@ impl Cluster {
         self.stopped.remove(&witness);
         let (id, records) = (WitnessId(index(witness) as u8), disk.clone().into_iter().collect());
         let host = &mut self.witnesses[index(witness)];
-        (host.witness, host.disk) = (Witness::new(id, self.now.0, records, self.now), disk);
+        let witness = Witness::new(id, self.now.0, records, self.now).with_version(Version::NEWEST);
+        (host.witness, host.disk) = (witness, disk);
         (host.saving, host.unsaved) = (None, None);
     }
 

@@ -77,6 +77,7 @@ async fn serve(settings: WitnessSettings, in_force: InForce) -> anyhow::Result<I
     let (senders, mailboxes): (Vec<_>, Vec<_>) = lanes.all().map(|_| mailbox()).unzip();
     let (asked, promotions): (Vec<_>, Vec<_>) = lanes.all().map(|_| mpsc::channel()).unzip();
     let monitors = Vec::from_iter(lanes.all().map(|lane| monitor.for_lane(lane)));
+    let in_force = manager.in_force.clone();
     let manager = Arc::new(follow_manager(&manager, settings.id, lanes, senders, asked));
     let (post, mut controlled, mut failures) = (Post::new(lanes), Vec::new(), JoinSet::new());
     let parts = ports.into_iter().zip(savers).zip(mailboxes).zip(promotions).zip(monitors);
@@ -93,8 +94,10 @@ async fn serve(settings: WitnessSettings, in_force: InForce) -> anyhow::Result<I
             manager,
             promotions,
             monitor,
+            in_force: in_force.clone(),
         };
-        let witness = Witness::on_lane(lane, lanes, settings.id, rand::random(), &known, now);
+        let witness = Witness::on_lane(lane, lanes, settings.id, rand::random(), &known, now)
+            .with_version(in_force.get());
         let serve = move || drive(witness.awaiting_recall(now), Network::on(port), environment);
         failures.spawn_local(process::spawn_lane(lane, serve)?);
     }
@@ -155,6 +158,7 @@ struct WitnessEnvironment {
     /// The ids of the promotions in the mailbox, which bounds them. The witness answers each once, in order.
     promotions: mpsc::Receiver<OrderId>,
     monitor: Monitor,
+    in_force: InForce,
 }
 
 impl Environment<Witness> for WitnessEnvironment {
@@ -186,6 +190,7 @@ impl Environment<Witness> for WitnessEnvironment {
 
     fn tick(&mut self, inputs: &mut Vec<WitnessInput>) {
         inputs.push(WitnessInput::WallTime(clock::wall_time()));
+        inputs.push(WitnessInput::InForce(self.in_force.get()));
     }
 
     fn begin_turn(&mut self, now: Instant, witness: &Witness, network: &mut Network<Message>) {

@@ -84,7 +84,8 @@ impl World {
         let (lanes, records) = (self.witness_lanes, Vec::from_iter(self.group_records(id).clone()));
         WitnessProcess::new(lanes, seed, |lane| {
             let witness =
-                Witness::on_lane(lane, lanes, id, seed ^ u64::from(lane.0), &records, now);
+                Witness::on_lane(lane, lanes, id, seed ^ u64::from(lane.0), &records, now)
+                    .with_version(self.in_force());
             if self.witnesses_await_recall { witness.awaiting_recall(now) } else { witness }
         })
     }

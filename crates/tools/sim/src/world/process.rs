@@ -256,12 +256,14 @@ impl World {
         match peer {
             Peer::Node(node) => self.watch_drive(node),
             Peer::Witness(_) => {
-                let wall = self.wall_time();
+                let (wall, in_force) = (self.wall_time(), self.in_force());
                 let now = self.now;
                 let process = self.process(peer);
                 if let Some(program) = &mut process.program {
-                    let input = Input::Witness(WitnessInput::WallTime(wall));
-                    program.handle(process.clock.read(now), Event::Local(input));
+                    for input in [WitnessInput::WallTime(wall), WitnessInput::InForce(in_force)] {
+                        program
+                            .handle(process.clock.read(now), Event::Local(Input::Witness(input)));
+                    }
                 }
             }
             Peer::Gateway(_) => {}
