@@ -105,7 +105,6 @@ expected_to_fail! {
     qemu_zeroes_a_volume_slowly,
     qemu_copies_scattered_data_slowly,
     disk_within_its_limit_fails_large_writes,
-    old_catalog_names_an_old_size,
     node_fills_beside_another_lanes_snapshots,
 }
 

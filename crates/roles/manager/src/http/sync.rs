@@ -58,7 +58,8 @@ async fn vouch(
 ) -> Result<Vec<u8>, Error> {
     caller.must_be_a_gateway()?;
     let (address, ..) = read(&manager, &caller, body).await?;
-    let voucher = crate::rules::vouchers::vouch(&manager.state(), address);
+    let now = manager.now();
+    let voucher = crate::rules::vouchers::vouch(&manager.state(), address, now);
     Ok(codec::to_vec(&voucher))
 }
 

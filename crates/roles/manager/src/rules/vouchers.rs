@@ -7,11 +7,14 @@ use twinsite_protocol::types::ids::VolumeId;
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 
 use crate::catalog::Group;
-use crate::state::State;
+use crate::state::{Moment, State};
 
 /// The catalog may have gone back to before a growth, so it does not count by itself. This manager must
 /// have heard the shard serve, or must have heard one of its members.
-pub(crate) fn vouch(state: &State, address: VolumeAddress) -> Option<Voucher> {
+///
+/// A member may not know that the others have gone on without it, nor a manager that it has a successor.
+/// A witness would know of the first, and would call the second. So one must be heard in either case.
+pub(crate) fn vouch(state: &State, address: VolumeAddress, now: Moment) -> Option<Voucher> {
     let VolumeAddress { group: group_id, shard, volume: id } = address;
     let (group, config) = (state.wanted.get(group_id)?, state.config(group_id)?);
     let volume = group.live_volumes().find(|it| it.spec.id == id && it.spec.shard == shard)?;
@@ -20,6 +23,10 @@ pub(crate) fn vouch(state: &State, address: VolumeAddress) -> Option<Voucher> {
     let mut current = copies.iter().filter(|copy| is_current(copy, config));
     let is_sure = state.orders.is_listed(group_id, shard);
     if !is_sure && !current.any(|it| config.members.contains(&it.placement)) {
+        return None;
+    }
+    let is_witnessed = matches!(state.reports.witness_in_charge(group_id, now), Some((_, Some(_))));
+    if (!is_sure || state.catalog_health.is_leadership_unconfirmed) && !is_witnessed {
         return None;
     }
     let sizes = copies.iter().flat_map(|it| &it.volumes).filter(|it| it.0 == id);

@@ -71,3 +71,48 @@ fn no_old_size_is_named_when_the_catalog_has_gone_back_or_is_out_of_reach() {
     control(&lab, &["start a-node-0", "heal"]);
     assert_eq!(lab.await_connection("b", "v").size, 16 * MIB);
 }
+
+/// Site b has not heard that it is out, so its copy agrees with the old catalog.
+#[test]
+fn nor_on_the_word_of_a_member_that_no_witness_confirms() {
+    let lab = Lab::up("--catalog embedded");
+    lab.add_volume("v", "g", "a", "8MiB");
+    lab.admin("wait witness").succeeds();
+    assert_eq!(lab.connect("b", "v").size, 8 * MIB);
+    let catalog = lab.process("manager-0")["dir"].as_str().unwrap().to_owned();
+    control(&lab, &["pause manager-0"]);
+    lab.run("cp", &format!("-a {catalog} catalog.old")).succeeds();
+    control(&lab, &["resume manager-0", "cut b witness", "cut a b"]);
+    lab.wait_alone_at("g", "a");
+    lab.admin("volume grow v --size 16MiB").succeeds();
+
+    control(&lab, &["kill a", "kill witness"]);
+    lab.run("rm", &format!("-r {catalog}")).succeeds();
+    lab.run("mv", &format!("catalog.old {catalog}")).succeeds();
+    control(&lab, &["heal", "start manager-0"]);
+    eventually("the manager hears site b", || {
+        let status = lab.admin("status --json").output().unwrap().stdout;
+        let status: serde_json::Value = serde_json::from_slice(&status).unwrap_or_default();
+        status["nodes"].as_array().into_iter().flatten().any(|it| it["reachable"] == true)
+    });
+    assert_eq!(lab.try_connect("b", "v").ok().map(|it| it.size), None);
+    control(&lab, &["start a", "start witness-0"]);
+    assert_eq!(lab.await_connection("b", "v").size, 16 * MIB);
+}
+
+#[test]
+fn nor_by_a_manager_that_is_cut_off_with_its_site_and_has_a_successor() {
+    let lab = Lab::up("--catalog etcd");
+    control(&lab, &["kill manager-0", "kill a-manager-0"]);
+    eventually("site b's manager leads", || lab.admin("status").output().unwrap().status.success());
+    lab.add_volume("v", "g", "a", "8MiB");
+    lab.admin("wait witness").succeeds();
+    assert_eq!(lab.connect("b", "v").size, 8 * MIB);
+    control(&lab, &["start a-manager-0", "cut b witness", "cut a b"]);
+    eventually("site a's manager has grown the volume", || {
+        lab.admin("volume grow v --size 16MiB").output().unwrap().status.success()
+    });
+    assert_eq!(lab.try_connect("b", "v").ok().map(|it| it.size), None);
+    heal(&lab);
+    assert_eq!(lab.await_connection("b", "v").size, 16 * MIB);
+}
