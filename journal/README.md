@@ -163,6 +163,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [spreading-an-upgraded-node](spreading-an-upgraded-node.md): How the groups of 0.3 come to use all lanes.
 
 ## Being sure
+- [fault-model](fault-model.md): an attempt to refute each loss that was called a limit, and the two that it ended.
 - [what-erases-data](what-erases-data.md): every place that erases stored data, with the evidence that it acts on.
 - [simulator-checks](simulator-checks.md): judging a run in milliseconds, and what a million seeds found.
 - [a-million-seeds](a-million-seeds.md): the campaign for 0.4, a faster simulator, and two stricter checks.

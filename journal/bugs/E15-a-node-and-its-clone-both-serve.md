@@ -45,3 +45,5 @@ One fix was tried: to refuse a run that is unknown, follows another, has promise
   `a_restarted_witness_that_has_heard_a_clone_keeps_the_replaced_process_from_going_on_alone` tests it.
 
 A witness that has heard the peer since its restart, but not the clone, still cannot tell, as `known_issue_a_restarted_witness_lets_a_replaced_process_go_on_alone` shows. It would have to save each run before it confirms it. The local read remains too.
+
+In 0.5 [a witness saves the runs](../fault-model.md#a-witness-saves-the-runs), which ends the first of those.

@@ -1,8 +1,9 @@
-//! One test for each known issue of `docs/known-issues.md`. Each must show its bug.
+//! One test for each known issue of `docs/known-issues.md`, and for cases of the fault model in
+//! `docs/promises.md`. Each must show its bug.
 //!
 //! A test runs a script of `checks/known-issues/`, which stages the bug on real processes, and exits
 //! with 1 if the bug showed, with 0 if it did not, and with 2 if it could not be staged. Known issues
-//! that need no processes are `#[should_panic]` tests beside the code, which that page names too.
+//! that need no processes are `#[should_panic]` tests beside the code, which those pages name too.
 
 use std::process::Command;
 
@@ -51,7 +52,7 @@ fn expect_failure(name: &str) {
     }
     panic!(
         "the bug did not show. If it is gone, give it an ordinary test, and take it out of \
-         docs/known-issues.md"
+         the page that names it"
     );
 }
 
@@ -65,10 +66,11 @@ macro_rules! expected_to_fail {
         )*
 
         #[test]
-        fn the_page_names_every_test() {
-            let page = std::fs::read_to_string(format!("{ROOT}/docs/known-issues.md")).unwrap();
+        fn a_page_names_every_test() {
+            let read = |name| std::fs::read_to_string(format!("{ROOT}/docs/{name}.md")).unwrap();
+            let pages = ["known-issues", "promises"].map(read).concat();
             for name in [$(stringify!($name)),*] {
-                assert!(page.contains(&format!("`{name}`")), "{name} is not listed");
+                assert!(pages.contains(&format!("`{name}`")), "{name} is not listed");
             }
         }
     };
