@@ -10,6 +10,11 @@ from labs import SmallLab
 from staging import CONTROL
 
 
+def await_snapshot(lab):
+    before = set(lab.snapshots())
+    assert until(lambda: set(lab.snapshots()) - before)
+
+
 def stage():
     lab = SmallLab(lanes=2)
     for node in "a-node-0", "b-node-0":
@@ -19,7 +24,7 @@ def stage():
     lab.ts(*schedule, "1s")
     for _ in range(10):
         lab.fill("v", 14)
-        assert until(lambda before=set(lab.snapshots()): set(lab.snapshots()) - before)
+        await_snapshot(lab)
     lab.ts(*schedule, "365d")
     host = lab.claim("v" if CONTROL else "w")
     failed = sum(host.write(at * M, os.urandom(M)) == errno.ENOSPC for at in range(130))
