@@ -31,10 +31,11 @@ class Guest(Host):
         self._lab, self._starts_cold = lab, starts_cold
         self._plain_name = (volume.export or volume.name) + (f"/{seat}" if seat else "")
         self._claimed: str | None = None
+        self.is_post_copy = False  # Whether the first write of its handover fences a holder that is still there.
 
     async def _claim_once(self, address: str) -> str:
         if not self._claimed:
-            handover = [] if self._starts_cold else ["--handover"]
+            handover = [] if self._starts_cold else ["--handover"] + ["--post-copy"] * self.is_post_copy
             outcome = await self._lab.run("claim", self._plain_name, "--gateway", address, *handover)
             if outcome.code:
                 raise ConnectionRefusedError(outcome.stderr)
