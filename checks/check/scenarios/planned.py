@@ -10,38 +10,40 @@ from . import TWO_COPIES, TWO_NODES, TWO_SHARDS, scenario
 from .mixes import Mix
 from .snapshots import read_at_each_site_alone
 
-BEFORE_SNAPSHOTS = 17
+OLDER_VERSION = 19
 
 
 async def version_in_force(s: Stage) -> int:
     return int((await s.lab.twinsite("status", "--json")).json()["versions"]["in_force"])
 
 
-@scenario(**TWO_COPIES, first_version=BEFORE_SNAPSHOTS)
+@scenario(**TWO_COPIES, first_version=OLDER_VERSION)
 async def rolling_upgrade_calm(s: Stage) -> None:
     """One process at a time restarts on the newer version. Only a gateway's restart may fail a request."""
     s.lab.install(s.binary)
     for upgraded, name in enumerate(s.rng.sample(s.lab.names(), len(s.lab.names()))):
         # Until one process knows a newer version, there is nothing to finalise.
         await s.command("upgrade", "finalize", expect="refusal" if upgraded else "success")
-        s.observe("the version while an older build runs", await version_in_force(s), BEFORE_SNAPSHOTS)
+        s.observe("the version while an older build runs", await version_in_force(s), OLDER_VERSION)
         with s.no_errors("ab".replace(name[0], "") if "gateway" in name else "ab"):
             await s.lab.stop(name)
             await s.lab.start_on(name, s.binary)
             if not await s.recover():
                 return
             await s.must_serve("ab", hold=0.5)
-    await s.command("snapshot", "create", "early", "--group", "g", expect="refusal")
+    needs_newer_version = "snapshot schedule set yearly --group g --every 365d --keep 1 --gives-way".split()
+    await s.command(*needs_newer_version, expect="refusal")
     await sleep(5)  # A manager's last run counts for four more seconds.
-    s.observe("the version before finalising", await version_in_force(s), BEFORE_SNAPSHOTS)
+    s.observe("the version before finalising", await version_in_force(s), OLDER_VERSION)
     snapshots = Snapshots(s)
     with s.no_errors():
         await s.command("upgrade", "finalize")
+        await s.command(*needs_newer_version)
         await snapshots.take("success")
     await read_at_each_site_alone(s, snapshots)
 
 
-@scenario(**TWO_SHARDS, shim=True, first_version=BEFORE_SNAPSHOTS)
+@scenario(**TWO_SHARDS, shim=True, first_version=OLDER_VERSION)
 async def rolling_upgrade_among_faults(s: Stage) -> None:
     """Two versions run side by side in a mix of faults, and the finalising comes in another."""
     s.lab.install(s.binary)
@@ -53,7 +55,7 @@ async def rolling_upgrade_among_faults(s: Stage) -> None:
         await snapshots.churn()
 
     for half in names[::2], names[1::2]:
-        s.observe("the version while an older build runs", await version_in_force(s), BEFORE_SNAPSHOTS)
+        s.observe("the version while an older build runs", await version_in_force(s), OLDER_VERSION)
         for name in half:
             await s.lab.power_loss(name)
             await s.lab.start_on(name, s.binary)
