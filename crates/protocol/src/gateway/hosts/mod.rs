@@ -243,6 +243,10 @@ impl Hosts {
     ) {
         if let Some(Call { asker, turn_of, answers_for }) = self.shared.calls.finish(tag) {
             answers_for.iter().for_each(|grant| _ = self.shared.roll_calls.remove(grant));
+            // Only a log of version 20 answers so, and no older request can say that it has waited.
+            if let Err(Failure::Occupied(_)) = result {
+                self.set_version(Version::TAGGED);
+            }
             match asker {
                 Some((id, Question::Handshake)) => self.take_shards_answer(now, id, result),
                 Some((id, Question::Replies)) => self.end_round(now, id, result),
@@ -348,8 +352,9 @@ impl Hosts {
         *self.shared.lapses.entry(shard).or_default() += 1;
     }
 
+    /// A shard may have shown a newer version than the manager has told the driver of.
     pub(super) fn set_version(&mut self, in_force: Version) {
-        self.shared.in_force = in_force;
+        self.shared.in_force = self.shared.in_force.max(in_force);
     }
 
     pub(super) fn set_resuming(&mut self, is_resuming: bool) {

@@ -59,6 +59,20 @@ fn a_gateway_that_restarts_answers_for_a_process_that_has_not_reconnected() {
 }
 
 #[test]
+fn a_gateway_that_has_not_heard_of_the_upgrade_outwaits_a_lost_holder() {
+    let (mut fixture, _) = with_holder();
+    fixture.hosts = Hosts::new(1, Site::A, Default::default());
+    let new = fixture.connect(NEW_PROCESS);
+    let write = fixture.start_write(new);
+    // The driver goes on telling it the version that it last heard of from the manager.
+    for _ in 0..(PATIENCE + QUIET).as_millis() / TICK.as_millis() {
+        fixture.hosts.set_version(Version::OLDEST);
+        fixture.wait(TICK);
+    }
+    assert_eq!(fixture.deliver(write), DONE);
+}
+
+#[test]
 fn an_outage_does_not_count_as_the_silence_of_the_holders_gateway() {
     let (mut fixture, _) = with_holder();
     fixture.restart();
