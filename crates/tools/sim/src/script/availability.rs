@@ -1,6 +1,7 @@
 //! The faults that `journal/two-faults.md` and `journal/crossed-shards.md` say cost only a stall.
 //! Each script demands service while its faults last.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use twinsite_protocol::types::ids::{NodeId, Peer, Site, WitnessId};
@@ -270,8 +271,9 @@ fn shards_cross_at_once(rng: &mut Rng) -> Scenario {
     script.act(Action::Capture);
     script.wait(0..=2000);
     let (since, site) = (script.now, script.any_site());
-    let mut outages = Vec::new();
+    let (mut outages, mut last_lost) = (Vec::new(), since);
     for node in [script.nodes_of(0, site), script.nodes_of(1, site.other())].concat() {
+        last_lost = script.now;
         outages.push((node, script.stop(Peer::Node(node))));
         script.wait(0..=50);
     }
@@ -287,7 +289,7 @@ fn shards_cross_at_once(rng: &mut Rng) -> Scenario {
     let returned = script.now;
     script.wait(6000..=6000);
     script.demand_all_members();
-    script.demand_writes_only_from(since, returned);
+    script.demand_writes_only_from(since..last_lost, returned);
     script.finish()
 }
 
@@ -312,15 +314,19 @@ fn shards_cross_during_rebuild(rng: &mut Rng) -> Scenario {
     script.act(Action::PauseResync(source, false));
     script.wait(5000..=5000);
     script.demand_all_members();
-    script.demand_writes_only_from(lost - STALL, returned);
+    script.demand_writes_only_from(lost - STALL..lost - STALL, returned);
     script.finish()
 }
 
 impl Writer<'_> {
-    /// Reads go on throughout. Writes wait for the nodes that have `returned`, but do not fail.
-    fn demand_writes_only_from(&mut self, since: Time, returned: Time) {
+    /// Reads go on throughout, with a stall that counts from the last of the `losses`. Writes wait for the
+    /// nodes that have `returned`, but do not fail.
+    fn demand_writes_only_from(&mut self, losses: Range<Time>, returned: Time) {
+        let (since, last) = (losses.start, losses.end);
+        for (during, stall) in [(losses, last - since + STALL), (last..self.now, STALL)] {
+            self.script.demands.push(Demand::ServesReads { during, stall });
+        }
         let during = since..self.now;
-        self.script.demands.push(Demand::ServesReads { during: during.clone(), stall: STALL });
         self.script.demands.push(Demand::Serves { during, stall: returned - since + 2 * STALL });
         self.demand_service(returned + STALL, STALL);
     }
