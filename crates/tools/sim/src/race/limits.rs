@@ -19,6 +19,9 @@ use crate::rng::Rng;
 const LANES: u8 = 4;
 const STEP: Duration = ms(25);
 
+/// How long a freeze and the admission that ends it may take.
+const FREEZE_MAX: Duration = ms(1000);
+
 /// A group with a shard in each lane of the given nodes, which has missed `mib` in each.
 fn group(group: u64, nodes: [u32; 2], mib: [u64; LANES as usize]) -> Vec<Shard> {
     (0..LANES).zip(mib).map(|(lane, mib)| Shard { group, nodes, lane: Lane(lane), mib }).collect()
@@ -91,28 +94,43 @@ impl LimitedRace {
         self.race.run_for(STEP);
     }
 
-    /// Returns how long it took.
-    fn finish(&mut self, group: u64) -> Duration {
+    fn finish(&mut self, group: u64) {
         let began = self.race.world.now;
         while !self.race.is_in_sync(group) {
             let (now, resyncs) = (self.race.world.now, &self.race.resyncs);
             assert!(now < began + ms(120_000), "group {group} never ended: {resyncs:?}");
             self.step();
         }
-        self.race.world.now - began
     }
 }
 
 #[test]
 fn a_busy_lane_gets_the_part_of_the_cap_that_the_others_leave() {
     let (shards, cap) = (group(0, [0, 0], [16, 1, 1, 1]), 2 * MIB);
-    let mut race = LimitedRace::begin(0, &shards, Some(cap), u64::MAX);
-    for (writer, sixteenths) in race.writers.iter_mut().zip([8, 1, 1, 1]) {
-        writer.rate = cap / 16 * sixteenths;
+    for seed in 0..4 {
+        let mut race = LimitedRace::begin(seed, &shards, Some(cap), u64::MAX);
+        for (writer, sixteenths) in race.writers.iter_mut().zip([8, 1, 1, 1]) {
+            writer.rate = cap / 16 * sixteenths;
+        }
+        let (began, mut excesses) = (race.race.world.now, Vec::new());
+        while !race.race.is_in_sync(0) {
+            race.step();
+            let took = race.race.world.now - began;
+            assert!(took < ms(120_000), "it never ended: {:?}", race.race.resyncs);
+            let allowed = took.as_secs_f64() * cap as f64;
+            excesses.push((took, race.race.copied(0).saturating_sub(allowed as u64)));
+        }
+        // A frozen shard does not heed the cap. It sends what it has left, which is at most 4 MiB.
+        let left: u64 = shards.iter().map(|it| it.mib.min(4) * MIB).sum();
+        let ended = race.race.world.now - began;
+        for (at, excess) in excesses {
+            let most = if at + FREEZE_MAX < ended { MIB / 4 } else { left };
+            assert!(
+                excess <= most,
+                "seed {seed}: {excess} bytes over the cap at {at:?} of {ended:?}"
+            );
+        }
     }
-    let allowed = race.finish(0).as_secs_f64() * cap as f64;
-    // A frozen shard does not heed the cap.
-    assert!(race.race.copied(0) <= allowed as u64 + 4 * MIB, "{:?}", race.race.resyncs);
 }
 
 /// In the second case no lane alone outwrites the cap.
