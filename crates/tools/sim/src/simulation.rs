@@ -138,7 +138,7 @@ impl Simulation {
         }
         self.referee.diverged.at_end(&self.evidence)?;
         p9_recovery::after_deletions(&mut self.world, &self.evidence)?;
-        p6_short_stall::at_end(&self.evidence, self.world.first_drop())?;
+        p6_short_stall::at_end(&self.world, &self.evidence)?;
         self.lose_data_file()
     }
 

@@ -4,18 +4,23 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use twinsite_protocol::types::extent::BLOCK;
-use twinsite_protocol::types::ids::{GatewayId, GroupId, Site};
+use twinsite_protocol::types::ids::{GatewayId, GroupId, NodeId, Site};
 use twinsite_protocol::types::layout::WhenStale;
 use twinsite_protocol::types::outcome::Failure;
 
 use super::{Verdict, require};
 use crate::agenda::{NEVER, Time, ms};
-use crate::evidence::{Evidence, Request, Verb};
+use crate::evidence::{Evidence, Reign, Request, Verb};
 use crate::scenario::{Fault, Weather};
 use crate::script::Demand;
+use crate::world::World;
 
 const ANSWER_TIME: Duration = ms(10_000);
 const CLEAN_STALL: Duration = ms(2000);
+
+/// A busy disk has failed once its syncs have taken longer than the first for as long as the second.
+const SYNC_MAX: Duration = ms(150);
+const LATE_FOR_MAX: Duration = ms(4000);
 
 /// How soon a path that drops large packets must be left behind. Until it drops one, it cannot be
 /// told from a sound path.
@@ -89,10 +94,11 @@ pub(crate) fn on_failure(evidence: &Evidence, request: &Request, failure: Failur
 }
 
 /// Judges the runs whose faults were mild.
-pub(crate) fn at_end(evidence: &Evidence, first_drop: Option<Time>) -> Verdict {
+pub(crate) fn at_end(world: &World, evidence: &Evidence) -> Verdict {
+    let first_drop = world.first_drop();
     evidence.groups().try_for_each(|group| match &evidence.scenario.weather {
         Weather::Clean(fault) => after_clean_fault(evidence, group, *fault),
-        Weather::Benign(fault) => after_benign_faults(evidence, group, *fault),
+        Weather::Benign(fault) => after_benign_faults(world, evidence, group, *fault),
         Weather::Scripted(script) => {
             script.demands.iter().try_for_each(|it| meets(evidence, group, it, first_drop))
         }
@@ -200,9 +206,32 @@ fn after_clean_fault(evidence: &Evidence, group: GroupId, fault: Fault) -> Verdi
     Ok(())
 }
 
-fn after_benign_faults(evidence: &Evidence, group: GroupId, fault: Fault) -> Verdict {
-    let split =
-        evidence.membership(group).since(Time::ZERO).find(|config| !config.absent.is_empty());
+/// Whether the journal's syncs have just been over their limit, on average, for as long as is allowed.
+fn has_failed_disk(world: &World, node: NodeId, at: Time) -> bool {
+    let lately = at.saturating_sub(LATE_FOR_MAX + CLEAN_STALL)..=at;
+    let syncs = world.slow_syncs(node).iter().filter(|(ended, _)| lately.contains(ended));
+    let syncs = Vec::from_iter(syncs.map(|(_, took)| *took));
+    (0..syncs.len()).any(|first| {
+        let mut busy = Duration::ZERO;
+        (1..).zip(&syncs[first..]).any(|(count, took)| {
+            busy += *took;
+            busy >= LATE_FOR_MAX && busy > SYNC_MAX * count
+        })
+    })
+}
+
+fn after_benign_faults(
+    world: &World,
+    evidence: &Evidence,
+    group: GroupId,
+    fault: Fault,
+) -> Verdict {
+    let is_needless = |Reign { since, config }: &&Reign| {
+        let mut failed = config.absent.iter().filter(|it| has_failed_disk(world, it.node, *since));
+        let site = failed.next().map(|it| it.site);
+        config.absent.iter().any(|it| Some(it.site) != site)
+    };
+    let split = evidence.membership(group).reigns.iter().find(is_needless).map(|it| &it.config);
     require!(split.is_none(), "P6 a needless split", "{fault:?}: {group:?} {split:?}");
     for (request, waited, succeeded) in answers(evidence, group) {
         require!(succeeded, "P6 a needless error", "{fault:?}: {request}");

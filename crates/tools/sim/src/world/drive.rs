@@ -35,6 +35,9 @@ pub(super) struct Drive {
     geometry: Geometry,
     /// The next sync fails if it comes before this.
     sync_fails_until: Time,
+    /// How long a slow disk has worked on the present sync.
+    slow_sync: Duration,
+    slow_syncs: Vec<(Time, Duration)>,
     /// Whether reads often fail in passing. That excuses no loss, and no error to a host.
     has_flaky_reads: bool,
     /// When a read of data that the node should save last failed.
@@ -66,6 +69,8 @@ impl Drive {
             disk: SimDisk::new(),
             geometry,
             sync_fails_until: Time::ZERO,
+            slow_sync: Duration::ZERO,
+            slow_syncs: Vec::new(),
             has_flaky_reads: rng.chance(0.2),
             export_failed_at: None,
             engine: None,
@@ -282,7 +287,11 @@ impl World {
                 self.coverage.count(Mark::new("disk", "BlocksLost"));
             }
             if let NodeInput::Synced(lsn) = input {
-                self.drives[node].watch.on_synced(lsn);
+                let drive = &mut self.drives[node];
+                drive.watch.on_synced(lsn);
+                if !drive.slow_sync.is_zero() {
+                    drive.slow_syncs.push((self.now, std::mem::take(&mut drive.slow_sync)));
+                }
             }
             self.tell(Peer::Node(node), Input::Node(input));
         }
@@ -302,6 +311,9 @@ impl World {
     fn schedule(&mut self, node: NodeId, worker: Worker) {
         let peer = Peer::Node(node);
         let (run, delay) = (self.process(peer).run, self.disk_latency(peer));
+        if matches!((worker, self.disk_health(peer)), (Worker::Journal, DiskHealth::Slow(_))) {
+            self.drives[node].slow_sync += delay / 2;
+        }
         // A batch takes two steps.
         self.after(delay / 2, Happening::Disk(node, run, worker));
     }
@@ -311,6 +323,11 @@ impl World {
 impl World {
     pub(crate) fn fail_next_sync(&mut self, node: NodeId, until: Time) {
         self.drives[node].sync_fails_until = until;
+    }
+
+    /// When each sync of the journal on a slow disk ended, and how long it had taken.
+    pub(crate) fn slow_syncs(&self, node: NodeId) -> &[(Time, Duration)] {
+        &self.drives[node].slow_syncs
     }
 
     /// The disk as it would be after a power loss now.
