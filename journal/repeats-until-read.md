@@ -31,6 +31,7 @@ For a TCP client with ever new cookies nothing is known. One that has read all i
 So such a client is taken to hold at most 8,192, which is what Linux's first buffer of 128 KiB takes. That is a stated limit, and no longer a hidden one of 64.
 
 A doubt must end too, or each crash would leave records that no gateway can ever clear. It ends after two minutes of service and 1,024 writes.
+That now holds only for outlines. A write that is kept stays in doubt, and the table's bound clears it in the end ([pairs of hosts](pairs-of-hosts.md)).
 
 ## Wrong guesses
 - The first version dropped the window as soon as the gateway heard of version 20. Three old tests failed, since their log had never been raised, and a real log can lag too. The window now stays until a round has succeeded, which a log of 19 refuses.
@@ -39,7 +40,6 @@ A doubt must end too, or each crash would leave records that no gateway can ever
 
 ## What remains
 - Anonymous hosts.
-- A volume that is made shared in the very midst of a host's repeats, if another host then writes before the rest of them arrive.
 - A new write of the same bytes still gets one error. After a volume has been made shared, so can any write of its former holder, if that lost its connection before it had shown what it had read.
 
 ## Numbers

@@ -102,8 +102,8 @@ pub enum FenceChange {
 /// See `gateway/hosts/repeats.rs`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RepliesStep {
-    /// The host has read the replies to the path's writes `up_to` that entry. If it `has_resent`, it has also
-    /// sent again whatever it will of those that were in doubt then. It is answered with a description.
+    /// The host has read the replies to the path's writes `up_to` that entry. If it `has_resent`, it is also
+    /// taken to have sent again those that were only outlined then. It is answered with a description.
     Read { up_to: Index, has_resent: bool },
     /// The path has lost one of its connections, so its writes so far are in doubt.
     Lost,

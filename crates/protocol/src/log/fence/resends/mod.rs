@@ -411,12 +411,12 @@ impl Resends {
         first.map_or(Index(0), |(entry, _)| *entry)
     }
 
+    /// Drops the outlines that are in doubt, since they refuse new writes too. A write that is kept refuses
+    /// only its own bytes, so it stays however late its repeat may come.
     fn end_doubt(&mut self, (grant, path): (Index, Index), since: Index) {
         let Some(doubt) = self.writers.get(&grant).map(|it| it.seen_from(path)) else { return };
         if doubt.lost_at <= since {
-            let mut table = self.table();
-            table.remove(grant, since, |entry, it| doubt.covers(it.path, entry));
-            table.change_outlines(grant, |all| all.retain(|it| !it.is_over(doubt, since)));
+            self.table().change_outlines(grant, |all| all.retain(|it| !it.is_over(doubt, since)));
         }
     }
 }
@@ -455,11 +455,14 @@ impl Fences {
                     self.resends.table().overwrite(write.piece.extent(), own.map(|it| it.0));
                     self.resends.keep_bounds(now);
                 }
-                self.resends.sole_write = own.map(|(grant, path)| SoleWrite {
-                    grant,
-                    path,
-                    entry: now,
-                    lost_at: Index(0),
+                let before = self.resends.sole_write;
+                self.resends.sole_write = own.map(|(grant, path)| {
+                    // This may be only the first of its host's repeats.
+                    let is_in_doubt = before.is_some_and(|it| {
+                        it.grant == grant && (it.path < path || it.entry < it.lost_at)
+                    });
+                    let lost_at = if is_in_doubt { now.next() } else { Index(0) };
+                    SoleWrite { grant, path, entry: now, lost_at }
                 });
             }
         }

@@ -96,6 +96,31 @@ fn a_write_from_before_the_volume_was_shared_is_in_doubt_unless_it_was_answered(
 }
 
 #[test]
+fn a_volume_that_is_shared_between_two_repeats_refuses_the_second() {
+    let mut shard = Shard::new(Access::Auto);
+    let (grant, token) = shard.start(&local());
+    shard.take(token).unwrap();
+    (0..3).for_each(|sector| shard.write(token, sector, 1).unwrap());
+    let token = shard.reopen(grant);
+    (0..2).for_each(|sector| shard.write(token, sector, 1).unwrap());
+    shard.set_access(Access::Shared);
+    shard.overwrite(2);
+    assert_eq!([(); 2].map(|()| shard.write(token, 2, 1)), [IN_DOUBT, Ok(())]);
+}
+
+#[test]
+fn a_repeat_is_refused_however_late_it_comes() {
+    let mut shard = Shard::new(Access::Shared);
+    let (grant, token) = shard.start(&local());
+    shard.write(token, 0, 1).unwrap();
+    shard.overwrite(0);
+    let token = shard.reopen(grant);
+    (1..2000).for_each(|sector| shard.write(token, sector, 1).unwrap());
+    shard.read_all(token, true);
+    assert_eq!([(); 2].map(|()| shard.write(token, 0, 1)), [IN_DOUBT, Ok(())]);
+}
+
+#[test]
 fn each_of_two_unanswered_writes_of_one_sector_is_refused() {
     let mut shard = Shard::new(Access::Shared);
     let (grant, token) = shard.start(&local());
