@@ -63,3 +63,17 @@ fn a_member_goes_on_if_nobody_else_has_written_or_it_has_kept_a_serving_path() {
     write(&mut survivor, 2).unwrap();
     write(&mut loser, 3).unwrap();
 }
+
+#[test]
+fn a_member_of_a_site_that_was_out_already_does_not_get_in_by_connecting_anew() {
+    let (lab, [(_a, mut survivor), (b, mut loser)]) = cluster(Way::Grant);
+    control(&lab, &["kill b-node-0"]);
+    write(&mut loser, 1).unwrap();
+    control(&lab, &["cut a b"]);
+    assert_eq!([write(&mut loser, 2), write(&mut survivor, 3)], [REFUSED, Ok(())]);
+    control(&lab, &["heal"]);
+    eventually("the loser is served", || loser.read(0, BLOCK).is_ok());
+    disconnect(loser);
+    assert_eq!(write(&mut b.connect(), 4), REFUSED);
+    expect_block(&mut survivor, 3);
+}

@@ -154,3 +154,13 @@ fn a_member_that_was_cut_off_may_be_started_anew_but_not_migrated() {
     assert_eq!(claim(ClaimKind::Handover { source: None }), Err(Fenced::CutOff.into()));
     assert_eq!(claim(ClaimKind::Start), Ok(()));
 }
+
+#[test]
+#[should_panic(expected = "the loser overwrites the survivor")]
+fn known_issue_a_member_of_an_absent_site_goes_on_if_its_gateway_knows_of_no_failure() {
+    let mut world = World::new();
+    let ops = [LoseNode, LoserWrites, Cut, SurvivorWrites, Heal];
+    ops.into_iter().try_for_each(|op| world.step(op)).unwrap();
+    world.loser.reach.was_refused = false;
+    world.step(LoserWrites).unwrap();
+}
