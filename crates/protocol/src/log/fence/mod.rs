@@ -324,6 +324,9 @@ impl Fences {
             _ if mutants::active(Mutant::AnonymousBypass) => Ok(()),
             Access::Exclusive => Err(Fenced::NeedsGrant),
             Access::Auto if self.seats().has_holder() => Err(Fenced::NeedsGrant),
+            Access::Auto if self.table.as_ref().is_some_and(|it| it.was_locked_by(since)) => {
+                Err(Fenced::NeedsGrant)
+            }
             // Only its gateway of 0.3 knew which anonymous clients that writer had replaced.
             Access::Auto if self.inherited_writer.is_some() && self.table.is_some() => {
                 Err(Fenced::NeedsGrant)
@@ -421,9 +424,10 @@ impl Fences {
     }
 
     fn has_seat_for(&self, seat: SeatId, grant: Index) -> bool {
+        let heirloom = self.table.as_ref().and_then(|it| it.heirloom);
         seat == SeatId::NONE
             || self.is_shared()
-            || self.table.as_ref().is_some_and(|it| it.heirloom == Some((seat, grant)))
+            || heirloom.is_some_and(|(id, newest)| id == seat && grant <= newest)
     }
 
     fn check_claimant(&self, now: Now, who: &Applicant) -> Result<(), Failure> {

@@ -134,9 +134,15 @@ impl Fences {
             }
             // Its process runs already, and its gateway will say when that ends.
             ClaimKind::Start | ClaimKind::Restore { .. } if guest.is_some() => {
-                self.give(now.index, id, name, claimant(Errand::Seated).connected_from(client))?
+                self.give(now.index, id, name, claimant(Errand::Seated).connected_from(client))?;
+                if id != SeatId::NONE {
+                    self.table().fence_plain_seat_of(guest);
+                }
             }
-            _ => self.give(now.index, id, name, claimant(Errand::Seated))?,
+            _ => {
+                seat.given_up = Some(now.index);
+                self.give(now.index, id, name, claimant(Errand::Seated))?
+            }
         }
         Ok(())
     }
@@ -195,29 +201,38 @@ impl Fences {
         saved_here: Option<bool>,
     ) -> bool {
         let (ended, table) = (self.ended, self.table());
-        let (Some(last), seat) = (table.plain.last_write, table.get(id)) else { return true };
+        let (last, seat) = (table.plain.last_write, table.get(id));
         // Memory that was saved at this machine must not pass for what a later run has saved elsewhere.
-        let was_saved = |it: &&Occupant| {
+        let was_saved = |it: &Occupant| {
             let ran_here = it.tenant.client.as_ref() == Some(client);
-            it.may_belong_to(guest)
-                && match it.ending {
-                    Some(Ending::Saved) => ran_here || saved_here != Some(true),
-                    Some(Ending::Stopped) => false,
-                    None => ran_here && saved_here != Some(false),
-                }
+            match it.ending {
+                Some(Ending::Saved) => ran_here || saved_here != Some(true),
+                Some(Ending::Stopped) => false,
+                None => ran_here && saved_here != Some(false),
+            }
         };
         let has_seen_all = |it: &Occupant| {
-            let is_valid = it.tenant.grant.era == now.era && it.number() >= ended;
             // A run that the log takes for connected may have ended with its machine.
             let until = match it.errand {
                 Errand::Seated => Some(it.path),
                 _ => (!it.is_connected()).then_some(it.path),
             };
-            is_valid && (last.grant == Some(it.number()) || Some(last.index) <= until)
+            match last {
+                Some(last) => {
+                    was_saved(it) && (last.grant == Some(it.number()) || Some(last.index) <= until)
+                }
+                // A clone, or a copy that has been promoted, may be unwritten and yet not what any run has seen.
+                None => until.is_some(),
+            }
         };
-        let is_given_up = last.index <= seat.floor && !seat.holder.iter().any(Occupant::is_bound);
+        // It has had another seat if the volume's access has changed.
+        let anywhere = table.all().flat_map(Seat::occupants).filter(|it| it.belongs_to(guest));
+        let runs = seat.occupants().filter(|it| it.may_belong_to(guest)).chain(anywhere);
+        let is_valid = |it: &&Occupant| it.tenant.grant.era == now.era && it.number() >= ended;
+        let is_given_up = seat.given_up.is_some_and(|at| last.is_none_or(|it| it.index <= at))
+            && !seat.holder.iter().any(Occupant::is_bound);
         is_given_up
-            || seat.occupants().filter(was_saved).any(has_seen_all)
+            || runs.filter(is_valid).any(has_seen_all)
             || mutants::active(Mutant::RestoreStaleMemory)
     }
 

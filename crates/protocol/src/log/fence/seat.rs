@@ -28,6 +28,8 @@ pub(super) struct Seat {
     /// Older grants never write again.
     pub(super) floor: Index,
     pub(super) last_write: Option<LastWrite>,
+    /// When the operator last released or claimed it, unless the volume has gone back since.
+    pub(super) given_up: Option<Index>,
     /// Its grant is the floor, unless it has been fenced and only keeps anonymous clients out.
     pub(super) holder: Option<Occupant>,
     /// The oldest comes first. A guest that has migrated stays here until its first write.

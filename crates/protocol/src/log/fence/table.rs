@@ -6,7 +6,7 @@ use super::occupant::Occupant;
 use super::seat::{LINE_MAX, LastWrite, Seat};
 use super::splits::Splits;
 use crate::mutants::{self, Mutant};
-use crate::types::fence::{Authority, Fenced, GrantId, SEATS_MAX, SeatId, SeatStatus};
+use crate::types::fence::{Authority, Fenced, GrantId, GuestId, SEATS_MAX, SeatId, SeatStatus};
 use crate::types::ids::GatewayId;
 use crate::types::outcome::Failure;
 use crate::types::position::Index;
@@ -54,7 +54,8 @@ pub(super) struct Table {
     pub(super) named: Vec<(SeatId, Seat)>,
     /// Stands for every seat that is not listed. It has the highest floor of those that were dropped.
     pub(super) unlisted: Seat,
-    /// The guest that has kept the volume since it ceased to be shared. Its requests still name this seat.
+    /// The seat of the guest that has kept the volume since it ceased to be shared, and the newest grant of that
+    /// guest or its destinations. Their requests still name this seat.
     pub(super) heirloom: Option<(SeatId, Index)>,
     /// A copy of the log's.
     pub(super) splits: Splits,
@@ -102,7 +103,7 @@ impl Table {
         Ok(self.listed(id).expect("it has just been listed"))
     }
 
-    fn all(&self) -> impl Iterator<Item = &Seat> {
+    pub(super) fn all(&self) -> impl Iterator<Item = &Seat> {
         std::iter::once(&self.plain).chain(self.named.iter().map(|(_, seat)| seat))
     }
 
@@ -128,21 +129,41 @@ impl Table {
         {
             return None;
         }
-        (seat.holder, seat.line) = Default::default();
         seat.fence_older_than(guest.number());
-        self.heirloom = Some((*id, guest.number()));
+        let mut heirs = std::mem::take(&mut seat.line);
+        heirs.retain(|it| it.is_heir() && it.number() > guest.number());
+        seat.holder = None;
+        self.heirloom = Some((*id, heirs.last().unwrap_or(&guest).number()));
         self.fence_older_than(guest.number());
         self.plain.give_to(guest);
+        heirs.into_iter().for_each(|it| self.plain.line_up(it));
         Some(())
     }
 
     /// The volume is shared again, so that guest goes back to its seat.
     pub(super) fn begin_sharing(&mut self) {
         let Some((id, grant)) = self.heirloom.take() else { return };
-        let guest = self.plain.holder.take_if(|it| it.number() == grant);
-        if let Some((seat, guest)) = self.listed(id).zip(guest) {
-            seat.give_to(guest);
+        let is_its = |it: &mut Occupant| it.number() <= grant && it.tenant.owner.guest().is_some();
+        let guest = self.plain.holder.take_if(is_its);
+        let heirs = Vec::from_iter(self.plain.line.extract_if(.., |it| it.is_heir() && is_its(it)));
+        if let Some(seat) = self.listed(id) {
+            guest.into_iter().for_each(|it| seat.give_to(it));
+            heirs.into_iter().for_each(|it| seat.line_up(it));
         }
+    }
+
+    /// A guest that is started in a seat of its own may have run in the plain one, before the volume was shared.
+    pub(super) fn fence_plain_seat_of(&mut self, guest: Option<GuestId>) {
+        let former = self.plain.occupants().filter(|it| it.belongs_to(guest));
+        if let Some(newest) = former.map(Occupant::number).max() {
+            self.plain.fence_older_than(newest.next());
+        }
+    }
+
+    /// Whether a guest that has yet to write had locked the volume by the entry `since`.
+    pub(super) fn was_locked_by(&self, since: Index) -> bool {
+        let is_lock = |it: &Occupant| it.is_connected() && it.tenant.owner.guest().is_some();
+        self.plain.line.iter().any(|it| is_lock(it) && it.number() <= since)
     }
 
     /// The operator lets these members write again, whatever splits they have lost so far.
@@ -217,6 +238,12 @@ impl SeatRules for Table {
             let newest = seat.occupants().map(Occupant::number).max();
             let newest = newest.filter(|_| is_shared && seat.name.is_none());
             seat.fence_older_than(newest.map_or(now, Index::next));
+            seat.given_up = Some(now);
+        }
+        // A release can name nobody in a seat that is empty.
+        if self.all().all(Seat::is_empty) {
+            self.all_mut().for_each(|seat| seat.given_up = Some(now));
+            self.unlisted.given_up = Some(now);
         }
         !is_shared
     }
@@ -239,7 +266,9 @@ impl SeatRules for Table {
     }
 
     fn note_new_era(&mut self) {
+        self.unlisted.given_up = None;
         for seat in self.all_mut() {
+            seat.given_up = None;
             seat.line.clear();
             seat.holder.iter_mut().for_each(|holder| holder.tenant.is_connected = false);
         }

@@ -28,7 +28,8 @@ impl From<Seat> for seat::Seat {
         let presumed = presumed.map(|it| it.convert(handover(true, None)));
         let holder = holder.or(source).map(|it| it.convert(Errand::Seated));
         let line = presumed.into_iter().chain(heir).collect();
-        seat::Seat { name, floor, last_write, holder, line }
+        let given_up = Some(floor).filter(|it| it.0 > 0);
+        seat::Seat { name, floor, last_write, given_up, holder, line }
     }
 }
 

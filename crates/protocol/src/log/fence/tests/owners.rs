@@ -196,3 +196,117 @@ fn the_silence_of_a_lost_holder_does_not_count_against_its_successor() {
     };
     assert_eq!([take(first), take(second)], [Ok(()), LOCKED]);
 }
+
+fn release(shard: &mut Shard, grants: &[GrantId]) {
+    let mut policy = shard.policy();
+    policy.add_release(grants.to_vec());
+    shard.follow(policy);
+}
+
+fn is_restored(shard: &Shard) -> bool {
+    claim(&mut shard.clone(), HERE, RESTORE).is_ok()
+}
+
+#[test]
+fn memory_is_restored_onto_an_unwritten_volume_only_if_its_guest_has_had_that() {
+    let mut shard = Shard::new(Access::Auto);
+    assert!(!is_restored(&shard), "it may be a clone");
+    claim(&mut shard, HERE, ClaimKind::Start).unwrap().end(&mut shard, Ending::Saved);
+    assert!(is_restored(&shard));
+    shard.begin_era();
+    assert!(!is_restored(&shard), "the promotion may have given up all its writes");
+}
+
+#[test]
+fn a_release_vouches_for_memory_until_the_volume_changes_and_needs_no_holder() {
+    let changes: [fn(&mut Shard); 2] =
+        [Shard::begin_era, |it| it.write(it.anonymous(&local()), 0, 1).unwrap()];
+    for change in changes {
+        let (mut shard, guest) = with_guest(Shard::new(Access::Auto));
+        guest.end(&mut shard, Ending::Stopped);
+        release(&mut shard, &[guest.grant]);
+        assert!(is_restored(&shard));
+        change(&mut shard);
+        assert!(!is_restored(&shard));
+        release(&mut shard, &[]);
+        assert!(is_restored(&shard));
+    }
+}
+
+#[test]
+fn a_disk_that_a_guest_has_only_opened_takes_no_new_anonymous_writer() {
+    let mut shard = Shard::new(Access::Auto);
+    let earlier = shard.anonymous(&local());
+    let mut guest = Process::plug(&mut shard, HERE, OURS);
+    let later = shard.anonymous(&local());
+    let verdicts = [earlier, later].map(|it| shard.write(it, 0, 1));
+    assert_eq!(verdicts, [Ok(()), Err(Fenced::NeedsGrant.into())]);
+    guest.leave(&mut shard);
+    assert_eq!(shard.write(later, 0, 1), Ok(()));
+}
+
+#[test]
+fn a_start_fences_its_former_self_from_before_the_volume_was_shared() {
+    let (mut shard, mut former) = with_guest(Shard::new(Access::Auto));
+    shard.set_access(Access::Shared);
+    Process::member(&mut shard, "another", GuestId(2));
+    assert_eq!(former.write(&mut shard, None), Ok(()));
+    Process::member(&mut shard, "ours", OURS);
+    assert_eq!(former.write(&mut shard, None), Err(Fenced::Replaced.into()));
+}
+
+#[test]
+fn a_saved_guest_is_restored_after_its_volume_has_ceased_to_be_shared() {
+    let mut shard = Shard::new(Access::Shared);
+    let mut guest = Process::member(&mut shard, "ours", OURS);
+    guest.write(&mut shard, None).unwrap();
+    guest.end(&mut shard, Ending::Saved);
+    shard.set_access(Access::Auto);
+    assert!(is_restored(&shard));
+}
+
+#[test]
+fn a_migration_outlasts_the_end_of_its_volumes_sharing() {
+    for changes in [&[Access::Auto][..], &[Access::Auto, Access::Shared]] {
+        let mut shard = Shard::new(Access::Shared);
+        let mut source = Process::member(&mut shard, "ours", OURS);
+        let mut destination = source.twin(THERE).acquire(&mut shard, HANDOVER, None).unwrap();
+        changes.iter().for_each(|it| shard.set_access(*it));
+        assert_eq!(source.write(&mut shard, None), Ok(()));
+        assert_eq!({ destination }.write(&mut shard.clone(), Some(source)), LOCKED);
+        source.leave(&mut shard);
+        assert_eq!(destination.write(&mut shard, None), Ok(()));
+        assert_eq!(source.write(&mut shard, None), Err(Fenced::Replaced.into()));
+    }
+}
+
+/// Nothing in an image says which run has saved it.
+#[test]
+#[should_panic(expected = "the first image is restored")]
+fn known_issue_the_older_of_two_saves_passes_for_the_last() {
+    let (mut shard, guest) = with_guest(Shard::new(Access::Auto));
+    guest.end(&mut shard, Ending::Saved);
+    let mut guest = claim(&mut shard, HERE, RESTORE).unwrap();
+    guest.write(&mut shard, None).unwrap();
+    guest.end(&mut shard, Ending::Saved);
+    assert!(!is_restored(&shard), "the first image is restored");
+}
+
+/// QEMU sends a flush, whose failure ends the migration.
+#[test]
+#[should_panic(expected = "the replaced guest has taken over")]
+fn known_issue_a_replaced_guest_that_sends_no_flush_can_be_migrated() {
+    let (mut shard, _replaced) = with_guest(Shard::new(Access::Auto));
+    shard.claim(&local(), false).unwrap();
+    let moved = claim(&mut shard, THERE, HANDOVER).and_then(|mut it| it.write(&mut shard, None));
+    assert!(moved.is_err(), "the replaced guest has taken over");
+}
+
+#[test]
+#[should_panic(expected = "another guest has the disk")]
+fn known_issue_a_lock_from_version_19_yields_to_any_guest_while_its_gateway_is_away() {
+    let (mut shard, _) = with_guest(Shard::of_version_19(Access::Auto));
+    shard.raise();
+    let started = Process::claim(&mut shard, THERE, ClaimKind::Start, GuestId(2), None);
+    assert!(started.is_err(), "another guest has the disk");
+}

@@ -58,6 +58,11 @@ impl Process {
         Process { seat: Some(seat), ..unclaimed }.acquire(shard, ClaimKind::Start, None).unwrap()
     }
 
+    /// Another process of its guest, which has yet to claim the same seat.
+    pub(super) fn twin(self, gateway: GatewayId) -> Process {
+        Process { seat: self.seat, ..Process::new(gateway, GrantId::default(), self.guest) }
+    }
+
     pub(super) fn acquire(
         mut self,
         shard: &mut Shard,
