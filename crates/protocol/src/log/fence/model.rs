@@ -302,7 +302,8 @@ impl World {
         for it in scenario.rivals(&mut self.hosts, at).filter(is_ahead).filter(|_| has_owners) {
             has_answered |=
                 it.seated.is_some() && !it.is_ended && wait.is_some_and(|wait| it.seen > wait.0);
-            may_be_there |= wait.is_some_and(|wait| it.seen.max(it.path).max(it.active) > wait.0);
+            let last_sign = it.seen.max(it.path).max(it.active).max(it.seated.unwrap_or(0));
+            may_be_there |= wait.is_some_and(|wait| last_sign > wait.0);
         }
         // A lock that nobody has connected by passes to the next process.
         let (mut is_locked, mut inherits_lock) = (false, false);
