@@ -68,7 +68,7 @@ impl Fences {
             FenceChange::EndHandovers { token, ending } => {
                 if let Some((seat, grant)) = self.seat_of(now, token) {
                     seat.end_handovers_of(grant);
-                    seat.occupant(grant).into_iter().for_each(|it| it.ending = Some(ending));
+                    seat.note_ending(grant, gateway, ending);
                 }
                 Ok(())
             }
@@ -203,6 +203,8 @@ impl Fences {
         let (ended, table) = (self.ended, self.table());
         let (last, seat) = (table.plain.last_write, table.get(id));
         // Memory that was saved at this machine must not pass for what a later run has saved elsewhere.
+        // The hook knows of that from libvirt's log, unless the log has been lost.
+        let saved_here = saved_here.or(seat.saved_at.contains(&client.gateway).then_some(true));
         let was_saved = |it: &Occupant| {
             let ran_here = it.tenant.client.as_ref() == Some(client);
             match it.ending {

@@ -7,11 +7,13 @@ use serde::{Deserialize, Serialize};
 
 use super::occupant::{Errand, Occupant};
 use crate::mutants::{self, Mutant};
-use crate::types::fence::{Fenced, GrantId, GuestId, Newcomer, SeatStatus};
+use crate::types::fence::{Ending, Fenced, GrantId, GuestId, Newcomer, SeatStatus};
+use crate::types::ids::GatewayId;
 use crate::types::outcome::Failure;
 use crate::types::position::Index;
 
 pub(super) const LINE_MAX: usize = 8;
+pub(super) const SAVES_MAX: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct LastWrite {
@@ -30,6 +32,8 @@ pub(super) struct Seat {
     pub(super) last_write: Option<LastWrite>,
     /// When the operator last released or claimed it, unless the volume has gone back since.
     pub(super) given_up: Option<Index>,
+    /// The gateways whose last run in it has ended in a save, so that an image may lie there.
+    pub(super) saved_at: Vec<GatewayId>,
     /// Its grant is the floor, unless it has been fenced and only keeps anonymous clients out.
     pub(super) holder: Option<Occupant>,
     /// The oldest comes first. A guest that has migrated stays here until its first write.
@@ -227,6 +231,15 @@ impl Seat {
             let last = self.last_write.map(|it| it.index);
             let has_seen_all = |it: &Occupant| matches!(it.errand, Errand::Handover { waits_since, .. } if waits_since > last);
             self.line.retain(|it| !it.is_heir() || it.number() <= source || has_seen_all(it));
+        }
+    }
+
+    pub(super) fn note_ending(&mut self, grant: Index, gateway: GatewayId, ending: Ending) {
+        self.occupant(grant).into_iter().for_each(|it| it.ending = Some(ending));
+        self.saved_at.retain(|it| *it != gateway);
+        if ending == Ending::Saved {
+            self.saved_at.insert(0, gateway);
+            self.saved_at.truncate(SAVES_MAX);
         }
     }
 

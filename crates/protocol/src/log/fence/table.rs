@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::occupant::Occupant;
-use super::seat::{LINE_MAX, LastWrite, Seat};
+use super::seat::{LINE_MAX, LastWrite, SAVES_MAX, Seat};
 use super::splits::Splits;
 use crate::mutants::{self, Mutant};
 use crate::types::fence::{Authority, Fenced, GrantId, GuestId, SEATS_MAX, SeatId, SeatStatus};
@@ -280,6 +280,7 @@ impl Validate for Table {
         at_most(self.named.len(), SEATS_MAX)?;
         self.all().chain([&self.unlisted]).try_for_each(|seat| {
             seat_name(&seat.name).and(at_most(seat.line.len(), LINE_MAX))?;
+            at_most(seat.saved_at.len(), SAVES_MAX)?;
             seat.occupants()
                 .try_for_each(|it| it.tenant.validate().and(it.path.max(it.newest).validate()))
         })

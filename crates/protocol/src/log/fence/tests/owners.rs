@@ -113,6 +113,18 @@ fn memory_is_restored_elsewhere_only_if_the_last_run_was_saved_and_none_there() 
 }
 
 #[test]
+fn a_machine_that_has_forgotten_its_save_does_not_pass_it_for_a_later_one_elsewhere() {
+    let (mut shard, first) = with_guest(Shard::new(Access::Auto));
+    first.end(&mut shard, Ending::Saved);
+    let mut second = claim(&mut shard, THERE, ClaimKind::Start).unwrap();
+    second.write(&mut shard, None).unwrap();
+    second.end(&mut shard, Ending::Saved);
+    let restored = [HERE, THERE, GatewayId(3)]
+        .map(|at| claim(&mut shard.clone(), at, ClaimKind::Restore { saved_here: None }).is_ok());
+    assert_eq!(restored, [false, true, true]);
+}
+
+#[test]
 fn a_trial_changes_nothing() {
     let (mut shard, mut guest) = with_guest(Shard::new(Access::Auto));
     let terms = crate::types::fence::ClaimTerms { is_trial: true, ..Default::default() };
