@@ -277,6 +277,7 @@ fn a_restored_guest_has_plain_names() {
     let lab = Lab::with_volume("8MiB");
     let [saved, plain] =
         [&["v~0000000000000007-0-1"], &["v"]].map(|it| Domain::new(&lab, "a", "db", it));
+    plain.end(plain.start(), "saved");
     assert_eq!(saved.hook("restore begin -").succeeds(), plain.xml);
 }
 
