@@ -26,6 +26,7 @@ A command that is slow to reach its first change is sent again with a ticket of 
 A deletion whose commit ends after its ticket is taken back by a second commit, before any node hears of it, since a commit is where a manager most likely stalls.
 
 A deletion has no date. A pause would stall the group's other guests, and a log keeps no position of each volume's last write. So a deletion that has been committed in time, and is then held up on its way to the nodes, still happens. `settle` shows it as pending.
+It keeps its volume, even if it was to be a purge: see [pairs-of-operations](pairs-of-operations.md).
 
 ## Settling with bounded records
 The id holds the manager's run, a serial, and how far the catalog's history had got. A command is in the catalog from its first commit, so a later manager that finds no record after that point knows that it is void, once it has shown by a commit of its own that its predecessor can write no more.

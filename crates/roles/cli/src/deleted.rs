@@ -2,7 +2,7 @@
 
 use serde_json::json;
 use twinsite_api::Name;
-use twinsite_api::admin::{Client, DeleteVolume, DeletedVolume, VolumeView};
+use twinsite_api::admin::{Client, DeleteVolume, DeletedVolume, Error, VolumeView};
 
 use crate::confirm::Confirmation;
 use crate::output::{Format, date, moment, some_of, table};
@@ -24,10 +24,19 @@ pub(crate) fn delete(
         all.map(|all| Vec::from_iter(all.into_iter().filter(|it| it.name == *name)))
     };
     let before = namesakes();
-    client.delete_volume_with(name, options)?;
-    let kept = before.zip(namesakes()).map(|(before, after)| {
-        after.into_iter().find(|new| before.iter().all(|old| old.handle != new.handle))
-    });
+    let kept = || {
+        before.as_ref().zip(namesakes()).map(|(before, after)| {
+            after.into_iter().find(|new| before.iter().all(|old| old.handle != new.handle))
+        })
+    };
+    match client.delete_volume_with(name, options) {
+        // The deletion has outlasted its ticket, so the manager cannot tell that its caller still waits.
+        Err(late @ Error::Refused { status: 412, .. }) => {
+            client.purge_volume(&kept().flatten().ok_or(late)?.handle)?;
+        }
+        outcome => outcome?,
+    }
+    let kept = kept();
     let fate = match &kept {
         Some(Some(_)) if options.purge => format!(" It {DEFERRED}"),
         Some(Some(it)) => format!(

@@ -192,6 +192,11 @@ impl Command {
         self.lapses.is_some_and(|at| now >= at)
     }
 
+    /// Whether its caller cannot have given it up yet.
+    pub(crate) fn is_awaited(&self, now: Moment) -> bool {
+        !self.is_past_its_ticket(now) && self.line.is_open()
+    }
+
     /// Called once its only change has been undone.
     pub(crate) fn take_back(&self) {
         *self.phase() = Phase::Lapsed;

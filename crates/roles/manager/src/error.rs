@@ -470,6 +470,11 @@ pub(crate) enum Error {
     )]
     WrittenSince(Name),
     #[error(
+        "volume {volume} has been deleted but not purged, because that was held up, and it may have been \
+         written since the command was given; `twinsite volume purge {handle}` erases it"
+    )]
+    DeletedLate { volume: Name, handle: Name },
+    #[error(
         "it is not known yet whether group {group} has been rolled back ({reason}); once it serves, all its \
          volumes have been or none, and `twinsite snapshot list` shows {kept_as} as ready only if they have"
     )]

@@ -104,7 +104,7 @@ fn status_of(error: &Error) -> StatusCode {
         Forbidden { .. } | MayOnlyLook | AdminRequired | BeyondReach(_) | NodeRemoved(_) => {
             StatusCode::FORBIDDEN
         }
-        WrittenSince(_) => StatusCode::PRECONDITION_FAILED,
+        WrittenSince(_) | DeletedLate { .. } => StatusCode::PRECONDITION_FAILED,
         TicketLapsed => StatusCode::GONE,
         TooManyTickets => StatusCode::TOO_MANY_REQUESTS,
         TicketUsed | MadeVoid => StatusCode::CONFLICT,

@@ -2,6 +2,7 @@
 
 use twinsite_api::Name;
 use twinsite_api::admin::{DeleteVolume, DeletedVolume, Erase, UndeleteVolume, VolumeView};
+use twinsite_protocol::types::ids::{GroupId, VolumeId};
 
 use super::volumes::{await_commit, await_unused, change, check_new};
 use super::{housekeeping, inspect, record};
@@ -20,6 +21,8 @@ pub(crate) fn list(state: &State, group: Option<&Name>) -> Result<Vec<DeletedVol
     Ok(all)
 }
 
+/// A purge begins as a plain deletion, which keeps all that hosts write until the shard has committed it.
+/// So one that is held up erases nothing that was written after its caller had given up.
 pub(crate) async fn delete(
     manager: Manager,
     name: Name,
@@ -34,11 +37,14 @@ pub(crate) async fn delete(
     let plan = move |state: &State| {
         let next = revise(state, state.wanted.volume(&planned)?, |group, volume| {
             // One that was given up may have no log to keep it.
-            if purge || volume.is_being_deleted() {
-                order_purge(state, group, volume)?;
-            } else {
-                volume.order_deletion();
+            let is_unserved =
+                volume.committed.is_none() || restores::is_given_up(state, group, volume);
+            if volume.is_being_deleted() || purge && is_unserved {
+                return order_purge(state, group, volume);
+            } else if purge {
+                erasure::require_purgeable(state, group, volume)?;
             }
+            volume.order_deletion();
             Ok(())
         });
         if !force && !matches!(next, Err(Error::SnapshotLocked { .. })) {
@@ -47,16 +53,30 @@ pub(crate) async fn delete(
         }
         next
     };
-    let deed = if purge { "deleted and purged" } else { "deleted" };
-    let event = match manager.state().wanted.volume(&name) {
-        Ok((group, it)) if purge && group.restores.defer_purge(it.spec.id) => deferral(&name),
-        _ => format!("volume {name} {deed}"),
-    };
-    change(&manager, &name, plan, event).await?;
-    // Whoever deletes a volume to make room has that room when the command returns.
     let _fast_reports = manager.request_fast_reports();
+    change(&manager, &name, plan, format!("volume {name} deleted")).await?;
+    if purge {
+        purge_if_awaited(&manager, group, id).await?;
+    }
+    // Whoever deletes a volume to make room has that room when the command returns.
     let purged = housekeeping::purge_now(&manager.acting_for(None), group, id).await?;
     await_commit(&manager, &[group], |volume| purged.contains(volume)).await
+}
+
+/// Purges a volume that this command has just deleted, unless the space that it took was needed first.
+async fn purge_if_awaited(manager: &Manager, group: GroupId, id: VolumeId) -> Result<(), Error> {
+    let kept = manager.state().wanted.get(group).and_then(|group| {
+        let (volume, deleted) = group.kept_volumes().find(|it| it.0.spec.id == id)?;
+        Some((deleted.former_name.clone(), volume.name.clone()))
+    });
+    let Some((volume, handle)) = kept else { return Ok(()) };
+    if manager.command().is_some_and(|it| !it.is_awaited(manager.now())) {
+        return Err(Error::DeletedLate { volume, handle });
+    }
+    match purge(manager.clone(), handle, Erase { accept_data_loss: false }).await {
+        Err(Error::NoSuchDeletedVolume(_)) => Ok(()),
+        outcome => outcome,
+    }
 }
 
 pub(crate) async fn undelete(

@@ -564,9 +564,10 @@ fn the_operator_is_told_to_add_a_node_that_a_restore_has_removed_again() {
 fn a_restart_withdraws_a_deletion_unless_the_log_has_it() {
     for is_in_log in [false, true] {
         let mut lab = Deployment::with_volume(GroupOptions::default());
+        lab.client.delete_volume(&name("v")).unwrap();
         lab.restart_manager(SHORT);
         lab.world().commits_stall = true;
-        assert_refused(lab.purge_volume("v"), "has not committed");
+        assert_refused(lab.client.purge_volume(&name("v")), "has not committed");
         lab.manager = None;
         if is_in_log {
             lab.world().only_group().volumes.clear();
@@ -579,7 +580,7 @@ fn a_restart_withdraws_a_deletion_unless_the_log_has_it() {
         lab.create_volume("w", MIB).unwrap();
         if !is_in_log {
             assert_eq!(lab.world().only_group().volumes.len(), 2);
-            assert!(!lab.client.volume(&name("v")).unwrap().pending);
+            assert!(!lab.client.undelete_volume(&name("v"), None).unwrap().pending);
             lab.purge_volume("v").unwrap();
         }
         assert_eq!(lab.world().only_group().volumes.len(), 1);

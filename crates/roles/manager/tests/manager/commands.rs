@@ -58,6 +58,35 @@ fn a_command_that_waits_for_its_group_can_be_made_void() {
 }
 
 #[test]
+fn a_purge_that_has_failed_erases_nothing_once_its_group_commits() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    lab.restart_manager(SHORT);
+    lab.world().commits_stall = true;
+    assert_refused(lab.purge_volume("v"), "has not committed");
+    lab.world().commits_stall = false;
+    eventually(0, || lab.client.volumes(None).unwrap().len());
+    lab.client.undelete_volume(&name("v"), None).unwrap();
+    assert_eq!(lab.world().export("v"), Some(MIB));
+}
+
+#[test]
+fn a_purge_whose_group_commits_only_after_its_ticket_erases_nothing() {
+    let lab = Deployment::with_volume(GroupOptions::default());
+    let (admin, valid_for) = (Raw::new(&lab, "admin"), 5);
+    lab.world().commits_stall = true;
+    let id = ticket(&admin, valid_for);
+    std::thread::scope(|scope| {
+        let purge = scope.spawn(|| admin.send_as(Some(&id), PURGE, &Value::Null).0);
+        // The caller of a command that gets no answer waits like this.
+        std::thread::sleep(Duration::from_secs(valid_for.into()));
+        lab.world().commits_stall = false;
+        assert_eq!(purge.join().unwrap(), 412);
+    });
+    assert_eq!(settle(&lab, &id), Outcome::Failed);
+    lab.client.undelete_volume(&name("v"), None).unwrap();
+}
+
+#[test]
 fn a_command_that_has_run_is_settled_as_done_and_never_runs_again() {
     let mut lab = Deployment::with_volume(GroupOptions::default());
     let admin = Raw::new(&lab, "admin");
