@@ -504,6 +504,24 @@ fn a_manager_that_no_node_can_call_makes_way() {
 }
 
 #[test]
+fn a_manager_that_has_been_revoked_leaves_the_lead_to_another() {
+    let lab = Lab::up(ETCD);
+    let is_in_office = || ask_the_preferred_manager(&lab, "volume list").contains("volumes");
+    eventually("the preferred manager is in office", is_in_office);
+    lab.admin("credential revoke a-manager-0 --unlisted").succeeds();
+    for step in ["kill b-manager-0", "kill manager-0"] {
+        lab.control(step).succeeds();
+    }
+    eventually("the revoked one has been elected, and has withdrawn", || {
+        let log = std::fs::read_to_string(lab.path("lab/logs/a-manager-0.log")).unwrap();
+        log.contains("has been revoked, so it does not stand")
+    });
+    lab.control("start b-manager-0").succeeds();
+    wait_for_catalog(&lab, "up");
+    lab.add_volume("v", "g", "a", "1MiB");
+}
+
+#[test]
 fn etcds_authority_is_replaced_whether_or_not_its_members_are_restarted() {
     let lab = Lab::up(ETCD);
     for step in ["begin", "switch", "finish"] {

@@ -242,6 +242,13 @@ impl Candidate {
                 "this manager's certificate has expired, so it does not stand for election"
             );
         }
+        // It learns that from the catalog, when it is first elected.
+        if self.credential.revoked().contains(self.credential.identity().name()) {
+            self.withdraw()?;
+            anyhow::bail!(
+                "this manager's certificate has been revoked, so it does not stand for election"
+            );
+        }
         if self.is_unreachable {
             return self.withdraw();
         }
