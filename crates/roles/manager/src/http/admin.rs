@@ -161,7 +161,11 @@ async fn status(State(manager): State<Manager>, by: Operator) -> Json<Status> {
     let state = manager.state();
     let mut status = inspect::status(&state);
     status.groups.retain(|it| by.reaches(&it.name));
-    for names in [&mut status.attached_at_one_site, &mut status.served_at_one_site] {
+    for names in [
+        &mut status.attached_at_one_site,
+        &mut status.attached_at_unknown_site,
+        &mut status.served_at_one_site,
+    ] {
         names.retain(|name| {
             state.wanted.volume(name).map_or(by.groups.is_none(), |it| by.reaches(&it.0.name))
         });

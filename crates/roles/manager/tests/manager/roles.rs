@@ -98,6 +98,10 @@ fn each_role_is_denied_every_route_above_it() {
 #[test]
 fn a_limited_credential_neither_changes_nor_sees_another_group() {
     let (lab, admin) = two_groups();
+    // `status` names a volume that has a host at an unknown site.
+    for host in [lab.client.roles().unwrap().gateways.remove(0).name, "unheard".into()] {
+        lab.client.attach(&name("otherv"), &name(&host)).unwrap();
+    }
     let (before, operator) = (catalog(&admin), Raw::new(&lab, "operator/g,new-*"));
     let row =
         |group| json!({"group": group, "volume": group, "size_bytes": MIB, "prefer_site": "a"});
