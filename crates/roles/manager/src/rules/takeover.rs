@@ -1,5 +1,6 @@
 //! Says which copies planned work may leave a group to.
 
+use twinsite_api::sync::DiskUse;
 use twinsite_protocol::types::ids::{NodeId, Peer};
 use twinsite_protocol::types::layout::Placement;
 
@@ -18,11 +19,12 @@ pub(crate) fn able_copies<'a>(
 }
 
 /// A copy on a full or failing disk stays in sync for as long as its group is idle. Until then, a disk
-/// that hangs or fails shows only as slow.
+/// that hangs or fails shows only as slow. One with nothing free still takes writes, but only a last few.
 fn is_sound(state: &State, group: &Group, lane: NodeId) -> bool {
     let lags = state.reports.copy_at(lane, group.id).is_some_and(|it| it.status.slowness.is_some());
     let metrics = state.metrics.of(Peer::Node(lane.disk()));
+    let is_unfit = |it: DiskUse| it.is_slow || it.refuses_writes || it.free_bytes == 0;
     !lags
         && metrics.is_none_or(|it| !it.latest.disk_stalled)
-        && state.reports.disk(lane.disk()).is_none_or(|it| !it.is_slow && !it.refuses_writes)
+        && !state.reports.disk(lane.disk()).is_some_and(is_unfit)
 }

@@ -59,7 +59,20 @@ fn only_the_snapshots_of_a_schedule_that_allows_it_give_way_to_another_program()
     eventually("the other group's have given way", || snapshots(&lab, "h").is_empty());
     await_housekeeping(&lab);
     assert_eq!((free_bytes(&lab), snapshots(&lab, "g")), (0, all));
+    lab.expect_status_says(&["b-node-0 is short of space"]);
     lab.expect_contents("b", "v@by-hand", &data);
+}
+
+#[test]
+fn planned_work_does_not_count_on_a_disk_that_another_program_has_filled() {
+    let lab = small_lab();
+    let stop = |node| lab.admin(&format!("maintenance begin {node} --dry-run"));
+    eventually("it may stop", || stop("a-node-0").output().unwrap().status.success());
+    use_up_space(&lab, 0);
+    eventually("nothing is free", || free_bytes(&lab) == 0);
+    eventually("the full one may stop", || stop("b-node-0").output().unwrap().status.success());
+    stop("a-node-0").fails_saying("nothing was changed");
+    lab.admin("group switchover g --site b").fails_saying("nothing was changed");
 }
 
 #[test]
