@@ -394,6 +394,27 @@ fn a_forgotten_snapshot_that_only_one_shard_still_has_is_not_rolled_back_to() {
 }
 
 #[test]
+fn a_rollback_to_a_forgotten_snapshot_of_joined_images_lets_nobody_in() {
+    let scene = Scene::start("--nodes-per-site 2 --catalog embedded");
+    let lab = &scene.lab;
+    lab.admin("catalog backup old").succeeds();
+    scene.control("kill", &[("a", 0)]);
+    eventually("site a has dropped out", || {
+        lab.admin("events").succeeds().contains("site b carries on alone")
+    });
+    scene.control("kill", &[("b", 1)]);
+    scene.expect_preview(&["order of writes is no longer promised"]);
+    lab.admin(&format!("{PROMOTE} {JOIN}")).succeeds();
+    lab.admin("snapshot create joined --group g").succeeds();
+
+    crate::origins::restore_the_old_catalog(lab);
+    let found = || lab.report("snapshot list")["snapshots"][0].clone();
+    eventually("it is listed", || found()["state"] == "ready");
+    lab.admin(&format!("group rollback g --to {}", found()["name"].as_str().unwrap())).succeeds();
+    scene.expect_held("a");
+}
+
+#[test]
 fn a_shard_whose_disks_were_both_replaced_is_diverged_only_on_request() {
     let scene = Scene::start("--nodes-per-site 2");
     let lab = &scene.lab;

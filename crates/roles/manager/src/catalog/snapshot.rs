@@ -39,7 +39,8 @@ pub(crate) struct Snapshot {
     /// Whether its schedule comes from an old record, and leaves it until that is set again.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_spared: bool,
-    /// Whether it was ordered while hosts were held for images of different moments, so that it has those.
+    /// Whether it was ordered or found while hosts were held for images of different moments, so that it
+    /// may have those.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_unordered: bool,
     pub ordered_at: WallTime,

@@ -11,6 +11,7 @@ use twinsite_protocol::types::snapshot::SnapshotMark;
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 use twinsite_protocol::types::time::WallTime;
 
+use super::health::GroupHealth;
 use super::{restores, revisions};
 use crate::catalog::{Group, Phase, Snapshot, Volume};
 use crate::clock;
@@ -134,7 +135,7 @@ pub(super) fn follow(state: &State, group: &Group) -> Option<Group> {
         let is_void = is_overdue(it) || it.timeline.is_some_and(|it| Some(it) != timeline);
         taken.is_none() && is_heard && is_void && group.rollback_under_way().is_none()
     });
-    let unlisted = unlisted(group, &serving);
+    let unlisted = unlisted(state, group, &serving);
     let is_given_up = |it: &Snapshot| is_surely_given_up(group, &serving, it);
     let missed_lock = |it: &Snapshot| missed_lock(&serving, it, state.time().wall);
     let has_missed_a_lock = group.snapshots.iter().any(|it| missed_lock(it).is_some());
@@ -258,7 +259,7 @@ fn is_forgotten(state: &State, group: &Group, snapshot: &Snapshot) -> bool {
 }
 
 /// Records for the snapshots that the shards have and the catalog has forgotten. Nodes know no names.
-fn unlisted(group: &Group, serving: &[&ReplicaStatus]) -> Vec<Snapshot> {
+fn unlisted(state: &State, group: &Group, serving: &[&ReplicaStatus]) -> Vec<Snapshot> {
     if !group.shards().all(|shard| serving.iter().any(|copy| copy.placement.shard == shard)) {
         return Vec::new();
     }
@@ -269,7 +270,9 @@ fn unlisted(group: &Group, serving: &[&ReplicaStatus]) -> Vec<Snapshot> {
         let snapshot = Snapshot::new(found_name(*mark), mark.order, group.revision, shards);
         // It must not be listed as ready before the next report.
         let is_given_up = is_lost(serving, &snapshot, *mark);
-        Snapshot { phase: Phase::Taken(mark.id), is_given_up, ..snapshot }
+        // Nothing says whether it is older than the promotion for which the hosts are held.
+        let is_unordered = GroupHealth::of(state, group).is_held_for_order();
+        Snapshot { phase: Phase::Taken(mark.id), is_given_up, is_unordered, ..snapshot }
     };
     marks.filter(|mark| known.insert(mark.order)).map(record).collect()
 }
