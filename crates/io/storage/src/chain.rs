@@ -50,6 +50,7 @@ pub(crate) struct Chain {
 pub(crate) struct ChainPosition {
     /// The chain as it was when the scrub began.
     goal: Option<Chain>,
+    is_in_successor: bool,
     len: u64,
     sums: [u64; 2],
 }
@@ -168,7 +169,8 @@ impl Chain {
         self.is_damaged
     }
 
-    /// Reads about `bytes` more of each copy. Returns `None` once there is a verdict, or another chain.
+    /// Reads about `bytes` more of each copy, and then of the successor's. Returns `None` once there is a
+    /// verdict, or another chain.
     pub(crate) fn scrub(
         &mut self,
         disk: &mut impl Disk,
@@ -179,16 +181,29 @@ impl Chain {
         if (goal.slot, goal.limit) != (self.slot, self.limit) {
             return Ok(None);
         }
-        let mut buffer = vec![0; bytes.next_multiple_of(BLOCK).min(goal.len - at.len) as usize];
-        for (file, sum) in files(self.slot).into_iter().zip(&mut at.sums) {
+        let successor = goal.successor.filter(|it| it.len > 0);
+        let (slot, len, sum, least_len) = match successor.filter(|_| at.is_in_successor) {
+            Some(it) => (!goal.slot, it.len, it.sum, it.len),
+            None => (goal.slot, goal.len, goal.sum, self.len),
+        };
+        let mut buffer = vec![0; bytes.next_multiple_of(BLOCK).min(len - at.len) as usize];
+        for (file, sum) in files(slot).into_iter().zip(&mut at.sums) {
             disk.forget_cached(file);
             self.is_damaged |=
-                disk.size(file)? < Some(self.len) || !try_read(disk, file, at.len, &mut buffer)?;
+                disk.size(file)? < Some(least_len) || !try_read(disk, file, at.len, &mut buffer)?;
             *sum = checksum::extended(*sum, &buffer);
         }
         at.len += buffer.len() as u64;
-        self.is_damaged |= at.len == goal.len && at.sums != [goal.sum; 2];
-        Ok((at.len < goal.len && !self.is_damaged).then_some(at))
+        self.is_damaged |= at.len == len && at.sums != [sum; 2];
+        if self.is_damaged {
+            // Whatever has harmed one pair of files may have harmed the other, so the mending starts afresh.
+            self.successor = None;
+            return Ok(None);
+        } else if at.len < len {
+            return Ok(Some(at));
+        }
+        let next = ChainPosition { goal: at.goal, is_in_successor: true, ..Default::default() };
+        Ok((successor.is_some() && !at.is_in_successor).then_some(next))
     }
 
     /// Cuts off what a checkpoint that never ended has appended.

@@ -58,3 +58,37 @@ fn both_copies_may_go_bad_if_a_lap_comes_between() {
         }
     }
 }
+
+#[test]
+fn a_lap_also_mends_a_successor_that_is_being_written() {
+    let map = |slot, copy| FileId::Map { slot, copy };
+    let change = |rig: &mut Rig, at: u64| {
+        let (sectors, value) = (at % 60 * 8..at % 60 * 8 + 8, Sector::Data(2));
+        rig.run([Op::Write { volume: 0, sectors, value }]);
+        rig.checkpoint();
+    };
+    for slots in [&[false][..], &[true], &[false, true]] {
+        let mut rig = Rig::new(Geometry::TINY);
+        let value = Sector::Data(1);
+        rig.run((0..900).map(|at| Op::Write { volume: 0, sectors: at * 8..at * 8 + 8, value }));
+        rig.tidy_up();
+        let has = |rig: &mut Rig, slot| rig.disk.size(map(slot, 0)).unwrap().is_some();
+        let staged = (0..100).find(|at| {
+            change(&mut rig, *at);
+            has(&mut rig, false) && has(&mut rig, true)
+        });
+        assert!(staged.is_some() && !lap(&mut rig));
+
+        for file in slots.iter().flat_map(|slot| [0, 1].map(|copy| map(*slot, copy))) {
+            rig.disk.write_at(file, 20, b"rot").unwrap();
+        }
+        assert!(lap(&mut rig), "{slots:?}");
+        while rig.store.has_cleanup_work() {
+            rig.checkpoint();
+        }
+        assert!(!lap(&mut rig), "{slots:?}");
+        let image = rig.image();
+        let mut recovered = Rig::recover(&mut rig.disk, Geometry::TINY).unwrap();
+        assert_eq!((recovered.image(), recovered.ops), (image, rig.ops));
+    }
+}
