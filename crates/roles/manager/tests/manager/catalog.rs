@@ -571,6 +571,10 @@ fn a_restart_withdraws_a_deletion_unless_the_log_has_it() {
         lab.manager = None;
         if is_in_log {
             lab.world().only_group().volumes.clear();
+            // Only the next manager's order counts below.
+            for layouts in lab.world().layouts.values_mut() {
+                layouts.values_mut().for_each(|it| it.deleted_volumes.clear());
+            }
         }
         lab.restart_manager(COMMAND_TIMEOUT);
         let orders_deletion =

@@ -71,7 +71,7 @@ fn planned_work_does_not_count_on_a_disk_that_another_program_has_filled() {
     use_up_space(&lab, 0);
     eventually("nothing is free", || free_bytes(&lab) == 0);
     eventually("the full one may stop", || stop("b-node-0").output().unwrap().status.success());
-    stop("a-node-0").fails_saying("nothing was changed");
+    stop("a-node-0").fails_saying("would be refused");
     lab.admin("group switchover g --site b").fails_saying("nothing was changed");
 }
 
@@ -79,6 +79,10 @@ fn planned_work_does_not_count_on_a_disk_that_another_program_has_filled() {
 fn the_oldest_snapshots_give_way_until_there_is_room() {
     let lab = small_lab();
     keep(&lab, "w", "h", 16 * MIB);
+    // If the schedule has had two turns, the first deletion frees nothing, and the next round takes two.
+    for twin in snapshots(&lab, "h").split_off(1) {
+        lab.admin(&format!("snapshot delete {twin} --group h")).succeeds();
+    }
     keep(&lab, "v", "g", 20 * MIB);
     let newer = snapshots(&lab, "g");
     use_up_space(&lab, 72 * MIB);
