@@ -28,6 +28,8 @@ Writers kept 2 to 32 numbered blocks in flight, and each acknowledged one was re
 | The audit trail | 54,000 refusals in 25 s, and a restart | Held. It kept every change, and the last 5,000 denials. The manager's log grew by 12 MB. |
 | An upgrade from 0.4.1 | Both orders of processes, a step back and the finalising, with a purge, a rollback, a verify and a lock tried at each of ten stages | Held. No write was lost or failed. |
 
+An unoptimised manager with 3,000 groups never heard its nodes again after a cut. Each answer took over the 2 s that a node waits, so the node sent all again. An optimised one went through ten such cuts.
+
 Not staged: a lost survivor during a write-back, a full etcd, and an operator's credential through a step back.
 
 ## What was mended
