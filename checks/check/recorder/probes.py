@@ -17,7 +17,7 @@ def tls_context(credential=None):
     return context
 
 
-async def fetch(url, method="GET", credential=None, token=None):
+async def fetch(url, method="GET", credential=None, token=None, ticket=None):
     """Returns the status and the body, or None and the error if there was no answer in HTTP."""
     scheme, address, path = re.match(r"(\w+)://([^/]+)(.*)", url).groups()
 
@@ -25,6 +25,7 @@ async def fetch(url, method="GET", credential=None, token=None):
         options = dict(context=tls_context(credential)) if scheme == "https" else {}
         connection = (http.client.HTTPSConnection if options else http.client.HTTPConnection)(address, timeout=10, **options)
         headers = {"Content-Type": "application/json"} | ({"Authorization": f"Bearer {token}"} if token else {})
+        headers |= {"Twinsite-Command": ticket} if ticket else {}
         with contextlib.closing(connection):
             try:
                 connection.request(method, path, "{}" if method == "POST" else None, headers)

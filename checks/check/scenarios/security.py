@@ -62,14 +62,19 @@ async def strangers_are_refused(s):
     viewers = {"a viewer": (lab["tls_api"], viewer)}
     viewers["a viewer's token"] = lab["api"], dict(token=(credentials / "viewer-token").read_text().strip())
     only_reads = "/v1/wait/", "/v1/nodes/a-node-0/check"
+    tickets = "/v1/commands"  # A viewer may take one, but can do no more with it than without.
     with s.no_errors():
         for path, operations in json.loads(description)["paths"].items():
-            path = path.format(group="g", volume="g0", node="a-node-0", host="a-gateway-0", gateway="a-gateway-1", set="s", snapshot="s")
+            path = path.format(group="g", volume="g0", node="a-node-0", host="a-gateway-0", gateway="a-gateway-1", set="s", snapshot="s", command="c", name="n")
             for method in {"GET", "POST", "PUT", "PATCH", "DELETE"} & set(map(str.upper, operations)):
-                is_for_admins = path == "/v1/catalog" or method != "GET" and not path.startswith(only_reads)
+                is_for_admins = path == "/v1/catalog" or method != "GET" and not path.startswith(only_reads) and path != tickets
                 for who, (api, proof) in (strangers | viewers if is_for_admins else strangers).items():
                     if not (path == "/v1/standing" and who in s.lab.names()):  # Every process must find the active manager.
                         s.observe(f"{method} {path} by {who}", (await fetch(api + path, method, **proof))[0], *REFUSED)
+                for who, (api, proof) in viewers.items() if is_for_admins else ():
+                    ticket = json.loads((await fetch(api + tickets, "POST", **proof))[1])["id"]
+                    status, _ = await fetch(api + path, method, ticket=ticket, **proof)
+                    s.observe(f"{method} {path} by {who} with a ticket", status, *REFUSED)
         for name in ("a-node-0", "witness-0"):
             callers = {"no TLS": None, "no certificate": tls_context(), "a foreign one": tls_context(foreign / "node.pem")}
             for who, context in callers.items():
