@@ -178,6 +178,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [guests-for-tests](guests-for-tests.md): QEMU and PostgreSQL, unpacked and not installed.
 - [lab-processes](lab-processes.md): how the lab keeps track of processes and ports.
 - [one-pool-for-tests](one-pool-for-tests.md): how the tests are scheduled, and the one scripted cluster.
+- [a-quicker-suite](a-quicker-suite.md): where the suite's time went, and the scripts that could not fail.
 - [audit-results](audit-results.md): every run of the audit and of the promise check.
 - [promises-results](promises-results.md): runs of the simulator, and stalls, up to 0.3.
 - [known-issues-ended-in-0.4](known-issues-ended-in-0.4.md): which known issues of 0.3 are gone, and why.

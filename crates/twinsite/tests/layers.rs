@@ -9,10 +9,13 @@ use serde_json::Value;
 const LAYERS: [&str; 6] = ["protocol", "common", "io", "roles", "tools", "twinsite"];
 
 /// None of these has a socket, a file, a thread or a clock.
-const PURE: [&str; 10] = [
+const PURE: [&str; 13] = [
     "bytes",
     "indexmap",
+    "lz4_flex",
     "postcard",
+    "rangemap",
+    "rmp-serde",
     "roaring",
     "rustc-hash",
     "schemars",

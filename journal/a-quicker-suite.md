@@ -1,0 +1,41 @@
+# A quicker suite
+
+## The problem
+`scripts/test` took 25 minutes on 32 cores, and every change waits for it. The aim is 14, with no change to any fault test's seed, limit or workload.
+
+## Where the time went
+Each test of `9a8089a6` ran once under a wrapper that adopted its lab's processes, and so could count their CPU time. The machine was busy, and the wall times include waits for the pool. The pass on etcd was left out.
+
+| Tests | Count | Minutes of wall time | Core-minutes used | Cores used | Cores taken |
+|---|---|---|---|---|---|
+| End to end | 463 | 123 | 82 | 0.66 | 2 |
+| Audit | 84 | 38 | 61 | 1.6 | 2 or 8 |
+| Scripts | 70 | 25 | 10 | 0.4 | 2 |
+| Sweeps | 27 | 12 | 63 | 5.1 | 8 |
+| The manager's own | 215 | 18 | 1.6 | 0.09 | 1 |
+| The rest | 1,700 | 35 | 20 | 0.6 | 1 |
+
+A cold build took 60 core-minutes more. So most of the run was cores that were set aside for labs that waited.
+
+## What was tried
+| Step | Effect | Kept |
+|---|---|---|
+| A scripted lab takes one core, on machines with eight or more. | It sets aside 148 core-minutes less, by the table. | Yes |
+| The second pass on etcd keeps only the tests that touch the catalog. `--all` runs the whole pass. | 55 end-to-end tests in place of 385 | Yes |
+| Tests without a lab run eight at a time beside the labs, on a quarter more threads than there are cores. | They no longer queue behind the labs, or keep a core from them. | Yes |
+| Guests start before the sweeps. | The longest takes over four minutes, and no longer ends last. | Yes |
+| The manager at `opt-level = 1` | Building it and the binary took 268 s of CPU time in place of 335. | No. It gains under 3% of the build. |
+| The manager at `opt-level = 0` | 51 s | No. The tests with 12,000 groups would then run another program than ships. It suits a checkout in which one only edits the manager. |
+| Labs in memory | Not tried | No. A folder in memory takes another write path. |
+
+The guess was that `opt-level = 1` would save a minute. Nearly all of the cost comes with the first level.
+
+Only the steps together were timed. With 32 labs at once, the risk was that leases would be missed. In a whole run beside other work, at a load of 80 to 166, one test failed by a race, and that was [the test's own](fault-model.md#an-old-sector-that-was-the-newest). Another had the same cause.
+
+## Scripts that could not fail
+38 scripts of known issues only printed their outcome, and any script passed if it could not stage its fault. In the run above, 36 of the 38 showed their bug, so few depended on a race at all.
+An open bug must now show within four stagings, and a fixed one must be staged and absent at the first.
+
+- `rolling_restart_fails_a_long_write` rarely wins its race. It is deleted, since a unit test has the same row.
+- `node_outgrows_its_memory` took 924 MiB of 976, and has once taken 991. It is now a guard at a quarter above the allowance.
+- `slow_disk_fails_hosts` could not be a guard while the sound copies lay on the machine's own disk, which may be slow too. They are now in memory.
