@@ -16,6 +16,7 @@ use crate::types::fence::{
 use crate::types::outcome::{Description, Failure, Outcome};
 use crate::types::position::Index;
 use crate::types::time::Instant;
+use crate::types::version::Version;
 
 /// How far the question to the shard has got.
 pub(super) enum Attempt {
@@ -24,7 +25,7 @@ pub(super) enum Attempt {
     /// Its turn began at this time, and it waits for these writes.
     Draining(Instant, Vec<Tag>),
     Asking,
-    /// A claim asks for its date.
+    /// A claim, or the word of how a guest has ended, asks for its date.
     Dating,
     /// A claim waits for the seat's occupant to leave, and asks again at this time.
     Waiting(Instant),
@@ -135,6 +136,21 @@ impl Greeting {
         self.attempt = Attempt::Asking;
         let applicant = self.applicant.clone();
         let command = match self.identity {
+            // It is answered only once no destination can write any more.
+            Identity::Ended { grant, ending: Some(ending), .. }
+                if shared.in_force >= Version::TAGGED =>
+            {
+                match self.date {
+                    Some(date) => {
+                        let token = self.token(grant, date.number);
+                        FenceChange::EndHandovers { token, ending }.into()
+                    }
+                    None => {
+                        self.attempt = Attempt::Dating;
+                        Command::Describe
+                    }
+                }
+            }
             Identity::Anonymous | Identity::Ended { .. } | Identity::Idle { .. } => {
                 Command::Describe
             }
@@ -176,8 +192,12 @@ impl Greeting {
     }
 
     /// Whether this is a claim that has a further question after that answer: it has got its date, or
-    /// has been overtaken by another.
+    /// has been overtaken by another. The end of a guest has one until its handovers have been ended.
     pub(super) fn goes_on_claiming(&mut self, answer: &Result<Outcome, Failure>) -> bool {
+        if let (Identity::Ended { ending, .. }, Some(_)) = (&mut self.identity, self.date) {
+            (*ending, self.date) = (None, None);
+            return !matches!(answer, Err(Failure::Unavailable));
+        }
         match (&self.attempt, answer) {
             (Attempt::Dating, &Ok(Outcome::Described(it))) => {
                 self.date = Some(self.grant_after(it).id)

@@ -18,7 +18,6 @@ use crate::types::fence::{FenceChange, Fenced, Grant, GrantId, ProcessRecord};
 use crate::types::outcome::{Description, Failure, Outcome};
 use crate::types::position::Index;
 use crate::types::time::Instant;
-use crate::types::version::Version;
 
 /// How long an anonymous handshake waits for the shard before it asks the manager too. One with a grant
 /// waits until the shard has failed it, since a grant that is issued late has fewer rights.
@@ -239,18 +238,11 @@ impl Hosts {
                 Accepted { size: description.size, grant: Some(grant).filter(|_| !terms.is_trial) };
             return self.shared.effects.push((id, HostEffect::Greet(Ok(accepted))));
         }
-        if let Identity::Ended { grant, ending, .. } = greeting.identity {
+        if let Identity::Ended { grant, .. } = greeting.identity {
             let token = greeting.token(grant, description.now);
-            let ending = ending.filter(|_| self.shared.in_force >= Version::TAGGED);
             let departure = FenceChange::Leave { token, was_answered: false, oldest: Index(0) };
-            let abortion = ending.map(|ending| FenceChange::EndHandovers { token, ending });
-            for change in abortion.into_iter().chain([departure]) {
-                self.shared.paths.enqueue(
-                    now,
-                    grant,
-                    Turn::Leave(greeting.link.address, change.into()),
-                );
-            }
+            let turn = Turn::Leave(greeting.link.address, departure.into());
+            self.shared.paths.enqueue(now, grant, turn);
             self.take_turn(now, grant);
             let accepted = Accepted { size: description.size, grant: None };
             return self.shared.effects.push((id, HostEffect::Greet(Ok(accepted))));

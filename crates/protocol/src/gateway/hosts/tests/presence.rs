@@ -2,7 +2,7 @@
 
 use super::grants::{DONE, NEW_PROCESS, refused, with_holder};
 use super::*;
-use crate::types::fence::{ClaimKind, Fenced, GuestId, PATIENCE, QUIET, Role, SiteRoll};
+use crate::types::fence::{ClaimKind, Ending, Fenced, GuestId, PATIENCE, QUIET, Role, SiteRoll};
 
 const GUEST: Option<GuestId> = Some(GuestId(1));
 
@@ -163,4 +163,22 @@ fn a_member_outlasts_the_loss_of_its_site_only_if_its_path_has_not_lapsed() {
         }
         assert_eq!(fixture.deliver(write), if has_lapsed { refused(Fenced::CutOff) } else { DONE });
     }
+}
+
+#[test]
+fn the_hook_is_answered_only_once_the_log_has_ended_its_guests_handovers() {
+    let (mut fixture, source) = with_holder();
+    let grant = fixture.socket(source).record.unwrap().grant;
+    fixture.is_served = false;
+    let word =
+        fixture.connect(Identity::Ended { seat: None, grant, ending: Some(Ending::Stopped) });
+    while fixture.socket(word).greeting.is_none() {
+        let (tag, command) = fixture.unanswered.remove(0);
+        let result = fixture.judge(command);
+        fixture.finish(tag, result);
+    }
+    assert!(matches!(fixture.changes.last(), Some(FenceChange::EndHandovers { .. })));
+    fixture.is_served = true;
+    fixture.settle();
+    assert!(matches!(fixture.changes.last(), Some(FenceChange::Leave { .. })));
 }
