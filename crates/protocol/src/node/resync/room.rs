@@ -25,6 +25,10 @@ const PLENTY_PARTS: u64 = 4;
 /// still counts against the groups behind it.
 const UNWRITTEN_MAX: u64 = 1 << 30;
 
+/// A source tells its need only now and then, while what it stages takes room at once. So a group that has
+/// begun may seem not to fit, and keeps its room for this long while its sources say what they really need.
+const GRACE: Duration = Duration::from_secs(2);
+
 /// How often the room is shared out again.
 const PERIOD: Duration = Duration::from_millis(100);
 
@@ -59,6 +63,7 @@ impl Claim {
 struct OwnClaim {
     claim: Claim,
     made: Instant,
+    last_fitted: Instant,
     verdict: RoomVerdict,
 }
 
@@ -100,7 +105,8 @@ impl Room {
         let claim = Claim { wanted, peak: peak.max(wanted.bytes), importance, grant };
         self.claimed = self.claimed.saturating_add(claim.peak - peak);
         let verdict = if self.is_plenty(free) { RoomVerdict::Granted } else { RoomVerdict::Queued };
-        let own = self.own.entry(group).or_insert(OwnClaim { claim, made: now, verdict });
+        let fresh = OwnClaim { claim, made: now, last_fitted: now, verdict };
+        let own = self.own.entry(group).or_insert(fresh);
         own.claim = claim;
         if grant.is_none() && own.verdict == RoomVerdict::Granted && now.since(own.made) < GATHERING
         {
@@ -143,14 +149,19 @@ impl Room {
         let (is_plenty, mut unclaimed) = (self.is_plenty(free), free);
         for (group, Claim { wanted: RoomWanted { bytes, gives_way }, peak, grant, .. }) in queue {
             let fits = bytes <= unclaimed;
-            let holds = fits && !gives_way;
+            let holds = (fits || grant.is_some()) && !gives_way;
             if holds {
                 unclaimed = unclaimed.saturating_sub(peak.min(bytes.saturating_add(UNWRITTEN_MAX)));
                 last_grant += 1;
             }
             let Some(own) = self.own.get_mut(&group) else { continue };
             let has_gathered = grant.is_some() || now.since(own.made) >= GATHERING;
-            own.claim.grant = (holds && has_gathered).then_some(grant.unwrap_or(last_grant));
+            if fits {
+                own.last_fitted = now;
+            }
+            let keeps = fits || own.claim.grant.is_some() && now.since(own.last_fitted) < GRACE;
+            own.claim.grant =
+                (holds && has_gathered && keeps).then_some(grant.unwrap_or(last_grant));
             let verdict = match fits {
                 true if has_gathered || is_plenty => RoomVerdict::Granted,
                 false if bytes > free => RoomVerdict::TooLittle,
@@ -163,4 +174,24 @@ impl Room {
         self.told = Arc::new(self.own.iter().map(|(group, it)| (*group, it.claim)).collect());
         changed
     }
+}
+
+#[test]
+fn a_group_that_has_begun_loses_its_room_only_if_it_goes_on_not_fitting() {
+    let (mut room, mut now) = (Room::default(), Instant(0));
+    for (group, bytes) in [(0, 11), (1, 4)] {
+        let wanted = RoomWanted { bytes, gives_way: false };
+        room.claim(now, GroupId(group), (wanted, Importance::default()), 12);
+    }
+    let mut granted_after = |span: Duration, free| {
+        for _ in 0..span.as_millis() / PERIOD.as_millis() {
+            now = now + PERIOD;
+            room.tick(now, free);
+        }
+        [0, 1].map(|group| room.own[&GroupId(group)].verdict == RoomVerdict::Granted)
+    };
+    assert_eq!(granted_after(GATHERING, 12), [true, false]);
+    assert_eq!(granted_after(GRACE / 2, 10), [false, false]);
+    assert_eq!(granted_after(PERIOD, 11), [true, false]);
+    assert_eq!(granted_after(GRACE * 2, 10), [false, true]);
 }
