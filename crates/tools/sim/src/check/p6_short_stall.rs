@@ -220,6 +220,12 @@ fn has_failed_disk(world: &World, node: NodeId, at: Time) -> bool {
     })
 }
 
+/// Whether the site has no member `at` that time, or is only just being admitted.
+fn is_out(evidence: &Evidence, group: GroupId, site: Site, at: Time) -> bool {
+    let has_none = |at| evidence.membership(group).since(at).take(1).any(|it| !it.has_site(site));
+    has_none(at) || has_none(at.saturating_sub(CLEAN_STALL / 4))
+}
+
 fn after_benign_faults(
     world: &World,
     evidence: &Evidence,
@@ -234,7 +240,9 @@ fn after_benign_faults(
     let split = evidence.membership(group).reigns.iter().find(is_needless).map(|it| &it.config);
     require!(split.is_none(), "P6 a needless split", "{fault:?}: {group:?} {split:?}");
     for (request, waited, succeeded) in answers(evidence, group) {
-        require!(succeeded, "P6 a needless error", "{fault:?}: {request}");
+        let is_rightly_refused = evidence.layout(group).when_stale == WhenStale::Refuse
+            && is_out(evidence, group, request.site(), request.issued + waited);
+        require!(succeeded || is_rightly_refused, "P6 a needless error", "{fault:?}: {request}");
         require!(
             fault != Fault::WitnessKill || waited <= CLEAN_STALL / 4,
             "P6 a dead witness stalled a group in sync",

@@ -35,8 +35,8 @@ pub(super) struct Drive {
     geometry: Geometry,
     /// The next sync fails if it comes before this.
     sync_fails_until: Time,
-    /// How long a slow disk has worked on the present sync.
-    slow_sync: Duration,
+    /// The last record that is not lazy, and since when the node has waited for the present sync.
+    awaited: Option<(Lsn, Time)>,
     slow_syncs: Vec<(Time, Duration)>,
     /// Whether reads often fail in passing. That excuses no loss, and no error to a host.
     has_flaky_reads: bool,
@@ -69,7 +69,7 @@ impl Drive {
             disk: SimDisk::new(),
             geometry,
             sync_fails_until: Time::ZERO,
-            slow_sync: Duration::ZERO,
+            awaited: None,
             slow_syncs: Vec::new(),
             has_flaky_reads: rng.chance(0.2),
             export_failed_at: None,
@@ -100,6 +100,7 @@ impl World {
             drive.disk.fail_after(rng.within(0..=80));
             drop(recover(&mut drive.disk, drive.geometry, id, rng.seed()));
             let death = rng.one_of(&[Death::Kill, Death::PowerLoss]);
+            drive.awaited = None;
             drive.watch.lost_power |= death == Death::PowerLoss;
             crash(&mut drive.disk, death, rng);
         }
@@ -134,11 +135,14 @@ impl World {
             NodeOutput::Store(StoreOp::Checkpoint { state, .. }) => self.check_state(node, state),
             _ => {}
         }
-        let Drive { engine: Some(engine), watch, .. } = &mut self.drives[node] else {
+        let Drive { engine: Some(engine), watch, awaited, .. } = &mut self.drives[node] else {
             return;
         };
         match output {
             NodeOutput::Journal(lsn, record) => {
+                if !record.is_lazy() {
+                    *awaited = Some((lsn, awaited.map_or(self.now, |(_, since)| since)));
+                }
                 trace!(self, "record", "{} {} {record:?}", Name::from(node), lsn.0);
                 self.notices.push_back(Notice::Did(Peer::Node(node), Mark::of("record", &record)));
                 self.notices.extend(match &record {
@@ -287,15 +291,21 @@ impl World {
                 self.coverage.count(Mark::new("disk", "BlocksLost"));
             }
             if let NodeInput::Synced(lsn) = input {
-                let drive = &mut self.drives[node];
-                drive.watch.on_synced(lsn);
-                if !drive.slow_sync.is_zero() {
-                    drive.slow_syncs.push((self.now, std::mem::take(&mut drive.slow_sync)));
-                }
+                self.drives[node].watch.on_synced(lsn);
+                self.time_sync(node, lsn);
             }
             self.tell(Peer::Node(node), Input::Node(input));
         }
         self.rouse(node);
+    }
+
+    /// A sync that has waited for room in the journal has taken that time too.
+    fn time_sync(&mut self, node: NodeId, synced: Lsn) {
+        let is_slow = matches!(self.disk_health(Peer::Node(node)), DiskHealth::Slow(_));
+        let drive = &mut self.drives[node];
+        let Some((awaited, since)) = drive.awaited else { return };
+        drive.slow_syncs.extend(is_slow.then_some((self.now, self.now - since)));
+        drive.awaited = (awaited > synced).then_some((awaited, self.now));
     }
 
     fn rouse(&mut self, node: NodeId) {
@@ -311,9 +321,6 @@ impl World {
     fn schedule(&mut self, node: NodeId, worker: Worker) {
         let peer = Peer::Node(node);
         let (run, delay) = (self.process(peer).run, self.disk_latency(peer));
-        if matches!((worker, self.disk_health(peer)), (Worker::Journal, DiskHealth::Slow(_))) {
-            self.drives[node].slow_sync += delay / 2;
-        }
         // A batch takes two steps.
         self.after(delay / 2, Happening::Disk(node, run, worker));
     }
