@@ -643,5 +643,7 @@ U comes from a review of the documents. The new ones were found while these were
 - [New](bugs/new-repeated-restore-takes-another-point.md): A repeated `backup restore` took another point.
 - [New](bugs/new-rollback-loses-its-turn-to-a-schedule.md): A rollback failed because a schedule took a snapshot just then.
 - [New](bugs/new-simulated-nodes-run-an-old-version.md): The simulator's nodes run at version 17.
+- [New](bugs/new-gateway-that-missed-the-finalising-waits-for-ever.md): A gateway that had not heard of the finalising waited for a seat for ever.
+- [New](bugs/new-resync-loses-its-room-for-a-moment.md): A resync that seemed not to fit for a moment lost its room.
 - [New](bugs/new-whole-image-passed-over.md): A promotion passed over a whole image that was within reach.
 - [New](bugs/new-wrong-mtu-found-path-by-path.md): The paths of a link with a wrong MTU were found one after another.
