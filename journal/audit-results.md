@@ -320,6 +320,38 @@ The simulator ran 32,000 fresh seeds on `050e7a5e`, in 16 settings. Four failed,
 The 146 scripts for the bugs of 0.2 and 0.3 ran on `a3e5018a`, and 120 found nothing. As on 0.4.0, 21 cannot stage their fault, and one follows an outdated runbook. Four show known issues.
 An independent test of the core twice saw a volume that matched no state of its group after a cut, a paused survivor and a promotion. An anonymous writer's late write is the likely cause, but that was not confirmed.
 
+## After seats came to know their owners
+The promise check gained promises D79 to D92 and five scenarios. It then ran 91 of its 366 scenarios, in 117 runs, on debug builds and a machine whose load was mostly above 100.
+It found no loss and no wrong answer but the known ones of L22.
+
+| Build | Seeds | Runs | Requests | Failed |
+|---|---|---|---|---|
+| A branch shortly before `e71a9a8b` | 5801 to 5803 | 43 | 1,126,254 | Two could not start, and two showed L22. |
+| `38dbc211` | 5803 and 5804 | 38 | 990,442 | One failed, and two showed L22. |
+| `05cbf805` | 5804 and 5805 | 17 | 574,049 | None did. |
+| A branch before `2d79357e` | 5805 | 8 | 533,694 | None did. |
+| `7590d388` | 5806 | 11 | 484,706 | None did. |
+
+| Scenario | What failed | What was changed |
+|---|---|---|
+| `rolling_upgrade_calm`, `rolling_upgrade_among_faults` | They held the older build to version 17, at which no build runs any more. | They hold it to 19, and what must be refused before finalising is `--gives-way`. Both then passed with the same seed. |
+| `strangers_are_refused` | A viewer got 200 from `POST /v1/commands`, and the scenario did not know the new paths. | A ticket changes nothing, so a viewer may take one. Every change is now tried with a viewer's ticket too, and must be refused. It then passed with the same seed. |
+
+190 scripts for the bugs of 0.2 to 0.4.0 ran on those builds, and 168 found nothing. Thirteen end as they do on 0.4.1: four show their fault, and nine cannot stage it, lack a program or ran out of time.
+The other nine pass on 0.4.1, and meet a new rule.
+
+| Scripts | The rule | A copy that follows it |
+|---|---|---|
+| `detached_host_inherits_again_after_a_deletion`, `edited_backup_purges_a_locked_snapshot`, `old_token_crosses_a_rotation`, `foreign_witness_folder_removes_node`, `witness_disk_hangs_blip_stops_all` | A plain name over TCP needs `anonymous_writes`. | Finds nothing. Nor do such copies of three scripts for links that are slow or reset. |
+| `limit_keeps_a_frozen_guests_successor_out` | A frozen holder that is connected needs a claim. | Finds nothing. |
+| `deleted_snapshot_frees_nothing` | Only a schedule's snapshots give way. | Finds nothing. Nor do such copies of two that would otherwise pass with nothing to delete. |
+| `snapshots_give_way_for_nothing_behind_a_lock` | The same, and the manager does not judge whether a deletion helps. | **Shows what it showed on 0.4.0:** all ten snapshots behind a lock give way, and free nothing. |
+| `crossed_shards_brick_group` | Images of different moments need their own consent. | Finds nothing. |
+
+In that last script nothing is written between the two losses, so the images are in fact of one moment. The product cannot prove that today.
+A witness's count of writes at risk is only a lower bound, and reads zero both when there were none and when it has not been told. A stale copy or a standby may have recorded the writes instead.
+The recorded position does not help, since it also counts entries that are no writes. A proof needs every recorder to state, after the survivor's loss, that it saved no write. That takes a new report and a check in the simulator, and was not built.
+
 ## Findings
 
 | | What was found | Now |
