@@ -321,13 +321,13 @@ The 146 scripts for the bugs of 0.2 and 0.3 ran on `a3e5018a`, and 120 found not
 An independent test of the core twice saw a volume that matched no state of its group after a cut, a paused survivor and a promotion. An anonymous writer's late write is the likely cause, but that was not confirmed.
 
 ## After seats came to know their owners
-The promise check gained promises D79 to D92 and five scenarios. It then ran 91 of its 366 scenarios, in 117 runs, on debug builds and a machine whose load was mostly above 100.
+The promise check gained promises D79 to D92 and five scenarios. It then ran 100 of its 366 scenarios, in 127 runs, on debug builds and a machine whose load was mostly above 100.
 It found no loss and no wrong answer but the known ones of L22.
 
 | Build | Seeds | Runs | Requests | Failed |
 |---|---|---|---|---|
-| A branch shortly before `e71a9a8b` | 5801 to 5803 | 43 | 1,126,254 | Two could not start, and two showed L22. |
-| `38dbc211` | 5803 and 5804 | 38 | 990,442 | One failed, and two showed L22. |
+| A branch shortly before `e71a9a8b` | 5801 to 5803 | 49 | 1,372,578 | Two could not start, and two showed L22. |
+| `38dbc211` | 5803 and 5804 | 42 | 1,172,220 | One failed, and two showed L22. |
 | `05cbf805` | 5804 and 5805 | 17 | 574,049 | None did. |
 | A branch before `2d79357e` | 5805 | 8 | 533,694 | None did. |
 | `7590d388` | 5806 | 11 | 484,706 | None did. |
@@ -337,7 +337,7 @@ It found no loss and no wrong answer but the known ones of L22.
 | `rolling_upgrade_calm`, `rolling_upgrade_among_faults` | They held the older build to version 17, at which no build runs any more. | They hold it to 19, and what must be refused before finalising is `--gives-way`. Both then passed with the same seed. |
 | `strangers_are_refused` | A viewer got 200 from `POST /v1/commands`, and the scenario did not know the new paths. | A ticket changes nothing, so a viewer may take one. Every change is now tried with a viewer's ticket too, and must be refused. It then passed with the same seed. |
 
-190 scripts for the bugs of 0.2 to 0.4.0 ran on those builds, and 168 found nothing. Thirteen end as they do on 0.4.1: four show their fault, and nine cannot stage it, lack a program or ran out of time.
+190 of the 244 scripts for the bugs of 0.2 to 0.4.0 ran on those builds, and 168 found nothing. Thirteen end as they do on 0.4.1: four show their fault, and nine cannot stage it, lack a program or ran out of time.
 The other nine pass on 0.4.1, and meet a new rule.
 
 | Scripts | The rule | A copy that follows it |
