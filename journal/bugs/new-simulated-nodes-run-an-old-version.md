@@ -16,6 +16,11 @@
 
 Timing only the journal's own steps did not explain seed 105, at 0.12 s a batch. Its syncs also waited for checkpoints to free the small journal.
 
+**Fresh seeds.** On `bf889125`, 3,600 seeds from 8100000000 all passed: 400 each of `mixed`, `locks`, `hot-blocks`, `failovers`, `rollbacks`, `--upgrade` and `--snapshots --restores`, and 200 each of `decay`, `stopped-clocks`, `availability` and `--starved`.
+A sweep of `--lanes 8` was stopped for lack of time, and gave no result.
+
+**What remains.** Under `--upgrade`, a gateway hears of the finalising only when it restarts or finds a seat occupied. A trial that told the gateways with their site's nodes passed 1,200 seeds, and is not included.
+
 The following seeds are from before the fix.
 
 | Seed of `--scenario restores --lanes 2` | Cause |
