@@ -152,8 +152,9 @@ pub(crate) fn on_succession(evidence: &Evidence, group: GroupId, new: &Config) -
                 || evidence.full.explains(node, group, new)
         };
         let departed = |placement: &Placement| placement.site == site && leaves(placement.node);
-        let harmless = layout.when_stale == WhenStale::Forward
-            || (layout.resume.is_manual() && old.last_unclean_exit[site.other().index()] > 0);
+        let holds =
+            if layout.resume.is_manual() { old.last_unclean_exit } else { old.order_lost_at };
+        let harmless = layout.when_stale == WhenStale::Forward || holds[site.other().index()] > 0;
         let excused =
             harmless && old.members.iter().any(departed) && new.id.timeline == old.id.timeline;
         let dropped_out = old.has_site(site) && !new.has_site(site);

@@ -14,6 +14,13 @@ use crate::scenario::Scenario;
 /// The target for one lost node, which also holds for these faults.
 const STALL: Duration = ms(2000);
 
+/// A node that is back this soon after its loss may still be chosen as a member.
+const UNSUSPECTED: Duration = ms(1400);
+
+/// Such a member must first wait out the leases that its last run may have given. The rest of this
+/// time is for the changes that follow if its disk turns out to be old.
+const RESTART: Duration = ms(1100);
+
 pub(crate) fn draw(rng: &mut Rng) -> Scenario {
     let scripts: [fn(&mut Rng) -> Scenario; 15] = [
         witness_then_nodes,
@@ -279,6 +286,7 @@ fn shards_cross_at_once(rng: &mut Rng) -> Scenario {
     }
     let length = script.rng.one_of(&[1..=1500, 3000..=5000].each_ref()).clone();
     script.wait(length);
+    let first_back = script.now;
     for (node, outage) in outages {
         if let Some(disk) = script.rng.one_of(&[None, Some(Disk::Old), Some(Disk::Empty)]) {
             script.act(Action::ReplaceSpareDisk(node, disk));
@@ -289,7 +297,12 @@ fn shards_cross_at_once(rng: &mut Rng) -> Scenario {
     let returned = script.now;
     script.wait(6000..=6000);
     script.demand_all_members();
-    script.demand_writes_only_from(since..last_lost, returned);
+    let restarted = if first_back < last_lost + UNSUSPECTED { returned + RESTART } else { since };
+    let due = restarted.max(last_lost + STALL);
+    script.demand_reads(since..last_lost, due - since);
+    script.demand_reads(last_lost..first_back, due - last_lost);
+    script.demand_reads(first_back..script.now, STALL);
+    script.demand_writes_only_from(since, returned);
     script.finish()
 }
 
@@ -314,18 +327,18 @@ fn shards_cross_during_rebuild(rng: &mut Rng) -> Scenario {
     script.act(Action::PauseResync(source, false));
     script.wait(5000..=5000);
     script.demand_all_members();
-    script.demand_writes_only_from(lost - STALL..lost - STALL, returned);
+    script.demand_reads(lost - STALL..script.now, STALL);
+    script.demand_writes_only_from(lost - STALL, returned);
     script.finish()
 }
 
 impl Writer<'_> {
-    /// Reads go on throughout, with a stall that counts from the last of the `losses`. Writes wait for the
-    /// nodes that have `returned`, but do not fail.
-    fn demand_writes_only_from(&mut self, losses: Range<Time>, returned: Time) {
-        let (since, last) = (losses.start, losses.end);
-        for (during, stall) in [(losses, last - since + STALL), (last..self.now, STALL)] {
-            self.script.demands.push(Demand::ServesReads { during, stall });
-        }
+    fn demand_reads(&mut self, during: Range<Time>, stall: Duration) {
+        self.script.demands.push(Demand::ServesReads { during, stall });
+    }
+
+    /// Writes wait for the nodes that have `returned`, but do not fail.
+    fn demand_writes_only_from(&mut self, since: Time, returned: Time) {
         let during = since..self.now;
         self.script.demands.push(Demand::Serves { during, stall: returned - since + 2 * STALL });
         self.demand_service(returned + STALL, STALL);
