@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """The catalog keeps a record of each purged volume, also once every copy is in sync and the group itself is gone."""
 
+import json
 from pathlib import Path
 
 from harness import main
@@ -18,8 +19,9 @@ def stage():
     lab.ts("wait", "settled")
     backup = Path(lab.top, "catalog")
     lab.ts("catalog", "backup", backup)
-    kept = sum(f'"{volume}"' in backup.read_text() for volume in volumes)
-    return kept, f"the catalog still names {kept} of {len(volumes)} purged volumes"
+    records = json.loads(backup.read_text())["records"]
+    kept = sum(len(record["tombstone"]["deleted_volumes"]) for record in records if "tombstone" in record)
+    return kept, f"the catalog still has {kept} of {len(volumes)} purged volumes"
 
 
 main(stage)

@@ -31,8 +31,11 @@ pub(crate) fn delete(
     };
     match client.delete_volume_with(name, options) {
         // The deletion has outlasted its ticket, so the manager cannot tell that its caller still waits.
-        Err(late @ Error::Refused { status: 412, .. }) => {
-            client.purge_volume(&kept().flatten().ok_or(late)?.handle)?;
+        Err(late @ Error::Refused { status: 412, .. }) if options.purge => {
+            // Another volume may have had the name meanwhile, and only the error says which is ours.
+            let (said, mut all) = (late.to_string(), namesakes().into_iter().flatten());
+            let ours = all.find(|it| said.contains(&format!("purge {}`", it.handle)));
+            client.purge_volume(&ours.ok_or(late)?.handle)?;
         }
         outcome => outcome?,
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use twinsite_protocol::types::extent::BLOCK;
 use twinsite_protocol::types::ids::{GatewayId, GroupId, NodeId, Site};
-use twinsite_protocol::types::layout::WhenStale;
+use twinsite_protocol::types::layout::{Placement, WhenStale};
 use twinsite_protocol::types::outcome::Failure;
 
 use super::{Verdict, require};
@@ -233,8 +233,10 @@ fn after_benign_faults(
     fault: Fault,
 ) -> Verdict {
     let is_needless = |Reign { since, config }: &&Reign| {
-        let mut failed = config.absent.iter().filter(|it| has_failed_disk(world, it.node, *since));
-        let site = failed.next().map(|it| it.site);
+        let has_failed = |it: &&Placement| has_failed_disk(world, it.node, *since);
+        // Disks that are all slow remove nobody.
+        let site = (config.absent.iter().find(has_failed).map(|it| it.site))
+            .filter(|site| config.members.iter().filter(has_failed).all(|it| it.site == *site));
         config.absent.iter().any(|it| Some(it.site) != site)
     };
     let split = evidence.membership(group).reigns.iter().find(is_needless).map(|it| &it.config);

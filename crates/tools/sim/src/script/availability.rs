@@ -300,8 +300,8 @@ fn shards_cross_at_once(rng: &mut Rng) -> Scenario {
     let restarted = if first_back < last_lost + UNSUSPECTED { returned + RESTART } else { since };
     let due = restarted.max(last_lost + STALL);
     script.demand_reads(since..last_lost, due - since);
-    script.demand_reads(last_lost..first_back, due - last_lost);
-    script.demand_reads(first_back..script.now, STALL);
+    script.demand_reads(last_lost..due - STALL, due - last_lost);
+    script.demand_reads(due - STALL..script.now, STALL);
     script.demand_writes_only_from(since, returned);
     script.finish()
 }
