@@ -30,7 +30,14 @@ A cold build took 60 core-minutes more. So most of the run was cores that were s
 
 The guess was that `opt-level = 1` would save a minute. Nearly all of the cost comes with the first level.
 
-Only the steps together were timed. With 32 labs at once, the risk was that leases would be missed. In a whole run beside other work, at a load of 80 to 166, one test failed by a race, and that was [the test's own](fault-model.md#an-old-sector-that-was-the-newest). Another had the same cause.
+## The disk was the next limit
+The feared cost of 32 labs at once was missed leases. In a whole run beside other work, at a load of 80 to 166, none was missed, and two tests failed by [a race of their own](fault-model.md#an-old-sector-that-was-the-newest).
+
+A second run had the machine nearly to itself for its last third. Its short labs then wrote 500 to 700 MB a second, and the cores waited for the disk for over half of the time. The suite writes about 240 GB in all.
+Two nodes took 8 s to start, so a host's handshake was refused, and `an_empty_catalog_deletes_nothing_and_a_backup_restores_it` failed. That run took about 20 minutes.
+
+So at most 16 scripted labs run at once, as before. They now begin first and run beside the sweeps, which leave the disk idle. Only the steps together were timed.
+What is left to gain lies in the 177 MB that even an idle lab writes.
 
 ## Scripts that could not fail
 38 scripts of known issues only printed their outcome, and any script passed if it could not stage its fault. In the run above, 36 of the 38 showed their bug, so few depended on a race at all.
