@@ -7,9 +7,17 @@ from recorder.nbd import Host
 from recorder.stage import Stage
 
 from . import TWO_NODES, guest_scenario
-from .hosts import TWO_GATEWAYS, begin_writing, blocks, read_back, take_over, write, write_though_fenced
+from .hosts import (
+    TWO_GATEWAYS,
+    begin_writing,
+    blocks,
+    read_back,
+    take_over,
+    write,
+    write_though_fenced,
+)
 
-LAYOUT = dict(lab=f"{TWO_GATEWAYS} {TWO_NODES}", group="--copies-per-site 2")
+LAYOUT = {"lab": f"{TWO_GATEWAYS} {TWO_NODES}", "group": "--copies-per-site 2"}
 
 
 async def keep_writing(host: Host) -> None:

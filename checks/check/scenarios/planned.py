@@ -31,7 +31,7 @@ async def rolling_upgrade_calm(s: Stage) -> None:
             if not await s.recover():
                 return
             await s.must_serve("ab", hold=0.5)
-    needs_newer_version = "snapshot schedule set yearly --group g --every 365d --keep 1 --gives-way".split()
+    needs_newer_version = ["snapshot", "schedule", "set", "yearly", "--group", "g", "--every", "365d", "--keep", "1", "--gives-way"]
     await s.command(*needs_newer_version, expect="refusal")
     await sleep(5)  # A manager's last run counts for four more seconds.
     s.observe("the version before finalising", await version_in_force(s), OLDER_VERSION)
