@@ -20,9 +20,9 @@ A cold build took 60 core-minutes more. So most of the run was cores that were s
 ## What was tried
 | Step | Effect | Kept |
 |---|---|---|
-| A scripted lab takes one core, on machines with eight or more. | It sets aside 148 core-minutes less, by the table. | Yes |
+| A scripted lab takes one core, on machines with eight or more. | It sets aside 148 core-minutes less, by the table. | Yes, but the disk allows only 16 at once. See below. |
 | The second pass on etcd keeps only the tests that touch the catalog. `--all` runs the whole pass. | 55 end-to-end tests in place of 385 | Yes |
-| Tests without a lab run eight at a time beside the labs, on a quarter more threads than there are cores. | They no longer queue behind the labs, or keep a core from them. | Yes |
+| Tests without a lab run beside the scripted labs. | They no longer queue behind the labs. | Yes |
 | Guests start before the sweeps. | The longest takes over four minutes, and no longer ends last. | Yes |
 | The manager at `opt-level = 1` | Building it and the binary took 268 s of CPU time in place of 335. | No. It gains under 3% of the build. |
 | The manager at `opt-level = 0` | 51 s | No. The tests with 12,000 groups would then run another program than ships. It suits a checkout in which one only edits the manager. |
@@ -36,7 +36,10 @@ The feared cost of 32 labs at once was missed leases. In a whole run beside othe
 A second run had the machine nearly to itself for its last third. Its short labs then wrote 500 to 700 MB a second, and the cores waited for the disk for over half of the time. The suite writes about 240 GB in all.
 Two nodes took 8 s to start, so a host's handshake was refused, and `an_empty_catalog_deletes_nothing_and_a_backup_restores_it` failed. That run took about 20 minutes.
 
-So at most 16 scripted labs run at once, as before. They now begin first and run beside the sweeps, which leave the disk idle. Only the steps together were timed.
+The next try, `9ef7d093`, kept them to 16 but ran them from the start, beside the sweeps and the stampedes. With two other labs on the machine, a node took 2.7 s to start, and rightly counted as lost in a test that allows 2 s.
+That test, `nothing_moves_for_a_site_that_is_down_or_a_node_that_only_the_manager_misses`, now stages again if the start was that slow and a copy has moved. It asserts what it did after any quicker start.
+
+So at most 16 scripted labs run at once, after the heavy tests, as before. **The aim of 14 minutes is missed.** Only the steps together were timed.
 What is left to gain lies in the 177 MB that even an idle lab writes.
 
 ## Scripts that could not fail

@@ -125,6 +125,11 @@ fn a_sites_only_copy_is_rebuilt_across_the_link() {
 
 #[test]
 fn nothing_moves_for_a_site_that_is_down_or_a_node_that_only_the_manager_misses() {
+    assert!((0..3).any(|_| stage_a_site_that_is_down()), "site b never started in time");
+}
+
+/// Returns false if a copy has moved, but site b took so long to start that its holder may rightly have been lost.
+fn stage_a_site_that_is_down() -> bool {
     let scene = Scene::start("--nodes-per-site 3 --repair-after 2s", 1, 1);
     let (before, unheard) = (scene.holders(), scene.holder());
     scene.lab.control("kill b").succeeds();
@@ -134,7 +139,10 @@ fn nothing_moves_for_a_site_that_is_down_or_a_node_that_only_the_manager_misses(
     scene.lab.control(&format!("kill {idle}")).succeeds();
     eventually("it counts as lost", || scene.node(idle).unwrap()["presence"] == "lost");
     assert_eq!(scene.node("b-node-0").unwrap()["presence"], "away");
+    let started = std::time::Instant::now();
     scene.lab.control("start b").succeeds();
+    eventually("the holder is back", || scene.node("b-node-0").unwrap()["presence"] == "up");
+    let was_slow = started.elapsed().as_secs() >= 2;
     scene.lab.wait_in_sync();
 
     scene.lab.control(&format!("cut {unheard} manager")).succeeds();
@@ -142,8 +150,12 @@ fn nothing_moves_for_a_site_that_is_down_or_a_node_that_only_the_manager_misses(
     scene.wait_for_writes();
     scene.lab.control("heal").succeeds();
     scene.wait_until_settled();
+    if was_slow && scene.holders() != before {
+        return false;
+    }
     assert_eq!(scene.holders(), before);
     scene.expect_identical_copies();
+    true
 }
 
 #[test]
