@@ -37,7 +37,7 @@ A second run had the machine nearly to itself for its last third. Its short labs
 Two nodes took 8 s to start, so a host's handshake was refused, and `an_empty_catalog_deletes_nothing_and_a_backup_restores_it` failed. That run took about 20 minutes.
 
 The next try, `9ef7d093`, kept them to 16 but ran them from the start, beside the sweeps and the stampedes. With two other labs on the machine, a node took 2.7 s to start, and rightly counted as lost in a test that allows 2 s.
-That test, `nothing_moves_for_a_site_that_is_down_or_a_node_that_only_the_manager_misses`, now stages again if the start was that slow and a copy has moved. It asserts what it did after any quicker start.
+That test, `nothing_moves_for_a_site_that_is_down_or_a_node_that_only_the_manager_misses`, now stages again if that node counted as lost, which must be at least 2 s after its site was started. A first version went by the length of the start, and a review found that it excused other moves too.
 
 So at most 16 scripted labs run at once, after the heavy tests, as before. **The aim of 14 minutes is missed.** Only the steps together were timed.
 What is left to gain lies in the 177 MB that even an idle lab writes.

@@ -3,6 +3,7 @@
 use std::io::Read;
 
 use std::collections::BTreeSet;
+use std::time::{Duration, SystemTime};
 
 use serde_json::Value;
 
@@ -128,7 +129,7 @@ fn nothing_moves_for_a_site_that_is_down_or_a_node_that_only_the_manager_misses(
     assert!((0..3).any(|_| stage_a_site_that_is_down()), "site b never started in time");
 }
 
-/// Returns false if a copy has moved, but site b took so long to start that its holder may rightly have been lost.
+/// Returns false if site b's holder took so long to start that it rightly counted as lost.
 fn stage_a_site_that_is_down() -> bool {
     let scene = Scene::start("--nodes-per-site 3 --repair-after 2s", 1, 1);
     let (before, unheard) = (scene.holders(), scene.holder());
@@ -139,10 +140,8 @@ fn stage_a_site_that_is_down() -> bool {
     scene.lab.control(&format!("kill {idle}")).succeeds();
     eventually("it counts as lost", || scene.node(idle).unwrap()["presence"] == "lost");
     assert_eq!(scene.node("b-node-0").unwrap()["presence"], "away");
-    let started = std::time::Instant::now();
+    let due = SystemTime::now() + Duration::from_secs(2);
     scene.lab.control("start b").succeeds();
-    eventually("the holder is back", || scene.node("b-node-0").unwrap()["presence"] == "up");
-    let was_slow = started.elapsed().as_secs() >= 2;
     scene.lab.wait_in_sync();
 
     scene.lab.control(&format!("cut {unheard} manager")).succeeds();
@@ -150,11 +149,18 @@ fn stage_a_site_that_is_down() -> bool {
     scene.wait_for_writes();
     scene.lab.control("heal").succeeds();
     scene.wait_until_settled();
-    if was_slow && scene.holders() != before {
+    assert_eq!(scene.holder(), unheard);
+    let events = scene.lab.report("events")["events"].as_array().unwrap().clone();
+    let after = scene.holders();
+    scene.expect_identical_copies();
+    let is_loss =
+        |it: &&Value| it["message"].as_str().unwrap().starts_with("b-node-0 has been away");
+    if let Some(loss) = events.iter().find(is_loss) {
+        let at = humantime::parse_rfc3339(loss["at"].as_str().unwrap()).unwrap();
+        assert!(at >= due, "its time at a site that was down has counted: {loss}");
         return false;
     }
-    assert_eq!(scene.holders(), before);
-    scene.expect_identical_copies();
+    assert_eq!(after, before);
     true
 }
 
