@@ -35,6 +35,11 @@ const JOURNAL_STEP: usize = 4 << 20;
 /// How many writes to the store are in flight at once.
 const WRITES_AT_ONCE: usize = 64;
 
+/// The store's writes are sent once they are this long, unless something has them sent sooner. Where the
+/// kernel copies them, they are sent while they are still in the processor's cache.
+const QUEUED_BYTES_MAX: usize = 4 << 20;
+const QUEUED_BYTES_IF_COPIED: usize = 256 << 10;
+
 /// Every direct transfer would otherwise fail with a bare `EINVAL`. Kernels before 6.1 do not say.
 fn check_sectors(file: impl AsFd) -> io::Result<()> {
     let status = rustix::fs::statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN);
@@ -52,8 +57,8 @@ fn check_sectors(file: impl AsFd) -> io::Result<()> {
 /// A folder on a real file system. Clones share their open files, so each thread may have its own.
 ///
 /// The journal's files are opened for direct, synchronous writes, which makes a batch one system
-/// call. The store's are direct too, unless the folder is in memory, and requests to them are sent in
-/// batches. In both, offsets and lengths must be multiples of 4 KiB. A write that finds the disk full
+/// call. Requests to the store's are sent in batches, and are direct too unless the folder is in
+/// memory. In both, offsets and lengths must be multiples of 4 KiB. A write that finds the disk full
 /// waits for space, so this type never returns [`DiskError::Full`].
 #[derive(Clone)]
 pub struct FileDisk {
@@ -97,7 +102,7 @@ impl FileDisk {
         self.is_in_memory
     }
 
-    fn is_queued(&self, id: FileId) -> bool {
+    fn is_direct_heap(&self, id: FileId) -> bool {
         id.is_heap() && !self.is_in_memory
     }
 
@@ -134,13 +139,13 @@ impl FileDisk {
         };
         let file = match id.kind() {
             FileKind::Journal => direct(SYNC_DATA)?,
-            _ if self.is_queued(id) => direct(OFlags::empty())?,
+            _ if self.is_direct_heap(id) => direct(OFlags::empty())?,
             _ => open(OFlags::empty())?,
         };
         if rustix::fs::fcntl_getfl(&file)?.contains(OFlags::DIRECT) {
             check_sectors(&file)?;
         }
-        if self.is_queued(id) {
+        if self.is_direct_heap(id) {
             // See `await_earlier_writes`.
             rustix::fs::flock(&file, FlockOperation::LockShared)?;
             // Without direct I/O, the kernel would read ahead into unrelated blocks.
@@ -192,6 +197,7 @@ impl FileDisk {
         let open = |(it, _): &(Wanted, _)| self.open(it.file, OFlags::CREATE);
         let mut done = vec![false; writes.len()];
         if writes.len() > 1
+            && !self.is_in_memory
             && let Ok(files) = self
                 .watch(Access::Write, || writes.iter().map(open).collect::<io::Result<Vec<_>>>())
         {
@@ -300,8 +306,8 @@ impl FileDisk {
 
 impl ReadDisk for FileDisk {
     fn read_at(&mut self, id: FileId, offset: u64, buffer: &mut [u8]) -> Result<(), DiskError> {
-        if self.is_queued(id) {
-            self.send_writes_in(&Wanted { file: id, offset, len: buffer.len() })?;
+        self.send_writes_in(&Wanted { file: id, offset, len: buffer.len() })?;
+        if self.is_direct_heap(id) {
             if buffer.len() == BLOCK as usize
                 && let Some(block) = self.read_announced(id, offset)
             {
@@ -334,7 +340,7 @@ impl ReadDisk for FileDisk {
     }
 
     fn prefetch(&mut self, id: FileId, offset: u64) {
-        if self.is_queued(id) {
+        if self.is_direct_heap(id) {
             return self.queue.announce((id, offset));
         }
         // The kernel cuts a longer hint short.
@@ -360,9 +366,10 @@ impl ReadDisk for FileDisk {
 
 impl Disk for FileDisk {
     fn write_at(&mut self, id: FileId, offset: u64, data: &[u8]) -> Result<(), DiskError> {
-        if self.is_queued(id) {
+        if id.is_heap() {
             self.send_writes_in(&Wanted { file: id, offset, len: data.len() })?;
-            let is_full = self.queue.add_write(id, offset, data);
+            let most = if self.is_in_memory { QUEUED_BYTES_IF_COPIED } else { QUEUED_BYTES_MAX };
+            let is_full = self.queue.add_write(id, offset, data) >= most;
             return if is_full { self.send_writes() } else { Ok(()) };
         }
         if id.kind() != FileKind::Journal {

@@ -1,6 +1,6 @@
 //! What one user of a folder has asked of the store's files, and has not been sent to the disk yet.
 //!
-//! Those files bypass the page cache, so nothing else would join small requests or keep many in flight.
+//! Nothing else would join small requests or, where those files bypass the page cache, keep many in flight.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -10,8 +10,8 @@ use twinsite_protocol::types::extent::BLOCK;
 
 use super::{DIRECT_ALIGN, FileId, Wanted};
 
-/// The writes are sent once they are this long, unless something has them sent sooner.
-const WRITE_BYTES_MAX: usize = 4 << 20;
+/// How many files' buffers are kept for later writes: those for data, for the index and for its copy.
+const BUFFERS_KEPT: usize = 3;
 
 /// How many announced blocks are read together, how many of them are kept, and how many may wait.
 pub(super) const READS_AT_ONCE: usize = 32;
@@ -22,20 +22,26 @@ const ANNOUNCED_MAX: usize = 4096;
 type Place = (FileId, u64);
 
 /// A clone starts empty, since the requests belong to whoever made them.
+#[derive(Default)]
 pub(super) struct Queue {
-    writes: Vec<Wanted>,
-    /// The data of `writes`, end to end.
-    data: AVec<u8, ConstAlign<DIRECT_ALIGN>>,
+    /// Those that are in use come first.
+    files: Vec<FileWrites>,
     announced: VecDeque<Place>,
     fetched: BTreeMap<Place, Bytes>,
     /// The keys that `fetched` has had, the oldest first.
     fetched_order: VecDeque<Place>,
 }
 
-impl Default for Queue {
-    fn default() -> Queue {
-        let (writes, announced, fetched, fetched_order) = Default::default();
-        Queue { writes, data: AVec::new(DIRECT_ALIGN), announced, fetched, fetched_order }
+/// The writes to one file. They are kept apart from other files', so that adjacent blocks can be joined.
+struct FileWrites {
+    writes: Vec<Wanted>,
+    /// The data of `writes`, end to end.
+    data: AVec<u8, ConstAlign<DIRECT_ALIGN>>,
+}
+
+impl FileWrites {
+    fn suit(&self, file: FileId) -> bool {
+        self.writes.first().is_none_or(|write| write.file == file)
     }
 }
 
@@ -48,34 +54,41 @@ impl Clone for Queue {
 impl Queue {
     /// Whether a write to some of `range` is waiting.
     pub(super) fn has_write_in(&self, range: &Wanted) -> bool {
-        self.writes.iter().any(|write| {
-            write.file == range.file && write.offset < end(range) && range.offset < end(write)
-        })
+        let overlaps = |write: &Wanted| write.offset < end(range) && range.offset < end(write);
+        self.files.iter().any(|it| it.suit(range.file) && it.writes.iter().any(overlaps))
     }
 
-    /// Adds a write of whole blocks, which must not overlap another. Returns whether it is time to
-    /// send them.
-    pub(super) fn add_write(&mut self, file: FileId, offset: u64, data: &[u8]) -> bool {
+    /// Adds a write of whole blocks, which must not overlap another. Returns how many bytes then wait.
+    pub(super) fn add_write(&mut self, file: FileId, offset: u64, data: &[u8]) -> usize {
         let write = Wanted { file, offset, len: data.len() };
         self.fetched.extract_if((file, offset)..(file, end(&write)), |_, _| true).for_each(drop);
-        match self.writes.last_mut() {
-            Some(last) if (last.file, end(last)) == (file, offset) => last.len += data.len(),
-            _ => self.writes.push(write),
+        let at = self.files.iter().position(|it| it.suit(file)).unwrap_or_else(|| {
+            self.files.push(FileWrites { writes: Vec::new(), data: AVec::new(DIRECT_ALIGN) });
+            self.files.len() - 1
+        });
+        let own = &mut self.files[at];
+        match own.writes.last_mut() {
+            Some(last) if end(last) == offset => last.len += data.len(),
+            _ => own.writes.push(write),
         }
-        self.data.extend_from_slice(data);
-        self.data.len() >= WRITE_BYTES_MAX
+        own.data.extend_from_slice(data);
+        self.files.iter().map(|it| it.data.len()).sum()
     }
 
     /// The writes, each with its data.
     pub(super) fn writes(&mut self) -> impl Iterator<Item = (Wanted, &mut [u8])> {
-        let mut rest = &mut self.data[..];
-        let with_data = move |it: &Wanted| Some((*it, rest.split_off_mut(..it.len)?));
-        self.writes.iter().map_while(with_data)
+        self.files.iter_mut().flat_map(|FileWrites { writes, data }| {
+            let mut rest = &mut data[..];
+            writes.iter().map_while(move |it| Some((*it, rest.split_off_mut(..it.len)?)))
+        })
     }
 
     pub(super) fn forget_writes(&mut self) {
-        self.writes.clear();
-        self.data.clear();
+        self.files.truncate(BUFFERS_KEPT);
+        for FileWrites { writes, data } in &mut self.files {
+            writes.clear();
+            data.clear();
+        }
     }
 
     pub(super) fn announce(&mut self, place: Place) {

@@ -14,8 +14,13 @@ use crate::disk::{Disk, DiskError, FileDisk, FileId, ReadDisk};
 const BURST_MIN: f64 = (64 << 10) as f64;
 const BURST_MAX: f64 = (4 << 20) as f64;
 
-/// A burst is as short as keeps up, but differs from the last by at most this factor. So the checkpoint
-/// does not catch up after a delay just when the journal does.
+/// A pause costs as much CPU time as several blocks do. So a burst that delays nobody for this long grows,
+/// up to this length.
+const BRIEF: Duration = Duration::from_micros(250);
+const BRIEF_BURST_MAX: f64 = (256 << 10) as f64;
+
+/// Otherwise a burst is as short as keeps up. It differs from the last by at most this factor, so the
+/// checkpoint does not catch up after a delay just when the journal does.
 const CHANGE_MAX: f64 = 1.05;
 
 /// The factor once the journal is about to wait.
@@ -64,7 +69,9 @@ impl<'a> Pace<'a> {
                 let speed = (rate * self.recent.0 / self.recent.1)
                     .max(in_time.clamp(IDLE_SPEED_MIN, IDLE_SPEED_MAX));
                 let allowed = self.burst / speed;
-                let change = (took.as_secs_f64() / allowed).clamp(1.0 / CHANGE_MAX, CHANGE_MAX);
+                let while_brief = BRIEF.div_duration_f64(took).min(BRIEF_BURST_MAX / self.burst);
+                let change = (took.as_secs_f64() / allowed).max(while_brief);
+                let change = change.clamp(1.0 / CHANGE_MAX, CHANGE_MAX);
                 (change, Duration::from_secs_f64(allowed).saturating_sub(took))
             }
         };
@@ -95,6 +102,15 @@ impl<'a> PacedWriter<'a> {
             files: BTreeSet::new(),
         }
     }
+
+    fn end_burst(&mut self) -> Result<(), DiskError> {
+        self.queued = 0;
+        while let Some(file) = self.files.pop_first() {
+            self.disk.write_behind(file)?;
+        }
+        std::thread::sleep(self.pace.end_burst(Instant::now()));
+        Ok(())
+    }
 }
 
 impl ReadDisk for PacedWriter<'_> {
@@ -112,17 +128,17 @@ impl ReadDisk for PacedWriter<'_> {
 }
 
 impl Disk for PacedWriter<'_> {
+    /// A map or a checkpoint file comes in one piece, which may be as long as many bursts.
     fn write_at(&mut self, file: FileId, offset: u64, data: &[u8]) -> Result<(), DiskError> {
-        self.disk.write_at(file, offset, data)?;
-        self.pace.backpressure.advance(data.len() as u64);
-        self.queued += data.len() as u64;
-        self.files.insert(file);
-        if self.queued as f64 >= self.pace.burst {
-            self.queued = 0;
-            while let Some(file) = self.files.pop_first() {
-                self.disk.write_behind(file)?;
+        let step = BURST_MIN as usize;
+        for (part, offset) in data.chunks(step).zip((offset..).step_by(step)) {
+            self.disk.write_at(file, offset, part)?;
+            self.pace.backpressure.advance(part.len() as u64);
+            self.queued += part.len() as u64;
+            self.files.insert(file);
+            if self.queued as f64 >= self.pace.burst {
+                self.end_burst()?;
             }
-            std::thread::sleep(self.pace.end_burst(Instant::now()));
         }
         Ok(())
     }

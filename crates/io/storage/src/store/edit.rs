@@ -94,7 +94,9 @@ impl NewRoot {
         context.write_out(due, stacks, &mut layers, &mut losses)?;
         // The budget grows with the writes to upper layers, so that folding always outpaces them.
         let mut fold_budget = shape.fold_entries;
-        for (volume, stack) in stacks.images() {
+        let may_change =
+            |id: &LayerId| frozen.generation.contains_key(id) || !frozen.worn.is_empty();
+        for (volume, stack) in stacks.images().filter(|(_, stack)| stack.iter().any(may_change)) {
             context.begin_volume(stack, &layers);
             for depth in 1..=stack.len() {
                 let read = stacks.beneath_last_of(volume.group, &stack[..depth]);
@@ -115,7 +117,8 @@ impl NewRoot {
 
         let (mut stacks, mut folded_away) = (stacks.clone(), Vec::new());
         for Folding { volume, stack: whole, layers: stack, is_lowest } in frozen.stacks.folding() {
-            if !is_lowest && stack.len() == 1 {
+            let has_zeros = |id| layers.get(id).is_some_and(|it| !it.marks.zeros.is_empty());
+            if matches!(stack, [only] if !(is_lowest && has_zeros(only))) {
                 continue;
             }
             context.begin_volume(whole, &layers);
@@ -177,15 +180,12 @@ impl<D: Disk> CheckpointContext<'_, D> {
     }
 
     /// Says that a page will soon be read.
-    pub(super) fn announce(&mut self, leaf: &Leaf) -> Result<(), DiskError> {
-        self.index.make_readable(self.disk, leaf.page)?;
+    pub(super) fn announce(&mut self, leaf: &Leaf) {
         self.index.heap.prefetch(self.disk, leaf.page);
-        Ok(())
     }
 
     /// A leaf's entries, unless its page is damaged.
     pub(super) fn read_page(&mut self, leaf: &Leaf) -> Result<Option<Vec<Entry>>, DiskError> {
-        self.index.make_readable(self.disk, leaf.page)?;
         let entries = leaf.read(self.disk, self.index.heap, Patience::Normal)?;
         if let Some(entries) = &entries
             && self.kept_pages.remove(&leaf.page)
@@ -224,6 +224,7 @@ impl<D: Disk> CheckpointContext<'_, D> {
         let mends = !self.worn.is_empty() && layers.get(&top).is_some_and(has_worn);
         let none = mends.then(Patches::default);
         let Some(patches) = frozen.generation.get(&top).or(none.as_ref()) else { return Ok(0) };
+        patches.iter().take(1).for_each(Patch::prefetch);
         let mut lookup = Lookup::new(stack, &[&frozen.generation], &frozen.root, Patience::Normal);
         let layer = layer_mut(layers, top);
         let edits = self.write_blocks(patches, &mut lookup, &mut layer.marks.overlays)?;
@@ -272,8 +273,9 @@ impl<D: Disk> CheckpointContext<'_, D> {
         let partial = patches.partial_blocks();
         let mut ahead = partial.chunks(READS_AT_ONCE).peekable();
         // The first block that has not been dealt with.
-        let mut next = 0;
+        let (mut next, mut following) = (0, patches.iter().skip(1));
         for Patch { extent, write } in patches.iter() {
+            following.next().into_iter().for_each(Patch::prefetch);
             let (start, end) = (extent.offset, extent.end());
             let whole = start.div_ceil(BLOCK)..end / BLOCK;
             while let Some(blocks) = ahead.next_if(|blocks| blocks[0] <= end / BLOCK) {
@@ -391,6 +393,9 @@ impl<D: Disk> CheckpointContext<'_, D> {
         layers: &mut Layers,
         losses: &mut BTreeSet<GroupId>,
     ) -> Result<(), DiskError> {
+        if due.is_empty() {
+            return Ok(());
+        }
         let images =
             stacks.images().flat_map(|(volume, all)| all.iter().map(move |id| (volume, *id)));
         for (volume, id) in images.chain(stacks.all_staged()) {
@@ -428,7 +433,7 @@ impl<D: Disk> CheckpointContext<'_, D> {
         let kept = self.to_free.partition_point(|leaf| self.kept_pages.contains(&leaf.page));
         let left = self.to_free.len().saturating_sub(self.shape().free_leaves).max(kept);
         let due = self.to_free.split_off(left);
-        due.iter().try_for_each(|leaf| self.announce(leaf))?;
+        due.iter().for_each(|leaf| self.announce(leaf));
         for leaf in due {
             let entries = self.read_page(&leaf)?;
             self.free_page(&leaf, entries.as_deref(), Cause::Dropped);

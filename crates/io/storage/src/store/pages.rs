@@ -35,7 +35,7 @@ pub(super) fn rewrite<D: Disk>(
             || cleared.overlaps(leaf.blocks())
             || context.worn.contains(&leaf.page);
         if changes && !cleared.covers(leaf.blocks()) {
-            context.announce(leaf)?;
+            context.announce(leaf);
         }
         plan.push((leaf, changes.then_some(added)));
     }
@@ -71,7 +71,7 @@ pub(super) fn unpack<D: Disk>(
     leaves: &[Leaf],
     cause: Cause,
 ) -> Result<(Vec<Entry>, Damaged), DiskError> {
-    leaves.iter().try_for_each(|leaf| context.announce(leaf))?;
+    leaves.iter().for_each(|leaf| context.announce(leaf));
     let (mut entries, mut damaged) = (Vec::new(), Vec::new());
     for leaf in leaves {
         entries.extend(unpack_one(context, leaf, cause, &mut damaged)?);

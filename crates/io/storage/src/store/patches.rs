@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::extent::{BLOCK, Content, Extent, Piece, SECTOR};
 use twinsite_protocol::types::summed::Summed;
+use twinsite_protocol::util::prefetch::prefetch;
 
 /// What is left of one write. It keeps all of the write, since that is what the checksums cover.
 #[derive(Clone)]
@@ -27,6 +28,11 @@ impl Patch {
         let offset = self.extent.offset.max(bytes.start);
         let extent = Extent { offset, len: self.extent.end().min(bytes.end) - offset };
         Patch { extent, write: self.write.clone() }
+    }
+
+    /// Starts to load its first block, which has left the processor's caches by the time of a checkpoint.
+    pub(super) fn prefetch(&self) {
+        self.write.blocks(self.extent).take(1).for_each(|block| prefetch(block.bytes));
     }
 
     /// Its contents, in which the blocks that have changed in memory are lost.

@@ -137,7 +137,7 @@ impl<D: Disk> Search<'_, '_, D> {
             return Ok(blocks);
         };
         let mut entries = Vec::new();
-        zone.all_leaves().try_for_each(|leaf| self.context.announce(leaf))?;
+        zone.all_leaves().for_each(|leaf| self.context.announce(leaf));
         for leaf in zone.all_leaves() {
             let page = self.context.read_page(leaf)?;
             self.pages_read += 1;
