@@ -159,7 +159,8 @@ fn two_bad_checkpoints_are_an_error() {
 /// The newer checkpoint frees a block that the older one needs, and recovery reuses free blocks.
 #[test]
 fn the_first_copy_may_rot_after_crashes_in_a_checkpoint_and_in_its_recovery() {
-    for in_checkpoint in 0..50 {
+    // Each crash comes later than the last, until one comes after the end.
+    for in_checkpoint in 0.. {
         let mut rig = Rig::new(Geometry::TINY);
         rig.run([Op::Write { volume: 0, sectors: 0..32, value: Sector::Data(1) }]);
         rig.checkpoint();
@@ -174,16 +175,22 @@ fn the_first_copy_may_rot_after_crashes_in_a_checkpoint_and_in_its_recovery() {
         rig.write_batch().unwrap();
         rig.disk.fail_after(in_checkpoint);
         let saved = rig.settle().is_ok();
-        assert!(saved || in_checkpoint < 49, "the last crashes must come after the checkpoint");
-        for in_recovery in 0..90 {
+        for in_recovery in 0.. {
             let mut disk = rig.disk.clone();
             disk.fail_after(in_recovery);
             let recovered = Rig::recover(&mut disk, Geometry::TINY).is_ok();
-            assert!(recovered || in_recovery < 89, "the last crashes must come after recovery");
+            assert!(recovered || in_recovery < 200, "the recovery never ends");
             disk.revive();
             overwrite(&mut disk, FileId::Checkpoint(0), 3, b"rot");
             let found = Rig::recover(&mut disk, Geometry::TINY).unwrap().image();
             assert_eq!(found, Model::of(&rig.ops).image);
+            if recovered {
+                break;
+            }
+        }
+        assert!(saved || in_checkpoint < 200, "the checkpoint never ends");
+        if saved {
+            break;
         }
     }
 }
