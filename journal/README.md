@@ -88,6 +88,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [batched-index](batched-index.md): entries wait in memory and in spills, and how snapshots fit the format.
 - [direct-store](direct-store.md): the store without the page cache, and what that costs reads.
 - [steady-checkpoints](steady-checkpoints.md): spreading a checkpoint's writes, and what the tail on one disk really is.
+- [cheaper-checkpoints](cheaper-checkpoints.md): where a checkpoint's time goes, and why one copy of each block stays.
 - [large-writes-once](large-writes-once.md): **An attempt that did not ship.** Writing large payloads straight into the store.
 - [aged-and-large](aged-and-large.md): an aged store and one of 50 TB, in a whole lab.
 - [yielding-the-disk](yielding-the-disk.md): remedies for the p99 of an aged store, a large one and a cold resync, of which one was kept.

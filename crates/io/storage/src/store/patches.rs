@@ -30,9 +30,11 @@ impl Patch {
         Patch { extent, write: self.write.clone() }
     }
 
-    /// Starts to load its first block, which has left the processor's caches by the time of a checkpoint.
+    /// Starts to load its first bytes, which have left the processor's caches by the time of a checkpoint.
+    /// The processor goes on from there, and asking for all of a block is slower.
     pub(super) fn prefetch(&self) {
-        self.write.blocks(self.extent).take(1).for_each(|block| prefetch(block.bytes));
+        let first = self.write.blocks(self.extent).next();
+        first.and_then(|block| block.bytes.first_chunk::<256>()).inspect(|start| prefetch(*start));
     }
 
     /// Its contents, in which the blocks that have changed in memory are lost.
