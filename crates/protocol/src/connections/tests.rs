@@ -36,6 +36,7 @@ fn a_path_that_is_busy_with_lists_of_ranges_has_not_failed() {
         pieces,
         sums: Vec::new(),
         needs: 0,
+        unchanged: None,
     };
     let chunk = GroupMessage::Resync(Attempt(0), Box::new(chunk));
 

@@ -10,11 +10,13 @@
 use serde::{Deserialize, Serialize};
 
 use super::dirty_map::DirtyMap;
+use super::writes::Writes;
 use super::written_sectors::WrittenSectors;
 use crate::mutants::{self, Mutant};
-use crate::types::extent::{BLOCK, Content, Extent, Piece};
+use crate::types::extent::{Content, Extent, Piece};
 use crate::types::ids::VolumeId;
 use crate::types::validate::{Validate, Validity};
+use crate::util::since_20;
 
 /// What a dirty block holds. A pass sends the kinds in this order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -31,6 +33,9 @@ pub(crate) struct DirtyBlocks {
     data: DirtyMap,
     /// It is saved and passed on with the blocks. Only the dirty log knows how a write changes it.
     pub(crate) sectors: WrittenSectors,
+    /// So are these, which only the [ancestry](super::ancestry) changes. They outlast the blocks.
+    #[serde(default, with = "since_20")]
+    pub(crate) writes: Writes,
 }
 
 impl DirtyBlocks {
@@ -46,24 +51,24 @@ impl DirtyBlocks {
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        self.bytes() == 0 && self.sectors.is_empty()
+        self.bytes() == 0 && self.sectors.is_empty() && self.writes.is_empty()
     }
 
     pub(crate) fn encoded_len(&self) -> usize {
-        self.zeros.encoded_len() + self.data.encoded_len() + self.sectors.encoded_len()
+        let blocks = self.zeros.encoded_len() + self.data.encoded_len();
+        blocks + self.sectors.encoded_len() + self.writes.encoded_len()
     }
 
     pub(crate) fn note_written(&mut self, volume: VolumeId, piece: &Piece) {
         let extent = piece.extent();
         if !matches!(piece.content, Content::Zero(_)) {
             self.zeros.remove(volume, extent);
-            return self.data.insert(volume, extent);
+            self.data.insert(volume, extent);
+            return self.writes.whole.share_with(&self.data, volume, extent);
         }
-        let whole = extent.offset.div_ceil(BLOCK)..extent.end() / BLOCK;
-        if whole.is_empty() {
+        let Some(whole) = extent.whole_blocks() else {
             return self.add(BlockKind::Data, volume, extent);
-        }
-        let whole = Extent::of_blocks(whole);
+        };
         self.data.remove(volume, whole);
         self.zeros.insert(volume, whole);
         extent.without(whole).for_each(|edge| self.add(BlockKind::Data, volume, edge));
@@ -94,10 +99,12 @@ impl DirtyBlocks {
         self.zeros.share_with(&other.zeros, volume, extent);
         self.data.share_with(&other.data, volume, extent);
         self.sectors.share_with(&other.sectors, volume, extent);
+        self.writes.share_with(&other.writes, volume, extent);
     }
 
     pub(crate) fn maps_mut(&mut self) -> impl Iterator<Item = &mut DirtyMap> {
-        [&mut self.zeros, &mut self.data].into_iter().chain(self.sectors.maps_mut())
+        let blocks = [&mut self.zeros, &mut self.data].into_iter();
+        blocks.chain(self.sectors.maps_mut()).chain(self.writes.maps_mut())
     }
 
     pub(crate) fn touches(&self, volume: VolumeId, extent: Extent) -> bool {
@@ -110,6 +117,7 @@ impl DirtyBlocks {
             zeros: self.zeros.without(&earlier.zeros),
             data: self.data.without(&earlier.data),
             sectors: self.sectors.changes_since(&earlier.sectors),
+            writes: self.writes.without(&earlier.writes),
         }
     }
 
@@ -120,12 +128,14 @@ impl DirtyBlocks {
         self.zeros.insert_all(&later.zeros);
         self.data.insert_all(&later.data);
         self.sectors.apply(&later.sectors);
+        self.writes.extend(&later.writes);
     }
 
     /// Takes out blocks of one kind, or else sectors, that have up to about `len` bytes when encoded.
     pub(crate) fn take_front(&mut self, len: usize) -> DirtyBlocks {
         let mut front = DirtyBlocks::default();
         match (self.zeros.bytes(), self.data.bytes()) {
+            (0, 0) if self.sectors.is_empty() => front.writes = self.writes.take_front(len),
             (0, 0) => front.sectors = self.sectors.take_front(len),
             (0, _) => front.data = self.data.take_front(len),
             _ => front.zeros = self.zeros.take_front(len),
@@ -150,6 +160,7 @@ impl DirtyBlocks {
             zeros: self.zeros.take_as(from, to),
             data: self.data.take_as(from, to),
             sectors: self.sectors.take_as(from, to),
+            writes: Writes::default(),
         }
     }
 
@@ -162,14 +173,15 @@ impl DirtyBlocks {
 
 impl Validate for DirtyBlocks {
     fn validate(&self) -> Validity {
-        let DirtyBlocks { zeros, data, sectors } = self;
-        zeros.validate().and(data.validate()).and(sectors.validate())
+        let DirtyBlocks { zeros, data, sectors, writes } = self;
+        zeros.validate().and(data.validate()).and(sectors.validate()).and(writes.validate())
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::types::extent::BLOCK;
 
     const VOLUME: VolumeId = VolumeId(1);
 

@@ -7,7 +7,8 @@
 //!
 //! A write to part of a block makes the whole block dirty, but the joiner still has the rest. If the
 //! source loses that rest, it must not send it as lost, so the log also records which sectors
-//! were [written](super::written_sectors).
+//! were [written](super::written_sectors). That is relative to what has been staged. What the joiner had when it
+//! left is known from the [ancestry](super::ancestry).
 //!
 //! With snapshots, a block is dirty in the image whose [layer](crate::log::snapshots) has it.
 
@@ -15,18 +16,22 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use super::ancestry::Ancestry;
 use super::bad_sectors::BadSectors;
 use super::blocks::{BlockKind, DirtyBlocks};
+use super::dirty_map::DirtyMap;
 use super::written_sectors::WrittenSectors;
 use crate::log::snapshots::Snapshots;
 use crate::log::{Applied, Log};
 use crate::mutants::{self, Mutant};
+use crate::types::config::{LogPoint, Timeline};
 use crate::types::extent::{BLOCK, Content, Extent, Piece, SECTOR};
 use crate::types::ids::{NodeId, VolumeId};
 use crate::types::position::Index;
-use crate::types::resync::{Basis, ChunkId, ResumePoint, StagingId};
+use crate::types::resync::{Basis, ChunkId, Lineage, ResumePoint, StagingId};
 use crate::types::store::Digests;
 use crate::types::validate::{self, SPAN_MAX, Validate, Validity, in_range, require};
+use crate::util::since_20;
 use crate::util::tables::SmallVec;
 
 /// About how many bytes a range of zeros takes in a chunk.
@@ -77,6 +82,8 @@ pub(crate) struct DirtyLog {
     /// For the unfinished volumes that had snapshots, the level of the layer that is being compared.
     /// Those above it are done.
     levels: BTreeMap<VolumeId, Index>,
+    #[serde(default, with = "since_20")]
+    ancestry: Option<Ancestry>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -125,15 +132,41 @@ impl DirtyLogStep {
 }
 
 impl DirtyLog {
-    pub(crate) fn since(basis: Basis) -> DirtyLog {
-        DirtyLog { basis: Some(basis), ..DirtyLog::default() }
+    /// The log of a replica that has all that `log` has committed.
+    pub(crate) fn since(timeline: Timeline, log: &Log) -> DirtyLog {
+        let basis = Some(Basis::Log(timeline, log.committed()));
+        DirtyLog { basis, ancestry: Ancestry::begin(timeline, log), ..DirtyLog::default() }
     }
 
-    fn by_comparison(log: &Log) -> DirtyLog {
-        let mut new =
-            DirtyLog { uncompared: Some(BTreeMap::new()), ..DirtyLog::since(Basis::Store) };
-        log.volumes().keys().for_each(|volume| new.compare_anew(*volume, log.snapshots()));
-        new
+    fn compare_all(&mut self, log: &Log) {
+        let DirtyLog { dirty, ancestry, .. } = std::mem::take(self);
+        (self.dirty.writes, self.ancestry) = (dirty.writes, ancestry);
+        (self.basis, self.uncompared) = (Some(Basis::Store), Some(BTreeMap::new()));
+        log.volumes().keys().for_each(|volume| self.compare_anew(*volume, log.snapshots()));
+    }
+
+    /// See [`Ancestry::detach`]. What is left of the ancestry is small enough to go with a seal.
+    pub(crate) fn detach_ancestry(&mut self) {
+        self.ancestry.iter_mut().for_each(|it| it.detach(&mut self.dirty));
+    }
+
+    pub(crate) fn lineage(&self) -> Option<Lineage> {
+        self.ancestry.as_ref().map(Ancestry::lineage)
+    }
+
+    /// See [`Ancestry::unchanged`].
+    pub(crate) fn unchanged(
+        &self,
+        image: VolumeId,
+        lost: &[Extent],
+        theirs: LogPoint,
+        log: &Log,
+    ) -> Option<(VolumeId, Vec<Extent>)> {
+        self.ancestry.as_ref()?.unchanged((image, lost), theirs, (log, &self.dirty))
+    }
+
+    pub(crate) fn maps_mut(&mut self) -> impl Iterator<Item = &mut DirtyMap> {
+        self.dirty.maps_mut().chain(self.ancestry.as_mut().and_then(Ancestry::map_mut))
     }
 
     /// Leaves it to a comparison to find the dirty blocks of a volume of which nothing has been staged.
@@ -183,10 +216,17 @@ impl DirtyLog {
     }
 
     /// Updates the dirty blocks for an entry that has been applied to `log`.
-    fn note_applied(&mut self, applied: &Applied, log: &Log) {
+    pub(super) fn note_applied(&mut self, applied: &Applied, log: &Log) {
+        if let Some(ancestry) = &mut self.ancestry {
+            ancestry.note_applied(applied, log, &mut self.dirty);
+        }
         match applied {
             Applied::Write(..) | Applied::Grown(..) => {
                 for (volume, piece) in applied.pieces() {
+                    if let Some(ancestry) = &mut self.ancestry {
+                        let written = (volume, piece.extent());
+                        ancestry.note_written(log.committed(), written, &mut self.dirty);
+                    }
                     self.track_sectors(volume, piece.extent(), log.snapshots());
                     self.dirty.note_written(volume, &piece);
                     self.bad_sectors.note_written(volume, piece.extent());
@@ -208,7 +248,7 @@ impl DirtyLog {
             }
             // Only the store knows which blocks have changed, and what has been staged of them must not
             // show through. This ends the attempt too.
-            Applied::RolledBack(_) => *self = DirtyLog::by_comparison(log),
+            Applied::RolledBack(_) => self.compare_all(log),
             // A clone that the joiner lacks may have been staged as its difference from that origin.
             Applied::Deleted(..) | Applied::Moved(_)
                 if self.uncompared.is_some()
@@ -216,7 +256,7 @@ impl DirtyLog {
                     && (self.may_have_staged() || log.restarts_every_comparison())
                     && !mutants::active(Mutant::ResyncMissesOrphan) =>
             {
-                *self = DirtyLog::by_comparison(log)
+                self.compare_all(log)
             }
             Applied::Deleted(volume, images) => {
                 for image in images.iter().chain([volume]) {
@@ -389,10 +429,12 @@ impl DirtyLog {
     }
 
     pub(crate) fn apply(&mut self, step: &DirtyLogStep, log: &Log) {
+        self.detach_ancestry();
         match step {
             DirtyLogStep::Name(staging) => self.staging = Some(*staging),
             DirtyLogStep::Compare(staging) => {
-                *self = DirtyLog { staging: Some(*staging), ..DirtyLog::by_comparison(log) }
+                self.compare_all(log);
+                self.staging = Some(*staging);
             }
             DirtyLogStep::Compared { volume, differing, next } => {
                 self.basis = None;
@@ -486,9 +528,10 @@ impl Validate for DirtyLog {
             uncompared,
             copied_bytes,
             levels: _,
+            ancestry,
         } = self;
         basis.validate().and(staged.validate()).and(validate::counters([*copied_bytes]))?;
-        dirty.validate().and(bad_sectors.validate())?;
+        dirty.validate().and(bad_sectors.validate()).and(ancestry.validate())?;
         uncompared.iter().flatten().try_for_each(|(_, from)| validate::block_or_end(*from))?;
         let mut sums = [0; 2];
         for InFlight { kind, volume: _, extents, bytes } in in_flight.values() {
@@ -512,7 +555,7 @@ mod tests {
     fn a_clone_that_loses_its_origin_before_the_resync_costs_no_volume_its_written_sectors() {
         let mark = SnapshotMark { order: SnapshotOrder(8), id: SnapshotId(8) };
         let mut log = Log::default();
-        let mut dirty_log = DirtyLog::since(Basis::Log(Default::default(), log.committed()));
+        let mut dirty_log = DirtyLog::since(Timeline::default(), &log);
         let (bystander, sector) = (VolumeId(2), Extent { offset: 0, len: SECTOR });
         dirty_log.track_sectors(bystander, sector, log.snapshots());
         for entry in [
@@ -530,18 +573,21 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the written sectors are forgotten")]
-    fn known_issue_a_rollback_during_a_resync_costs_the_other_volumes_their_written_sectors() {
-        let mut log = Log::default();
-        log.append(Entry::Version(Version::SAFEGUARDS));
+    fn a_rollback_during_a_resync_costs_no_other_volume_its_unwritten_sectors() {
+        let (mut log, bystander) = (Log::default(), VolumeId(2));
+        log.append(Entry::Version(Version::TAGGED));
         log.apply_next();
-        let mut dirty_log = DirtyLog::since(Basis::Log(Default::default(), log.committed()));
-        let (bystander, sector) = (VolumeId(2), Extent { offset: 0, len: SECTOR });
-        dirty_log.track_sectors(bystander, sector, log.snapshots());
+        let mut dirty_log = DirtyLog::since(Timeline::default(), &log);
+        let theirs = LogPoint { timeline: Timeline::default(), index: log.committed().index };
+        log.append(Entry::Resize { volume: VOLUME, size: BLOCK });
+        log.apply_next();
+        let sector = Piece { offset: 0, content: Content::Zero(SECTOR) };
+        dirty_log.note_applied(&Applied::Grown(bystander, sector.into()), &log);
         dirty_log.apply(&DirtyLogStep::Name(StagingId(1)), &log);
         dirty_log.note_applied(&Applied::RolledBack(vec![(VOLUME, VolumeId(1))]), &log);
-        let is_known = dirty_log.dirty.sectors.within(bystander, sector).eq([sector]);
-        assert!(is_known, "the written sectors are forgotten");
+        let rest = vec![Extent { offset: SECTOR, len: BLOCK - SECTOR }];
+        let found = dirty_log.unchanged(bystander, &[Extent::of_blocks(0..1)], theirs, &log);
+        assert_eq!(found, Some((bystander, rest)));
     }
 
     #[test]

@@ -16,7 +16,7 @@ use crate::types::validate::{Validate, Validity, require};
 pub(crate) type Address = (VolumeId, u64);
 
 /// A set of blocks, kept as spans that are shared copy-on-write with checkpoints.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct DirtyMap {
     spans: BTreeMap<(VolumeId, u64), Arc<Span>>,
     blocks: u64,

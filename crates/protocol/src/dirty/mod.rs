@@ -1,5 +1,6 @@
 //! What absent replicas have missed: the blocks to copy to them, and the writes that are at risk meanwhile.
 
+pub(crate) mod ancestry;
 pub(crate) mod at_risk;
 pub(crate) mod bad_sectors;
 pub(crate) mod blocks;
@@ -8,6 +9,7 @@ pub(crate) mod dirty_map;
 pub(crate) mod restores;
 pub(crate) mod sealed;
 pub(crate) mod span;
+pub(crate) mod writes;
 pub(crate) mod written_sectors;
 
 pub use self::dirty_log::DirtyLogStep;

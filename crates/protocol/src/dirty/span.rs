@@ -33,7 +33,7 @@ const UNCOMPACTED_MAX: u64 = 2048;
 
 /// A set of block numbers below [`SPAN`]. A block is in it if it is in exactly one of `base` and
 /// `flipped`.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Span {
     base: Arc<RoaringBitmap>,
     /// In ascending order.

@@ -27,8 +27,12 @@ pub(crate) struct WrittenSectors {
     removed: DirtyMap,
 }
 
-fn scaled(extent: Extent) -> Extent {
+pub(super) fn scaled(extent: Extent) -> Extent {
     Extent { offset: extent.offset * SCALE, len: extent.len * SCALE }
+}
+
+pub(super) fn unscaled(run: Extent) -> Extent {
+    Extent { offset: run.offset / SCALE, len: run.len / SCALE }
 }
 
 impl WrittenSectors {
@@ -41,8 +45,7 @@ impl WrittenSectors {
     }
 
     pub(super) fn within(&self, volume: VolumeId, extent: Extent) -> impl Iterator<Item = Extent> {
-        let runs = self.written.within(volume, scaled(extent));
-        runs.map(|run| Extent { offset: run.offset / SCALE, len: run.len / SCALE })
+        self.written.within(volume, scaled(extent)).map(unscaled)
     }
 
     /// Records that the joiner lacks `extent`. `lacked` gives the sectors of a block that it lacked until
@@ -53,15 +56,11 @@ impl WrittenSectors {
         extent: Extent,
         lacked: impl Fn(&Self, Extent) -> Option<Vec<Extent>>,
     ) {
-        let blocks = extent.blocks();
-        let whole = extent.offset.div_ceil(BLOCK)..extent.end() / BLOCK;
-        if !whole.is_empty() {
-            self.forget(volume, Extent::of_blocks(whole.clone()));
+        if let Some(whole) = extent.whole_blocks() {
+            self.forget(volume, whole);
         }
-        let ends = blocks.clone().take(1).chain((blocks.start + 1..blocks.end).next_back());
-        for block in ends.filter(|it| !whole.contains(it)).map(|it| Extent::of_blocks(it..it + 1)) {
-            let offset = extent.offset.max(block.offset);
-            let part = Extent { offset, len: extent.end().min(block.end()) - offset };
+        for part in extent.parts_of_blocks() {
+            let block = Extent::of_blocks(part.blocks());
             let lacked = lacked(self, block);
             if let Some(runs) = &lacked {
                 self.forget(volume, block);

@@ -30,7 +30,6 @@ use crate::types::fence::{FencePolicy, Grant};
 use crate::types::ids::{GatewayId, GroupId, NodeId, VolumeId, WitnessId};
 use crate::types::layout::{Layout, Placement, ResyncLimit};
 use crate::types::position::{Index, Position, View};
-use crate::types::resync::Basis;
 use crate::types::scrub::Rescrub;
 use crate::types::snapshot::SnapshotOrder;
 use crate::types::status::Exposure;
@@ -501,6 +500,8 @@ impl DurableReplica {
                 }
             }
             Step::DirtyLog(node, step) => {
+                // The joiner may inherit the others.
+                self.dirty_logs.values_mut().for_each(|it| it.detach_ancestry());
                 self.dirty_logs.entry(*node).or_default().apply(step, &self.log)
             }
             Step::PromiseView(number) => self.promised_view = *number,
@@ -552,8 +553,8 @@ impl DurableReplica {
     fn track_writes_missed_by(&mut self, node: NodeId) {
         // A copy that is being moved away may get its placement back.
         if self.layout.placement_of(node).is_some() {
-            let basis = Basis::Log(self.timeline, self.log.committed());
-            self.dirty_logs.entry(node).or_insert_with(|| Box::new(DirtyLog::since(basis)));
+            let since_now = || Box::new(DirtyLog::since(self.timeline, &self.log));
+            self.dirty_logs.entry(node).or_insert_with(since_now);
         }
     }
 

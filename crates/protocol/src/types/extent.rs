@@ -45,6 +45,20 @@ impl Extent {
         self.offset / BLOCK..self.end().div_ceil(BLOCK)
     }
 
+    /// The blocks that it covers, if any.
+    pub fn whole_blocks(self) -> Option<Extent> {
+        let blocks = self.offset.div_ceil(BLOCK)..self.end() / BLOCK;
+        (!blocks.is_empty()).then(|| Extent::of_blocks(blocks))
+    }
+
+    /// What it has of its first and its last block, unless it covers them.
+    pub fn parts_of_blocks(self) -> impl Iterator<Item = Extent> {
+        let head_end = self.offset.next_multiple_of(BLOCK).min(self.end());
+        let parts = [self.offset..head_end, head_end.max(self.end() / BLOCK * BLOCK)..self.end()];
+        let parts = parts.into_iter().filter(|bytes| !bytes.is_empty());
+        parts.map(|bytes| Extent { offset: bytes.start, len: bytes.end - bytes.start })
+    }
+
     /// Whether it is a whole, non-zero number of sectors inside a volume of `size` bytes.
     pub fn fits(self, size: u64) -> bool {
         self.len > 0 && (self.offset | self.len).is_multiple_of(SECTOR) && self.end() <= size

@@ -1,9 +1,12 @@
 //! Names for the steps of a resync, which are both stored and sent.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
-use crate::types::config::Timeline;
-use crate::types::ids::newtype;
+use crate::types::config::{LogPoint, Timeline};
+use crate::types::extent::Extent;
+use crate::types::ids::{VolumeId, newtype};
 use crate::types::position::Position;
 
 newtype! {
@@ -36,6 +39,23 @@ pub enum Basis {
     Log(Timeline, Position),
     /// Whatever the joiner's store holds, which is found out by comparing.
     Store,
+}
+
+/// What a source knows of the joiner's old images, from which its own descend.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lineage {
+    /// For each view that had entries in flight as the joiner left, the last of them to be committed.
+    pub committed: Vec<Position>,
+    /// The images that were snapshotted, cloned or rolled back to since. They may have the last copy of a sector.
+    pub origins: BTreeSet<VolumeId>,
+}
+
+/// Lost sectors of a chunk that have what the same sectors of the joiner's `image` had `at` that point.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unchanged {
+    pub image: VolumeId,
+    pub at: LogPoint,
+    pub extents: Vec<Extent>,
 }
 
 /// The space that a source asks its joiner to keep for the rest of an attempt.

@@ -26,7 +26,7 @@ use crate::types::layout::Placement;
 use crate::types::outcome::{Failure, Outcome};
 use crate::types::position::{Index, Position, RequestId, View};
 use crate::types::resync::{
-    Attempt, Basis, ChunkId, ResumePoint, RoomVerdict, RoomWanted, StagingId,
+    Attempt, Basis, ChunkId, Lineage, ResumePoint, RoomVerdict, RoomWanted, StagingId, Unchanged,
 };
 use crate::types::scrub::LostSectors;
 use crate::types::snapshot::{Bitmaps, SnapshotMark};
@@ -611,6 +611,8 @@ pub enum ResyncMessage {
         lost: LostSectors,
         /// The source's. The attempt ends when one is taken or deleted.
         snapshots: Snapshots,
+        #[serde(default, with = "since_20")]
+        lineage: Option<Lineage>,
     },
     Survey {
         volume: VolumeId,
@@ -624,6 +626,8 @@ pub enum ResyncMessage {
         /// What the source knows of the lost pieces, in ascending order.
         sums: Vec<LostSum>,
         needs: u64,
+        #[serde(default, with = "since_20")]
+        unchanged: Option<Unchanged>,
     },
     AskRoom,
     /// The volumes whose deletion is committed in the source's log.
@@ -646,6 +650,9 @@ pub enum ResyncMessage {
         shared: BTreeSet<VolumeId>,
         /// The clones that it lacks, and will put on top of their origins.
         new_clones: BTreeSet<VolumeId>,
+        /// The last entry that its store has, if `Begin` had a lineage.
+        #[serde(default, with = "since_20")]
+        store_at: Option<LogPoint>,
     },
     Room(u64),
     /// The dirty map says nothing about my image.

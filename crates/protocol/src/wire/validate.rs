@@ -22,6 +22,7 @@ use crate::types::layout::PLACEMENTS_MAX;
 use crate::types::layout::SHARDS_MAX;
 use crate::types::outcome::Outcome;
 use crate::types::resync::{Basis, ChunkId, ResumePoint};
+use crate::types::resync::{Lineage, Unchanged};
 use crate::types::snapshot::Bitmaps;
 use crate::types::store::LostSum;
 use crate::types::validate::{
@@ -239,12 +240,20 @@ impl Validate for ResyncMessage {
                 volumes,
                 lost,
                 snapshots,
+                lineage,
             } => {
+                if let Some(Lineage { committed, origins }) = lineage {
+                    at_most(committed.len(), ITEMS_MAX).and(at_most(origins.len(), VOLUMES_MAX))?;
+                    committed.iter().try_for_each(Validate::validate)?;
+                }
                 lost.validate().and(snapshots.validate())?;
                 staged.validate().and(basis.validate()).and(at_most(volumes.len(), VOLUMES_MAX))
             }
             ResyncMessage::Survey { volume: _, from } => block_or_end(*from),
-            ResyncMessage::Chunk { id, volume: _, pieces: chunk, sums, needs: _ } => {
+            ResyncMessage::Chunk { id, volume: _, pieces: chunk, sums, needs: _, unchanged } => {
+                if let Some(Unchanged { image: _, at, extents: all }) = unchanged {
+                    at.validate().and(extents(all.iter().copied(), PART_MAX))?;
+                }
                 lost_sums(sums)?;
                 id.validate().and(at_most(chunk.len(), ITEMS_MAX))?;
                 let payload: u64 = chunk.iter().map(Piece::payload).sum();
@@ -260,8 +269,9 @@ impl Validate for ResyncMessage {
                 gives_up: _,
                 shared: _,
                 new_clones: _,
-            }
-            | ResyncMessage::Staged { id, room: _ } => id.validate(),
+                store_at,
+            } => id.validate().and(store_at.validate()),
+            ResyncMessage::Staged { id, room: _ } => id.validate(),
             ResyncMessage::Surveyed(digests) => digests.validate(),
             ResyncMessage::MapPart(part) => part.validate().and(encodable(part)),
             ResyncMessage::LastWrites(edits) => {

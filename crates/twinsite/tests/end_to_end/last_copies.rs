@@ -3,7 +3,7 @@
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
-use crate::harness::{Expect, KIB, Lab, SITES, eventually, noise};
+use crate::harness::{CRAWL, Expect, KIB, Lab, MIB, SITES, copied, eventually, noise};
 use crate::snapshots::{rewrite, take};
 
 const BLOCK: u64 = 4 * KIB;
@@ -149,6 +149,55 @@ fn a_rollback_in_a_cut_costs_no_image_the_unwritten_sectors_of_a_rotten_block() 
     lab.admin("group rollback g --to s").succeeds();
     write_a_sector_and_spoil_it(&lab, "v", &first, 4);
     expect_all_but_the_first_sector(&lab, &[("v", &first), ("v@t", &second), ("w", &other)]);
+}
+
+#[test]
+fn a_rollback_during_a_resync_costs_no_volume_the_unwritten_sectors_of_a_rotten_block() {
+    let lab = Lab::up("--lanes 1");
+    lab.add_volume("v", "g", "a", "32MiB");
+    take(&lab, "s");
+    lab.admin("volume create w --group g --size 1MiB").succeeds();
+    let old = lab.fill("a", "w", 0, BLOCK);
+    lab.split(&[("g", "a")]);
+    lab.admin(CRAWL).succeeds();
+    lab.fill("a", "v", 0, 32 * MIB);
+    lab.control("heal").succeeds();
+    lab.wait_for_resync("g", |resync| copied(resync) > 0);
+    lab.admin("resync pause").succeeds();
+    write_a_sector_and_spoil_it(&lab, "w", &old, 1);
+    for step in ["group rollback g --to s", "resync cap none", "resync resume"] {
+        lab.admin(step).succeeds();
+    }
+    expect_all_but_the_first_sector(&lab, &[("w", &old)]);
+}
+
+#[test]
+fn a_clone_whose_snapshot_is_erased_in_the_cut_keeps_the_unwritten_sectors_of_a_rotten_block() {
+    let (lab, block) = lab();
+    take(&lab, "s");
+    rewrite(&lab, &block, 2, 0, BLOCK);
+    lab.split(&[("g", "a")]);
+    lab.admin("volume clone v@s c").succeeds();
+    write_a_sector_and_spoil_it(&lab, "c", &block, 1);
+    lab.admin("volume delete v --force --purge").succeeds();
+    lab.admin("volume purge v --accept-data-loss").succeeds();
+    expect_all_but_the_first_sector(&lab, &[("c", &block)]);
+}
+
+#[test]
+fn a_write_that_was_in_flight_at_a_split_outlasts_the_rot_of_its_block() {
+    let (lab, _) = lab();
+    let (mut host, old) = (lab.connect("a", "v"), noise(2, BLOCK));
+    host.write(0, &noise(3, BLOCK)).unwrap();
+    lab.admin("wait witness").succeeds();
+    // Site b logs the write, and site a does not hear that it has.
+    lab.control("cut b a --one-way").succeeds();
+    host.write(0, &old).unwrap();
+    lab.control("cut a b").succeeds();
+    lab.wait_alone_at("g", "a");
+    drop(host);
+    write_a_sector_and_spoil_it(&lab, "v", &old, 1);
+    expect_all_but_the_first_sector(&lab, &[("v", &old)]);
 }
 
 #[test]

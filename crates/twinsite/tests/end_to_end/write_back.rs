@@ -2,7 +2,7 @@
 
 use serde_json::json;
 
-use crate::harness::{CRAWL, Expect, Host, KIB, Lab, MIB, SITES, Way, copied, eventually, noise};
+use crate::harness::{Expect, Host, KIB, Lab, SITES, Way, eventually, noise};
 use crate::last_copies::spoil_at_site_a;
 
 const BLOCK: u64 = 4 * KIB;
@@ -44,37 +44,13 @@ fn expect_written_back(lab: &Lab, volume: &str, mut block: Vec<u8>) {
     SITES.into_iter().for_each(|site| lab.expect_contents(site, volume, &block));
 }
 
+/// The survivor cannot know that the host has written the same bytes again.
 #[test]
-fn sectors_that_a_rollback_during_a_resync_has_cost_are_written_back() {
-    let lab = Lab::up("--lanes 1");
-    lab.add_volume("v", "g", "a", "32MiB");
-    lab.admin("snapshot create s --group g").succeeds();
-    lab.admin("volume create w --group g --size 1MiB").succeeds();
-    let old = lab.fill("a", "w", 0, BLOCK);
-    lab.split(&[("g", "a")]);
-    lab.admin(CRAWL).succeeds();
-    lab.fill("a", "v", 0, 32 * MIB);
-    lab.control("heal").succeeds();
-    lab.wait_for_resync("g", |resync| copied(resync) > 0);
-    lab.admin("resync pause").succeeds();
-    let block = lose_seven_sectors(&lab, "w", &old);
-    for step in ["group rollback g --to s", "resync cap none", "resync resume"] {
-        lab.admin(step).succeeds();
-    }
-    expect_written_back(&lab, "w", block);
-}
-
-#[test]
-fn a_write_that_was_in_flight_at_a_split_and_has_rotted_is_written_back() {
+fn sectors_that_were_written_in_a_cut_and_have_rotted_are_written_back() {
     let lab = Lab::with_volume("1MiB");
-    let (mut host, old) = (lab.connect("a", "v"), noise(2, BLOCK));
-    host.write(0, &noise(3, BLOCK)).unwrap();
-    lab.admin("wait witness").succeeds();
-    // Site b logs the write, and site a does not hear that it has.
-    lab.control("cut b a --one-way").succeeds();
-    host.write(0, &old).unwrap();
-    lab.control("cut a b").succeeds();
-    lab.wait_alone_at("g", "a");
+    let old = lab.fill("a", "v", 0, BLOCK);
+    lab.split(&[("g", "a")]);
+    lab.connect("a", "v").write(0, &old).unwrap();
     let block = lose_seven_sectors(&lab, "v", &old);
     lab.control("heal").succeeds();
     expect_written_back(&lab, "v", block);

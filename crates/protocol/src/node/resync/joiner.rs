@@ -1,6 +1,6 @@
 //! The joiner's side of a resync: it stages the chunks that the source sends.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::abandoned::LayerSearch;
@@ -19,8 +19,10 @@ use crate::node::shared::Cx;
 use crate::types::config::Timeline;
 use crate::types::extent::{BLOCK, Piece};
 use crate::types::ids::{Lsn, NodeId, Peer, VolumeId};
-use crate::types::position::Index;
-use crate::types::resync::{Attempt, Basis, ChunkId, ResumePoint, RoomVerdict, RoomWanted};
+use crate::types::position::{Index, Position};
+use crate::types::resync::{
+    Attempt, Basis, ChunkId, ResumePoint, RoomVerdict, RoomWanted, Unchanged,
+};
 use crate::types::scrub::LostSectors;
 use crate::types::status::Unsaved;
 use crate::types::store::{Answer, KeptId, LostSum};
@@ -46,12 +48,15 @@ struct Chunk {
     pieces: Vec<Piece>,
     /// The checksums that have yet to be looked for.
     sums: Vec<LostSum>,
+    unchanged: Option<Unchanged>,
 }
 
 impl Chunk {
     fn bytes(&self) -> u64 {
         let pieces = self.pieces.iter().map(|piece| piece.payload() + size_of::<Piece>() as u64);
-        cost(pieces.sum::<u64>() + self.sums.len() as u64 * (size_of::<LostSum>() as u64 + BLOCK))
+        let sums = self.sums.len() as u64 * (size_of::<LostSum>() as u64 + BLOCK);
+        let unchanged = self.unchanged.as_ref().map_or(0, |it| size_of_val(&it.extents[..]));
+        cost(pieces.sum::<u64>() + sums + unchanged as u64)
     }
 
     fn lost(&self) -> Option<LostSectors> {
@@ -109,6 +114,10 @@ struct CurrentAttempt {
     verdict: Option<RoomVerdict>,
     /// Whether the source sends its last writes apart from its seal.
     has_last_writes: bool,
+    /// The images that may have the last copies of sectors. They are freed early only if room is short.
+    origins: BTreeSet<VolumeId>,
+    /// The volumes that the members have deleted, and that have yet to be freed here.
+    deleted: BTreeSet<VolumeId>,
 }
 
 /// The state of a replica as the target of a resync.
@@ -231,9 +240,7 @@ impl Joiner {
             self.handle_message(cx, source, attempt, begin);
         }
         if let Some(current) = &mut self.current {
-            while let Some(order) = cx.durable.snapshot_to_release() {
-                cx.record_and_wait(Step::Staging(StagingStep::Release(order)));
-            }
+            current.free_deleted(cx);
             current.stage_chunks(cx);
             current.claim_room(cx);
         } else {
@@ -344,30 +351,30 @@ impl Joiner {
                 }
                 return;
             }
-            // The joiner deletes a volume when the source's log says so, but not when a layout
-            // does. The members might never act on the layout, and the source would then not resend
-            // the volume's blocks. A promotion would apply the tail, so a clone there keeps its origin.
             ResyncMessage::Deleted(volumes) => {
-                for volume in volumes {
-                    if cx.durable.stores(volume) && !cx.durable.log.will_clone(volume) {
-                        cx.record(Step::Staging(StagingStep::Delete(volume)));
-                    }
-                }
-                return;
+                current.deleted = volumes;
+                return current.free_deleted(cx);
             }
             ResyncMessage::Survey { .. } if self.surveys == SURVEYS_MAX => return,
             ResyncMessage::Survey { volume, from } => {
                 self.surveys += 1;
                 return cx.query(digest_compare::query(volume, from), Purpose::Survey(attempt));
             }
-            ResyncMessage::Chunk { id, volume: image, mut pieces, mut sums, needs: _ } => {
+            ResyncMessage::Chunk {
+                id,
+                volume: image,
+                mut pieces,
+                mut sums,
+                needs: _,
+                mut unchanged,
+            } => {
                 let Some(Staging { snapshots, .. }) = &cx.durable.staging else { return };
                 // This copy may have committed more than the dirty map counts on.
                 if snapshots.shared.contains(&image) {
-                    (pieces, sums) = Default::default();
+                    (pieces, sums, unchanged) = Default::default();
                 }
                 let volume = snapshots.followed.volume_of(image);
-                let chunk = Chunk { id, image, volume, pieces, sums };
+                let chunk = Chunk { id, image, volume, pieces, sums, unchanged };
                 current.unstaged_bytes += chunk.bytes();
                 current.unstaged.push_back(chunk);
                 return current.stage_chunks(cx);
@@ -463,6 +470,29 @@ impl Joiner {
 }
 
 impl CurrentAttempt {
+    /// The joiner deletes a volume when the source's log says so, but not when a layout does. The members
+    /// might never act on the layout, and the source would then not resend the volume's blocks.
+    /// A promotion would apply the tail, so a clone there keeps its origin.
+    fn free_deleted(&mut self, cx: &mut Cx) {
+        // A step would withdraw a seal.
+        let is_short = self.verdict == Some(RoomVerdict::TooLittle) || cx.shared.space.full;
+        if is_short && cx.durable.acceptor.seal.is_none() {
+            self.origins.clear();
+        }
+        let is_needed = |volume: &VolumeId| {
+            let mut chain = cx.durable.log.snapshots().chain(*volume);
+            chain.any(|it| self.origins.contains(&it.image))
+        };
+        for volume in Vec::from_iter(self.deleted.extract_if(.., |it| !is_needed(it))) {
+            if cx.durable.stores(volume) && !cx.durable.log.will_clone(volume) {
+                cx.record(Step::Staging(StagingStep::Delete(volume)));
+            }
+        }
+        while let Some(order) = cx.durable.snapshot_to_release(&self.origins) {
+            cx.record_and_wait(Step::Staging(StagingStep::Release(order)));
+        }
+    }
+
     /// Keeps the group's claim to room up to date, and tells the source of a new verdict. The claim of
     /// an earlier attempt stands until this one has made its own.
     fn claim_room(&mut self, cx: &mut Cx) {
@@ -502,14 +532,16 @@ impl CurrentAttempt {
         }
     }
 
-    /// Replaces the first chunk's lost sectors with the blocks of this copy that have their checksums.
+    /// Replaces the first chunk's lost sectors with what this copy has of them.
     /// Returns whether that is done.
     fn find_lost_blocks(&mut self, cx: &mut Cx) -> bool {
-        let Some(chunk) = self.unstaged.front_mut().filter(|it| !it.sums.is_empty()) else {
+        let may_be_found = |it: &&mut Chunk| !it.sums.is_empty() || it.unchanged.is_some();
+        let Some(chunk) = self.unstaged.front_mut().filter(may_be_found) else {
             return true;
         };
         if self.unstaged_bytes <= UNSTAGED_MAX {
-            let begin = || BlockSearch::new(cx, chunk.volume, chunk.sums.clone());
+            let begin =
+                || BlockSearch::new(cx, chunk.volume, chunk.sums.clone(), chunk.unchanged.clone());
             if !self.block_search.get_or_insert_with(begin).advance(cx) {
                 return false;
             }
@@ -518,7 +550,7 @@ impl CurrentAttempt {
         if let Some(search) = self.block_search.take() {
             chunk.pieces = search.fill(std::mem::take(&mut chunk.pieces));
         }
-        chunk.sums.clear();
+        (chunk.sums, chunk.unchanged) = Default::default();
         self.unstaged_bytes += chunk.bytes();
         true
     }
@@ -531,14 +563,30 @@ impl CurrentAttempt {
         attempt: Attempt,
         begin: &ResyncMessage,
     ) -> Option<CurrentAttempt> {
-        let ResyncMessage::Begin { staging: id, staged, basis, ref volumes, ref snapshots, .. } =
-            *begin
+        let ResyncMessage::Begin {
+            config,
+            staging: id,
+            staged,
+            basis,
+            ref volumes,
+            ref snapshots,
+            ref lineage,
+            ..
+        } = *begin
         else {
             return None;
         };
         let (durable, mut diverged_export) = (&*cx.durable, DivergedExport::if_needed(cx));
         let resumable = durable.layer_to_resume(source, id, staged, snapshots);
-        let start = |committed| (Step::Staging(StagingStep::Begin { id, committed }), ChunkId(0));
+        // The store gets the entries that were in flight and have been committed, so that it can supply them.
+        let known = lineage.iter().filter(|_| config.timeline == durable.timeline);
+        let known = known.flat_map(|it| &it.committed);
+        let is_committed = |at: &Position| known.clone().any(|it| it.view == at.view && it >= at);
+        let agreed = durable.log.unapplied().map(|(at, _)| at).rfind(is_committed);
+        let start = |index: Index| {
+            let committed = agreed.map_or(index, |it| it.index.max(index));
+            (Step::Staging(StagingStep::Begin { id, committed }), ChunkId(0))
+        };
         let (step, reached) = match (resumable, basis) {
             (Some(staging), _) => (Step::Probe, staging.reached()),
             // The log's tail may hold acknowledged writes. They are applied first, because the
@@ -564,9 +612,18 @@ impl CurrentAttempt {
         let (set_aside, shared) = (staging.set_aside_bytes, staging.snapshots.shared.clone());
         let gives_up = diverged_export.is_some();
         let new_clones = cx.durable.new_clones(snapshots).map(|(clone, _)| clone).collect();
+        let store_at = lineage.is_some().then(|| cx.durable.store_at());
         let answers = VecDeque::from([(
             lsn,
-            ResyncMessage::Begun { reached, room, set_aside, gives_up, shared, new_clones },
+            ResyncMessage::Begun {
+                reached,
+                room,
+                set_aside,
+                gives_up,
+                shared,
+                new_clones,
+                store_at,
+            },
         )]);
         // An image of lost volumes has been exported whole already.
         if let Some(diverged_export) = diverged_export.as_mut().filter(|_| !has_lost_volumes(cx)) {
@@ -587,6 +644,8 @@ impl CurrentAttempt {
             wanted: None,
             verdict: None,
             has_last_writes: false,
+            origins: lineage.clone().unwrap_or_default().origins,
+            deleted: BTreeSet::new(),
         })
     }
 }

@@ -9,6 +9,9 @@
 //!
 //! The source's block may have been written in part since. So the chunk also carries what the source's
 //! disk gave for it, and the joiner tries every mix of those sectors with its own.
+//!
+//! No mix fits if a written sector has rotted. The joiner then reads the sectors that the source
+//! [knows to be unchanged](crate::dirty::ancestry), in the image that the chunk names.
 
 use bytes::Bytes;
 
@@ -20,7 +23,7 @@ use crate::node::shared::Cx;
 use crate::types::extent::{BLOCK, Content, Extent, Piece, SECTOR};
 use crate::types::extent_set::ExtentSet;
 use crate::types::ids::VolumeId;
-use crate::types::resync::Attempt;
+use crate::types::resync::{Attempt, Unchanged};
 use crate::types::store::{LostSum, Query, block_sum};
 use crate::types::time::Instant;
 
@@ -31,6 +34,10 @@ pub(super) struct BlockSearch {
     volume: VolumeId,
     /// What has yet to be found.
     wanted: Vec<LostSum>,
+    /// These are read last.
+    unchanged: Option<Unchanged>,
+    /// Set once they are, to those that have yet to be found.
+    missing: Option<ExtentSet>,
     found: Vec<Piece>,
     /// The blocks that have yet to be read in `image`, or before the first in the staged layer.
     unread: Vec<Extent>,
@@ -115,13 +122,20 @@ pub(super) fn lineage(cx: &Cx, volume: VolumeId) -> Vec<VolumeId> {
 }
 
 impl BlockSearch {
-    pub(super) fn new(cx: &mut Cx, volume: VolumeId, wanted: Vec<LostSum>) -> BlockSearch {
+    pub(super) fn new(
+        cx: &mut Cx,
+        volume: VolumeId,
+        wanted: Vec<LostSum>,
+        unchanged: Option<Unchanged>,
+    ) -> BlockSearch {
         let id = Attempt(cx.shared.rng.next_u32());
         let (found, unread) = Default::default();
         let mut search = BlockSearch {
             id,
             volume,
             wanted,
+            unchanged,
+            missing: None,
             found,
             unread,
             image: None,
@@ -134,7 +148,7 @@ impl BlockSearch {
     }
 
     fn wanted_blocks(&self) -> Vec<Extent> {
-        let mut blocks = ExtentSet::default();
+        let mut blocks = self.missing.clone().unwrap_or_default();
         self.wanted.iter().for_each(|it| blocks.insert(self.volume, block_of(it.extent)));
         blocks.iter().map(|(_, run)| run).collect()
     }
@@ -145,6 +159,22 @@ impl BlockSearch {
             && let Some(image) = self.further_images.next()
         {
             (self.unread, self.image) = (self.wanted_blocks(), Some(image));
+        }
+        if let Some(Unchanged { image, at, extents }) = &self.unchanged {
+            if self.unread.is_empty() && self.missing.is_none() {
+                let missing = self.missing.insert(ExtentSet::default());
+                extents.iter().for_each(|it| missing.insert(self.volume, *it));
+                self.found.iter().for_each(|it| missing.remove(self.volume, it.extent()));
+                (self.wanted, self.further_images) = Default::default();
+                (self.unread, self.image) = (self.wanted_blocks(), Some(*image));
+            }
+            // An image that has been freed reads as zeros.
+            let is_there = cx.durable.store_at() == *at
+                && cx.durable.log.has_image(*image)
+                && (*image == self.volume || !mutants::active(Mutant::SearchOnlyVolumes));
+            if self.missing.is_some() && !is_there {
+                self.unread.clear();
+            }
         }
         if !self.is_reading && !self.unread.is_empty() && cx.has_passed(self.not_before) {
             let (volume, extents, budget) = (self.volume, self.unread.clone(), READ_BUDGET);
@@ -160,6 +190,14 @@ impl BlockSearch {
 
     pub(super) fn handle_read(&mut self, cx: &Cx, pieces: &[Piece]) {
         (self.unread, self.is_reading) = (unread_extents(&self.unread, pieces), false);
+        if let Some(missing) = &mut self.missing {
+            for piece in pieces.iter().filter(|it| !it.is_lost()) {
+                let wanted = missing.within(self.volume, piece.extent());
+                self.found.extend(wanted.filter_map(|it| piece.clip(it)));
+                missing.remove(self.volume, piece.extent());
+            }
+            return;
+        }
         self.take_matches(pieces, &[]);
         if let Some(image) = self.image.filter(|_| has_tail(cx)) {
             self.take_matches(pieces, &unapplied_writes(&cx.durable.log, image, pieces));

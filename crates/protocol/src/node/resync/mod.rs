@@ -34,8 +34,8 @@
 //! - The source sends sectors that it cannot read as lost, and does not seal until it has asked the
 //!   other members for them ([`bad_sectors`]). It leaves out those that the joiner is known to have
 //!   ([`DirtyLog`]), and takes those that a clone or a rollback has left as they were from the snapshot
-//!   ([`origin_sectors`]). The joiner supplies those whose checksums its own blocks have
-//!   ([`matching_blocks`]), and saves whatever else a lost sector replaces.
+//!   ([`origin_sectors`]). The joiner supplies those whose checksums its own blocks have, and those that
+//!   nobody has written since it left ([`matching_blocks`]). It saves whatever else a lost sector replaces.
 //! - A joiner inherits the dirty logs of the replicas that are still absent ([`map_transfer`]).
 //! - Acknowledged writes that only the joiner has are saved before they are replaced
 //!   ([`diverged_export`]). What it cannot read to save it is not freed, and is saved later ([`kept`]).
@@ -81,7 +81,18 @@ pub(super) use self::sources::Sources;
 pub use self::staged_snapshots::StagedSnapshots;
 pub(super) use self::staging::Staging;
 pub use self::staging::StagingStep;
-use crate::types::extent::{Extent, Piece};
+use crate::types::extent::{BLOCK, Extent, Piece};
+use crate::types::validate::PART_MAX;
+
+/// The block in which the ascending `extents` come to have more data than a chunk may, if they do.
+fn first_excess_block(mut extents: impl Iterator<Item = Extent>) -> Option<u64> {
+    let mut room = PART_MAX;
+    extents.find_map(|extent| {
+        let block = (extent.len > room).then_some((extent.offset + room) / BLOCK);
+        room = room.saturating_sub(extent.len);
+        block
+    })
+}
 
 /// The parts of `extents`, which must be ascending, that lie after the last of the `pieces` read.
 fn unread_extents(extents: &[Extent], pieces: &[Piece]) -> Vec<Extent> {

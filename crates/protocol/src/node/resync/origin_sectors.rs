@@ -1,8 +1,7 @@
 //! Completing a chunk with the lost sectors that the source's own snapshot [still has](crate::dirty::restores).
 
 use super::fill_lost;
-use crate::types::extent::{BLOCK, Extent, Piece};
-use crate::types::validate::PART_MAX;
+use crate::types::extent::{Extent, Piece};
 
 /// A chunk's read, which waits for a second one of the origin.
 pub(super) struct Incomplete {
@@ -26,14 +25,8 @@ impl Incomplete {
             piece.is_lost().then(|| unwritten(piece.extent())).into_iter().flatten()
         };
         let own = |piece: &Piece| Extent { offset: piece.offset, len: piece.payload() };
-        let (mut room, mut end) = (PART_MAX, pieces.last()?.extent().blocks().end);
-        for data in pieces.iter().flat_map(|piece| wanted_of(piece).chain([own(piece)])) {
-            if data.len > room {
-                end = (data.offset + room) / BLOCK;
-                break;
-            }
-            room -= data.len;
-        }
+        let data = pieces.iter().flat_map(|piece| wanted_of(piece).chain([own(piece)]));
+        let end = super::first_excess_block(data).unwrap_or(pieces.last()?.extent().blocks().end);
         let is_needed = pieces.iter().flat_map(wanted_of).next().is_some();
         let pieces = is_needed.then(|| before_block(pieces, end))?;
         Some(Incomplete { wanted: pieces.iter().flat_map(wanted_of).collect(), pieces })
@@ -52,7 +45,8 @@ impl Incomplete {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::types::extent::{Content, SECTOR};
+    use crate::types::extent::{BLOCK, Content, SECTOR};
+    use crate::types::validate::PART_MAX;
 
     #[test]
     fn a_long_loss_is_completed_in_whole_blocks_that_fit_a_chunk() {

@@ -21,11 +21,13 @@ use crate::mutants::{self, Mutant};
 use crate::node::Step;
 use crate::node::replica::Purpose;
 use crate::node::shared::Cx;
-use crate::types::config::Seal;
+use crate::types::config::{LogPoint, Seal};
 use crate::types::extent::{BLOCK, Extent, Piece};
 use crate::types::ids::{NodeId, VolumeId};
 use crate::types::position::Index;
-use crate::types::resync::{Attempt, ChunkId, ResumePoint, RoomVerdict, RoomWanted, StagingId};
+use crate::types::resync::{
+    Attempt, ChunkId, ResumePoint, RoomVerdict, RoomWanted, StagingId, Unchanged,
+};
 use crate::types::status::ResyncState;
 use crate::types::store::{Answer, LostSum, Query};
 use crate::types::time::Instant;
@@ -110,7 +112,7 @@ pub(super) struct Source {
     joiner_exports: bool,
     /// The joiner's estimate of the bytes that it frees as the resync goes on.
     joiner_set_aside: u64,
-    /// The bytes that the last chunk had checksums of. Such blocks count as zeros in the dirty map,
+    /// The bytes that the last chunk had checksums of, or named as unchanged. Such blocks count as zeros in the dirty map,
     /// but take space if the joiner finds them, and the next chunk may have as many.
     summed_bytes: u64,
     /// Set while the resync is paused by the operator, or the joiner has no space for it.
@@ -130,6 +132,8 @@ pub(super) struct Source {
     snapshots: Index,
     shared: BTreeSet<VolumeId>,
     new_clones: BTreeSet<VolumeId>,
+    /// How far the joiner's old image has got.
+    store_at: Option<LogPoint>,
     /// How many deleted volumes the joiner has been told of.
     deletions_sent: usize,
     last_turn: Option<Instant>,
@@ -149,11 +153,17 @@ pub(super) struct Source {
 }
 
 /// Keeps as many whole blocks of a read as one chunk can list.
-fn first_pieces(pieces: impl Iterator<Item = (Piece, bool)>) -> (Vec<Piece>, Vec<bool>) {
+fn first_pieces(pieces: impl Iterator<Item = (Piece, bool)>) -> Vec<(Piece, bool)> {
     let pieces = Vec::from_iter(pieces.take(CHUNK_PIECES_MAX + 1));
-    let Some((excess, _)) = pieces.get(CHUNK_PIECES_MAX) else { return pieces.into_iter().unzip() };
-    let kept = Extent::of_blocks(0..excess.offset / BLOCK);
-    pieces.iter().map_while(|(piece, is_needed)| Some((piece.clip(kept)?, *is_needed))).unzip()
+    match pieces.get(CHUNK_PIECES_MAX) {
+        Some((excess, _)) => before_block(&pieces, excess.offset / BLOCK),
+        None => pieces,
+    }
+}
+
+fn before_block(pieces: &[(Piece, bool)], block: u64) -> Vec<(Piece, bool)> {
+    let kept = Extent::of_blocks(0..block);
+    pieces.iter().map_while(|(piece, is_needed)| Some((piece.clip(kept)?, *is_needed))).collect()
 }
 
 impl Source {
@@ -179,6 +189,7 @@ impl Source {
             snapshots: cx.durable.log.snapshots().version(),
             shared: BTreeSet::new(),
             new_clones: BTreeSet::new(),
+            store_at: None,
             deletions_sent: 0,
             last_turn: None,
             lockstep: None,
@@ -326,9 +337,19 @@ impl Source {
             let volumes = log.volumes().keys().chain(ordered).copied().collect();
             let (lost, snapshots) =
                 (cx.durable.lacking.all(log.snapshots()), log.snapshots().clone());
+            let lineage = self.dirty_log(cx).lineage();
             self.send(
                 cx,
-                ResyncMessage::Begin { config, staging, staged, basis, volumes, lost, snapshots },
+                ResyncMessage::Begin {
+                    config,
+                    staging,
+                    staged,
+                    basis,
+                    volumes,
+                    lost,
+                    snapshots,
+                    lineage,
+                },
             );
         }
     }
@@ -655,10 +676,33 @@ impl Source {
         }
     }
 
+    /// The lost sectors that the joiner needs and can read in its own store. The chunk is cut short where
+    /// it would get too much data that way.
+    fn find_unchanged(
+        &self,
+        cx: &Cx,
+        image: VolumeId,
+        pieces: &mut Vec<(Piece, bool)>,
+    ) -> Option<Unchanged> {
+        let lost = pieces.iter().filter(|(piece, is_needed)| *is_needed && piece.is_lost());
+        let lost = Vec::from_iter(lost.map(|(piece, _)| piece.extent()));
+        let at = self.store_at.filter(|_| !lost.is_empty())?;
+        let (image, mut extents) =
+            self.dirty_log(cx).unchanged(image, &lost, at, &cx.durable.log)?;
+        if let Some(block) = super::first_excess_block(extents.iter().copied()) {
+            *pieces = before_block(pieces, block);
+            let excess = Extent { offset: block * BLOCK, len: u64::MAX };
+            extents = extents.into_iter().flat_map(|it| it.without(excess)).collect();
+        }
+        Some(Unchanged { image, at, extents })
+    }
+
     fn send_chunk(&mut self, cx: &mut Cx, mut pending: PendingChunk) {
         let (id, volume) = (pending.id, pending.volume);
         let read = pending.pieces.take().unwrap_or_default();
-        let (pieces, are_needed) = first_pieces(self.dirty_log(cx).mark_needed(volume, read));
+        let mut marked = first_pieces(self.dirty_log(cx).mark_needed(volume, read));
+        let unchanged = self.find_unchanged(cx, volume, &mut marked);
+        let (pieces, are_needed): (Vec<_>, Vec<_>) = marked.into_iter().unzip();
         let extents = unread_extents(&std::mem::take(&mut pending.extents), &pieces);
         if let Some(first) = extents.first() {
             self.cursor = self.cursor.min((pending.kind, (volume, first.blocks().start)));
@@ -681,8 +725,11 @@ impl Source {
         let bytes =
             pending.payload + self.summed_bytes + 16 * (1 + pieces.len() + sums.len()) as u64;
         cx.shared.resync.cap.charge(bytes as i64 - pending.cost as i64);
+        let supplied = unchanged.iter().flat_map(|it| &it.extents).map(|it| it.len).sum();
+        self.summed_bytes = self.summed_bytes.max(supplied);
         let needs = self.space_needed(cx);
-        let message = self.wrap(ResyncMessage::Chunk { id, volume, pieces, sums, needs });
+        let message =
+            self.wrap(ResyncMessage::Chunk { id, volume, pieces, sums, needs, unchanged });
         let chunk = QueuedChunk { group: cx.group, message, bytes, urgency: self.urgency };
         let site = cx.durable.layout.placement_of(self.joiner).map(|placement| placement.site);
         let path = cx.shared.resync.path(self.joiner);
@@ -698,8 +745,17 @@ impl Source {
         match (self.phase, message) {
             (
                 Phase::Handshake,
-                ResyncMessage::Begun { reached, room, set_aside, gives_up, shared, new_clones },
+                ResyncMessage::Begun {
+                    reached,
+                    room,
+                    set_aside,
+                    gives_up,
+                    shared,
+                    new_clones,
+                    store_at,
+                },
             ) => {
+                self.store_at = store_at;
                 (self.joiner_set_aside, self.shared, self.new_clones) =
                     (set_aside, shared, new_clones);
                 (self.phase, self.last_chunk, self.joiner_exports) =

@@ -265,10 +265,11 @@ impl DurableReplica {
     pub(in crate::node) fn bitmaps_mut(&mut self) -> impl Iterator<Item = &mut Arc<RoaringBitmap>> {
         let staged = self.staging.iter_mut().flat_map(|Staging { inherited, sealed, .. }| {
             let sealed = sealed.iter_mut().flat_map(|it| it.dirty_logs.values_mut());
-            inherited.values_mut().chain(sealed.map(|it| &mut it.dirty))
+            let inherited = inherited.values_mut().flat_map(DirtyBlocks::maps_mut);
+            inherited.chain(sealed.flat_map(|it| it.maps_mut()))
         });
-        let all = self.dirty_logs.values_mut().map(|it| &mut it.dirty).chain(staged);
-        let maps = all.flat_map(DirtyBlocks::maps_mut).chain(self.restores.maps_mut());
+        let own = self.dirty_logs.values_mut().flat_map(|it| it.maps_mut());
+        let maps = own.chain(staged).chain(self.restores.maps_mut());
         maps.flat_map(DirtyMap::bitmaps_mut)
     }
 
@@ -287,12 +288,16 @@ impl DurableReplica {
     }
 
     /// A snapshot that the layout deletes, and the source has no longer. A step would withdraw a seal.
-    pub(super) fn snapshot_to_release(&self) -> Option<SnapshotOrder> {
+    /// One that has any of the `needed` images stays.
+    pub(super) fn snapshot_to_release(&self, needed: &BTreeSet<VolumeId>) -> Option<SnapshotOrder> {
         let staging = self.staging.as_ref().filter(|_| self.acceptor.seal.is_none())?;
+        let images = needed.iter().filter_map(|image| self.log.snapshots().find(*image));
+        let found = |order| images.clone().any(|(mark, ..)| mark.order == order);
         self.layout.snapshots.deleted.iter().copied().find(|&order| {
             self.log.snapshots().has_images_of(order)
                 && !staging.snapshots.followed.has(order)
                 && !self.log.will_restore_from(order)
+                && !found(order)
         })
     }
 
@@ -309,6 +314,11 @@ impl DurableReplica {
     pub(super) fn stores(&self, volume: VolumeId) -> bool {
         self.log.volumes().contains_key(&volume)
             || self.staging.as_ref().is_some_and(|staging| staging.volumes.contains(&volume))
+    }
+
+    /// The last entry that the store has.
+    pub(super) fn store_at(&self) -> LogPoint {
+        LogPoint { timeline: self.timeline, index: self.log.committed().index }
     }
 
     pub(in crate::node) fn sealed_log_point(&self) -> Option<(Seal, LogPoint)> {

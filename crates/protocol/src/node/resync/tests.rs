@@ -143,6 +143,7 @@ fn queued_chunks_are_dropped_when_their_attempt_ends() {
             room: u64::MAX,
             set_aside: 0,
             gives_up: false,
+            store_at: None,
         };
         source.handle_message(cx, begun);
         source.take_turn(cx);
@@ -168,6 +169,7 @@ fn a_range_that_was_trimmed_block_by_block_is_sent_in_valid_chunks() {
             room: u64::MAX,
             set_aside: 0,
             gives_up: false,
+            store_at: None,
         };
         source.handle_message(cx, begun);
         let (mut id, mut sent) = (ChunkId(0), 0);
@@ -207,6 +209,7 @@ fn a_lost_range_of_blocks_that_were_written_in_part_is_sent_in_valid_chunks() {
             room: u64::MAX,
             set_aside: 0,
             gives_up: false,
+            store_at: None,
         };
         source.handle_message(cx, begun);
         let (mut id, mut sent) = (ChunkId(0), 0);
@@ -240,6 +243,7 @@ fn a_chunk_that_follows_one_with_checksums_takes_no_more_blocks_than_one_of_data
             room: u64::MAX,
             set_aside: 0,
             gives_up: false,
+            store_at: None,
         };
         source.handle_message(cx, begun);
         source.take_turn(cx);
@@ -282,6 +286,7 @@ fn a_second_export_ignores_what_was_read_for_the_first() {
             volumes,
             lost,
             snapshots: Default::default(),
+            lineage: None,
         };
         joiner.handle_message(cx, OTHER, Attempt(1), begin);
         assert!(!joiner.export_whole_image(cx));
@@ -407,6 +412,7 @@ fn a_joiner_that_cannot_save_diverged_data_gives_the_window_back() {
             room: u64::MAX,
             set_aside: 0,
             gives_up: true,
+            store_at: None,
         };
         source.handle_message(cx, begun);
         let mut last = ChunkId(0);
@@ -440,10 +446,17 @@ fn send_as_lost(cx: &mut Cx, joiner: &mut Joiner, alone: &Config, attempt: Attem
         volumes,
         lost,
         snapshots: Default::default(),
+        lineage: None,
     };
     let pieces = vec![Piece { offset: 0, content: Content::Lost(BLOCK) }];
-    let chunk =
-        ResyncMessage::Chunk { id: ChunkId(1), volume: VOLUME, pieces, sums: Vec::new(), needs: 0 };
+    let chunk = ResyncMessage::Chunk {
+        id: ChunkId(1),
+        volume: VOLUME,
+        pieces,
+        sums: Vec::new(),
+        needs: 0,
+        unchanged: None,
+    };
     [begin, chunk].into_iter().for_each(|it| joiner.handle_message(cx, OTHER, attempt, it));
     joiner.advance(cx);
 }

@@ -17,8 +17,8 @@ use crate::world::World;
 
 const SECTORS: usize = (BLOCK / SECTOR) as usize;
 
-/// Notes the sectors of a member that an absent copy has too. A rollback or a clone leaves no record of
-/// single sectors, so in such a shard only whole blocks count.
+/// Notes the sectors of a member that an absent copy has too. At version 19 a rollback or a clone leaves no
+/// record of single sectors, so in such a shard only whole blocks count.
 pub(crate) fn before_rot(world: &mut World, evidence: &mut Evidence, group: GroupId, node: NodeId) {
     let (config, shard) =
         (evidence.membership(group).newest(), evidence.placement(group, node).shard);
@@ -37,10 +37,13 @@ pub(crate) fn before_rot(world: &mut World, evidence: &mut Evidence, group: Grou
         let origin = snapshots.iter().find(|image| (image.mark, image.volume) == (it.mark, it.of));
         images.extend(origin.map(|image| (it.volume, image.sectors.clone())));
     }
-    let unit = if evidence.snapshots.origins.is_empty() { 1 } else { SECTORS };
-    // The member cannot know whether a write that was in flight at the split has reached the other.
+    let is_exact = world.has_always_been_new();
+    let unit = if is_exact || evidence.snapshots.origins.is_empty() { 1 } else { SECTORS };
+    // Nor can the member then know whether a write that was in flight at the split has reached the other.
     let is_in_doubt = |(sector, value): (usize, &Value)| match (value, left) {
-        (Value::Written(tag), Some(left)) => !had_committed(&evidence.history, *tag, sector, left),
+        (Value::Written(tag), Some(left)) if !is_exact => {
+            !had_committed(&evidence.history, *tag, sector, left)
+        }
         _ => false,
     };
     for (volume, current) in evidence.image(world, group, node).volumes {

@@ -7,7 +7,7 @@ use crate::rng::Rng;
 use crate::scenario::Scenario;
 
 pub(crate) fn draw(rng: &mut Rng) -> Scenario {
-    rng.one_of(&[lost_survivor, lost_survivor, crossed, rotten_survivor])(rng)
+    rng.one_of(&[lost_survivor, lost_survivor, crossed, rotten_survivor, rotten_source])(rng)
 }
 
 /// Gives the operator time for some snapshots that both sites have.
@@ -60,5 +60,20 @@ fn rotten_survivor(rng: &mut Rng) -> Scenario {
     script.begin(Outage::LinkCut);
     script.wait(5000..=10_000);
     script.act(Action::SpoilData(script.nodes_of(0, script.layout.prefer)[0]));
+    script.finish()
+}
+
+/// The same, once the resync has begun, and the operator has had time to make it begin again.
+fn rotten_source(rng: &mut Rng) -> Scenario {
+    let mut script = begin(rng, 1, 1);
+    script.script.takes_whole_nodes = true;
+    let (source, cut) =
+        (script.nodes_of(0, script.layout.prefer)[0], script.begin(Outage::LinkCut));
+    script.wait(3000..=5000);
+    script.act(Action::PauseResync(source, true));
+    script.end(cut);
+    script.wait(3000..=6000);
+    script.act(Action::SpoilData(source));
+    script.act(Action::PauseResync(source, false));
     script.finish()
 }

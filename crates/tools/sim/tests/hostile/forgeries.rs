@@ -53,6 +53,7 @@ fn resync(cluster: &mut Cluster, messages: &[ResyncMessage]) -> Vec<ResyncMessag
         volumes: Default::default(),
         lost: Default::default(),
         snapshots: Default::default(),
+        lineage: None,
     };
     for victim in VICTIMS {
         for message in [&begin].into_iter().chain(messages) {
@@ -72,7 +73,14 @@ fn resync(cluster: &mut Cluster, messages: &[ResyncMessage]) -> Vec<ResyncMessag
 }
 
 fn chunk(volume: VolumeId, pieces: Vec<Piece>) -> ResyncMessage {
-    ResyncMessage::Chunk { id: ChunkId(1), volume, pieces, sums: Vec::new(), needs: 0 }
+    ResyncMessage::Chunk {
+        id: ChunkId(1),
+        volume,
+        pieces,
+        sums: Vec::new(),
+        needs: 0,
+        unchanged: None,
+    }
 }
 
 #[test]
