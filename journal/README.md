@@ -131,6 +131,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [sharing-the-resync-cap](sharing-the-resync-cap.md): one cap among many nodes.
 - [deep-reads](deep-reads.md): many reads in flight, a joiner with no data, and the long cut as a whole.
 - [rot-and-resync](rot-and-resync.md): not passing a rotten block on.
+- [what-the-joiner-had](what-the-joiner-had.md): one record of the unwritten sectors, which no resync resets.
 - [given-up-extents](given-up-extents.md): where an ex-survivor's writes go after a promotion.
 
 ## Connections and trust

@@ -10,8 +10,8 @@ A design that only adds one more disk to those that must fail is no refutation. 
 |---|---|---|---|
 | L39, a handshake names an old size | It needs a catalog that has gone back, and to refuse was tried. | It needs no disk to go back. On a lab of 0.4.1 with etcd, the third site's manager was killed, site b's led, site b was isolated, and the volume was grown. Two handshakes of two at b named the old size. And what had been tried was to refuse every handshake in an outage. | **Fixed,** below. |
 | L29, a clone and a restarted witness | A node runs once. | True, but no disk fails in it, and the witness had known the fact that it then forgot. | **Fixed,** below. |
-| L20, a rollback in a resync, and rot | The group has one copy. | The other site has those sectors, and the survivor knew it until it threw its map away. A resync that sets single volumes aside would keep them. | **Stays.** The map cannot simply be kept: once a block has been staged, its sectors are relative to the layer that the restart discards, so keeping them could serve stale data. |
-| L22, a write in flight at a split, and rot | Only the survivor acknowledged the write. | The returning site had applied it, so both had it on disk, and its position says so. The survivor's map starts at its own commit, and does not say which entry dirtied a sector. | **Stays.** It needs a stored list of the entries that were in flight, carried through snapshots. |
+| L20, a rollback in a resync, and rot | The group has one copy. | The other site has those sectors, and the survivor knew it until it threw its map away. A resync that sets single volumes aside would keep them. | **Fixed** [later](what-the-joiner-had.md). The map cannot simply be kept: once a block has been staged, its sectors are relative to the layer that the restart discards, so keeping them could serve stale data. |
+| L22, a write in flight at a split, and rot | Only the survivor acknowledged the write. | The returning site had applied it, so both had it on disk, and its position says so. The survivor's map starts at its own commit, and does not say which entry dirtied a sector. | **Fixed** [later](what-the-joiner-had.md). It needs a stored list of the entries that were in flight, carried through snapshots. |
 | A thief's invented group, planted volume, forged index and forged counter | Whoever has a credential is believed until it is revoked. | The last two outlast the revocation, and the first reaches other groups. Layouts that the manager has signed would end the first two, and a promotion that starts the counters afresh might end the others. | They lose no honest data, and **stay** in the table of status and security, without "no fix is possible". |
 | A preview does not name a lost volume | The catalog has gone back. | A gateway that is heard can know that volume's name and shard. | It **stays** in that table. |
 

@@ -17,4 +17,4 @@ It now needs only every copy in service. That run then took 19 s on an overloade
 **What it cannot know.** A saved sector is from when its copy left. If a host overwrote it later and that write rotted, the write-back turns an error into old data. Nothing that survives shows that, so it is the operator's choice and never automatic.
 
 **Cost.** The preview reads all the saved data through the manager, and those sectors at every member. The simulator does not issue the order, since its checks would rightly call old data wrong.
-`histories/write_back.rs` races a host's write with each step instead, and `end_to_end/write_back.rs` stages two of the losses on real processes.
+`histories/write_back.rs` races a host's write with each step instead, and `end_to_end/write_back.rs` stages a loss on real processes.
