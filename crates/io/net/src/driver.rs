@@ -6,17 +6,17 @@
 
 use std::convert::Infallible;
 use std::future::poll_fn;
+use std::sync::LazyLock;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use tokio::task::coop::unconstrained;
-use twinsite_busy_poll::Relayed;
+use twinsite_busy_poll::{Relayed, Rhythm};
 use twinsite_protocol::types::time::Instant;
 use twinsite_protocol::wire::message::{GroupMessage, Message, ViewMessage};
 use twinsite_protocol::{Effect, Event, Machine};
 
-use crate::alarm::Alarm;
 use crate::run_queue::RunQueue;
+use crate::threads::here;
 use crate::ticks::Ticks;
 use crate::{Arrival, Network, clock};
 
@@ -41,9 +41,6 @@ pub trait Environment<M: Machine> {
     /// Appends the inputs that come with every tick.
     fn tick(&mut self, _inputs: &mut Vec<M::Input>) {}
 
-    /// Called before a turn that brings a request, or an entry from another node.
-    fn arrived(&mut self) {}
-
     /// Called at the start of a turn, with the time that the state machine will be given.
     fn begin_turn(&mut self, _now: Instant, _machine: &M, _network: &mut Network<Message>) {}
 
@@ -62,21 +59,23 @@ pub trait Environment<M: Machine> {
     /// Called at the end of a turn, after its messages have been flushed.
     fn end_turn(&mut self) {}
 
-    /// Called before a turn's messages are sent, if it has received or made any request or reply.
-    fn relayed(&mut self, _relayed: Relayed) {}
-
-    /// Whether an idle event loop should poll for events again instead of sleeping.
-    fn should_busy_poll(&mut self) -> bool {
-        false
-    }
-
-    /// How soon an event loop that is about to sleep should ask that again.
-    fn alarm(&self) -> Option<Duration> {
+    /// Called when there is nothing for a turn. Returns how soon to look again without being woken, which
+    /// must be well under a millisecond.
+    fn idle(&mut self) -> Option<Duration> {
         None
     }
+
+    /// Whether the lane's work is a reason for its thread to poll for more instead of sleeping.
+    fn gains_by_polling(&self) -> bool {
+        true
+    }
+
+    /// Called when the lane has come to another thread, whose runtime should now watch its descriptors.
+    /// Those that it leaves with the old one still work, but each of their events wakes both threads.
+    fn moved(&mut self) {}
 }
 
-/// Runs `machine` until its environment fails. It is meant for a task of a single-threaded runtime.
+/// Runs `machine` until its environment fails. It must be a lane of some [`Threads`](crate::Threads).
 pub async fn drive<M: Machine, H: Environment<M>>(
     machine: M,
     network: Network<Message>,
@@ -87,8 +86,8 @@ pub async fn drive<M: Machine, H: Environment<M>>(
         machine,
         network,
         environment,
+        thread: None,
         ticks: Ticks::default(),
-        alarm: Alarm::default(),
         relayed: Relayed::default(),
         next_rejection_log: Instant(0),
         run_queue: RunQueue::of_this_thread(),
@@ -96,16 +95,18 @@ pub async fn drive<M: Machine, H: Environment<M>>(
         events,
         effects,
     };
-    // Each turn is bounded already, and tokio's cooperative budget would only delay its writes.
-    unconstrained(async move {
-        loop {
-            if poll_fn(|cx| driver.poll_events(cx)).await? {
-                driver.take_turn()?;
-            }
-            // Yielding lets the runtime poll the kernel, so that the next turn sees every heartbeat
-            // that has arrived.
-            tokio::task::yield_now().await;
+    assert!(here::thread().is_some(), "only a lane drives a machine");
+    poll_fn(|cx| {
+        if driver.follow_lane() {
+            cx.waker().wake_by_ref();
+        } else if driver.poll_events(cx)? {
+            driver.take_turn()?;
+            // The thread asks the kernel first, so the next turn sees every heartbeat that has arrived.
+            cx.waker().wake_by_ref();
+        } else {
+            driver.rest(cx);
         }
+        Poll::Pending
     })
     .await
 }
@@ -114,8 +115,8 @@ struct Driver<M: Machine, H> {
     machine: M,
     network: Network<Message>,
     environment: H,
+    thread: Option<usize>,
     ticks: Ticks,
-    alarm: Alarm,
     relayed: Relayed,
     next_rejection_log: Instant,
     run_queue: RunQueue,
@@ -125,8 +126,20 @@ struct Driver<M: Machine, H> {
 }
 
 impl<M: Machine, H: Environment<M>> Driver<M, H> {
+    /// Returns whether the lane has come to another thread, which has then yet to ask the kernel about it.
+    fn follow_lane(&mut self) -> bool {
+        let has_moved = std::mem::replace(&mut self.thread, here::thread()) != self.thread;
+        if has_moved {
+            self.network.move_here();
+            self.ticks.forget_alarm();
+            self.run_queue = RunQueue::of_this_thread();
+            self.environment.moved();
+        }
+        has_moved
+    }
+
     /// Collects events, and returns whether there is work for a turn.
-    fn poll_events(&mut self, cx: &mut Context<'_>) -> Poll<Result<bool, H::Error>> {
+    fn poll_events(&mut self, cx: &mut Context<'_>) -> Result<bool, H::Error> {
         self.network.receive(cx, |arrival| self.events.push(event_of(arrival)));
         self.environment.poll_inputs(&mut self.machine, cx, &mut self.inputs)?;
         let ticked = self.ticks.take_if_due();
@@ -140,25 +153,26 @@ impl<M: Machine, H: Environment<M>> Driver<M, H> {
         self.events.extend(self.inputs.drain(..).map(Event::Local));
         // The tick comes last, so that no peer is judged silent while its heartbeat is in the batch.
         self.events.extend(ticked.then_some(Event::Tick));
-        if self.events.is_empty() && !self.machine.has_backlog() {
-            self.network.flush();
-            if self.environment.should_busy_poll()
-                || self.ticks.wake(cx, self.machine.rests_until()).is_err()
-            {
-                return Poll::Ready(Ok(false));
-            }
-            if let Some(delay) = self.environment.alarm() {
-                // Without it, the work itself wakes the loop.
-                _ = self.alarm.set(cx, delay);
-            }
-            return Poll::Pending;
+        Ok(!self.events.is_empty() || self.machine.has_backlog())
+    }
+
+    fn rest(&mut self, cx: &mut Context<'_>) {
+        self.network.flush();
+        if let Some(delay) = self.environment.idle() {
+            here::put_off(delay);
         }
-        Poll::Ready(Ok(true))
+        if self.ticks.wake(cx, self.machine.rests_until()).is_err() {
+            cx.waker().wake_by_ref();
+        }
     }
 
     fn take_turn(&mut self) -> Result<(), H::Error> {
-        if self.events.iter().any(brings_request) {
-            self.environment.arrived();
+        static RHYTHM: LazyLock<Rhythm> = LazyLock::new(Rhythm::default);
+        let messages = || self.events.iter().filter_map(group_message);
+        let is_in_view = messages().any(|it| matches!(it, GroupMessage::InView(..)));
+        here::count_requests(messages().filter(|it| is_step_of_request(it)).count());
+        if messages().any(brings_request) {
+            here::with_busy_poll(|it| it.arrived(&RHYTHM));
         }
         // Leases rely on the clock being read after the events arrived.
         let now = clock::now();
@@ -169,8 +183,9 @@ impl<M: Machine, H: Environment<M>> Driver<M, H> {
             self.events.extend(self.inputs.drain(..).map(Event::Local));
             self.run_machine(clock::now());
         }
-        if self.relayed != Relayed::default() {
-            self.environment.relayed(std::mem::take(&mut self.relayed));
+        let relayed = std::mem::take(&mut self.relayed);
+        if (is_in_view || relayed != Relayed::default()) && self.environment.gains_by_polling() {
+            here::with_busy_poll(|it| it.relayed(relayed));
         }
         self.network.flush();
         self.environment.end_turn();
@@ -229,8 +244,18 @@ impl<M: Machine, H: Environment<M>> Driver<M, H> {
     }
 }
 
-fn brings_request<Input>(event: &Event<Input>) -> bool {
-    let Event::Message(_, Message::Group(_, message)) = event else { return false };
+fn group_message<Input>(event: &Event<Input>) -> Option<&GroupMessage> {
+    let Event::Message(_, Message::Group(_, message)) = event else { return None };
+    Some(message)
+}
+
+/// A request brings each process on its way one such message, however its turns are batched.
+fn is_step_of_request(message: &GroupMessage) -> bool {
+    brings_request(message)
+        || matches!(message, GroupMessage::Reply(..) | GroupMessage::RaiseFurther(_))
+}
+
+fn brings_request(message: &GroupMessage) -> bool {
     matches!(
         message,
         GroupMessage::Request(..)

@@ -12,6 +12,7 @@
 //! - `open` dials, accepts, authenticates the peer, and pairs two channels into a connection.
 //! - [`Network`] holds one lane's open connections, and a [`Port`] brings it those that are accepted.
 //! - [`drive`] runs a [`Machine`](twinsite_protocol::Machine) on a network.
+//! - [`Threads`] run the lanes of a process, and move them between each other.
 
 mod addresses;
 mod alarm;
@@ -27,6 +28,7 @@ mod ready;
 mod revocations;
 mod run_queue;
 mod stream;
+mod threads;
 mod ticks;
 mod tls;
 pub mod wire;
@@ -38,3 +40,5 @@ pub use listen::listen;
 pub use network::{Arrival, Compression, Network, Options};
 pub use port::Port;
 pub use revocations::Revocations;
+pub use threads::Threads;
+pub use threads::here::spawn_on_lane;

@@ -11,13 +11,16 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use tokio::net::TcpListener;
+use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::{AbortHandle, JoinSet};
+use tracing::Instrument;
 use twinsite_formats::InForce;
 use twinsite_identity::Credential;
 use twinsite_names::Names;
 use twinsite_protocol::LONG_MESSAGE;
 use twinsite_protocol::types::ids::{Peer, Site};
+use twinsite_protocol::types::slab::Slab;
 use twinsite_protocol::types::version::Version;
 use twinsite_protocol::wire::message::Channel;
 
@@ -93,6 +96,8 @@ pub struct Network<P> {
     diallers: BTreeMap<Peer, AbortHandle>,
     address_book: AddressBook,
     openers: JoinSet<()>,
+    /// Where the lane began. It dials from there, so that lanes which share a thread do not wait for handshakes.
+    home: Handle,
     opened: mpsc::Receiver<Opened>,
     connections: BTreeMap<Peer, Connection>,
     revoked: watch::Receiver<BTreeSet<Peer>>,
@@ -105,6 +110,7 @@ pub struct Network<P> {
     /// Scratch space for the peers that `ready` names.
     woken: Vec<Peer>,
     unflushed: Vec<Peer>,
+    slab: Slab,
     payload: PhantomData<fn(P) -> P>,
 }
 
@@ -151,6 +157,7 @@ impl<P: Payload> Network<P> {
             diallers: BTreeMap::new(),
             address_book: AddressBook::default(),
             openers: JoinSet::new(),
+            home: Handle::current(),
             opened,
             connections: BTreeMap::new(),
             revoked,
@@ -160,6 +167,7 @@ impl<P: Payload> Network<P> {
             ready: Ready::default(),
             woken: Vec::new(),
             unflushed: Vec::new(),
+            slab: Slab::default(),
             payload: PhantomData,
         }
     }
@@ -186,14 +194,14 @@ impl<P: Payload> Network<P> {
             .cloned()
             .map(|address| Destination { address, compress });
         let (endpoint, book) = (self.endpoint.clone(), self.address_book.clone());
-        let dialler = self.openers.spawn(async move {
+        let dialler = async move {
             let destination = match known {
                 Some(known) => known,
                 None => book.clone().find(peer).await,
             };
             dial_forever(endpoint, peer, destination, book).await;
-        });
-        self.diallers.insert(peer, dialler);
+        };
+        self.diallers.insert(peer, self.openers.spawn_on(dialler.in_current_span(), &self.home));
     }
 
     /// Stops reconnecting to `peer`. An open connection stays open.
@@ -224,7 +232,17 @@ impl<P: Payload> Network<P> {
         self.close_revoked(&mut deliver);
         self.close_left_behind(&mut deliver);
         self.receive_on(Channel::Heartbeat, &mut deliver);
+        self.slab.swap_with_threads();
         self.receive_on(Channel::Data, &mut deliver);
+        self.slab.swap_with_threads();
+    }
+
+    /// Has the current runtime watch the sockets.
+    pub(crate) fn move_here(&mut self) {
+        for Connection { heartbeat, data, .. } in self.connections.values_mut() {
+            heartbeat.move_here();
+            data.move_here();
+        }
     }
 
     /// The peers of whom a long message has arrived in part, each with its bytes so far.

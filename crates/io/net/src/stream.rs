@@ -82,6 +82,12 @@ impl Stream {
         Ok(())
     }
 
+    /// Has the current runtime watch the socket. If that fails, the old one still does.
+    pub(crate) fn move_here(&mut self) {
+        _ = self.socket.move_here();
+        self.waker.wake_by_ref();
+    }
+
     /// The bytes that have arrived, and whose messages have not been delivered.
     pub(crate) fn undelivered(&self) -> usize {
         self.socket.data().len()

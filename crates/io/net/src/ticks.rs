@@ -26,6 +26,11 @@ impl Ticks {
         is_due
     }
 
+    /// The next alarm will be one of the current runtime.
+    pub(crate) fn forget_alarm(&mut self) {
+        *self = Ticks { due: self.due, ..Ticks::default() };
+    }
+
     /// Wakes `cx` for the next tick, but not before the machine's rest ends.
     pub(crate) fn wake(&mut self, cx: &mut Context<'_>, rests_until: Instant) -> io::Result<()> {
         let at = self.due.max(rests_until);

@@ -16,7 +16,7 @@ pub(crate) mod report;
 pub mod restores;
 pub mod resync;
 pub mod scrub;
-pub(crate) mod slab;
+pub mod slab;
 pub mod snapshot;
 pub mod stages;
 pub mod status;

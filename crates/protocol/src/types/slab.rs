@@ -25,6 +25,18 @@ thread_local! {
     static CURRENT_SLAB: RefCell<BytesMut> = RefCell::default();
 }
 
+/// A lane's own slab. In one that lanes shared, the rare writes of a quiet lane would each keep a whole slab
+/// of a busy one's until the quiet lane's checkpoint.
+#[derive(Default)]
+pub struct Slab(BytesMut);
+
+impl Slab {
+    /// What this thread decodes between one call and the next goes into this slab.
+    pub fn swap_with_threads(&mut self) {
+        CURRENT_SLAB.with_borrow_mut(|slab| std::mem::swap(slab, &mut self.0));
+    }
+}
+
 pub(super) fn copy_to_slab(data: &[u8]) -> Bytes {
     if data.len() > DATA_LEN_MAX {
         return Bytes::copy_from_slice(data);

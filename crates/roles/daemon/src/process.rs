@@ -7,15 +7,10 @@ use anyhow::Context;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, LocalOptions, LocalRuntime};
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::oneshot;
-use twinsite_busy_poll::BusyPoll;
 use twinsite_formats::InForce;
-use twinsite_net::Compression;
+use twinsite_net::{Compression, Threads};
 use twinsite_protocol::types::ids::{Lane, Peer, Site};
 use twinsite_settings::NodeEntry;
-
-/// The size of a lane's stack, which is that of a main thread's.
-const LANE_STACK: usize = 8 << 20;
 
 /// Runs a role on this thread until it fails, is told to stop, or is too old for the version in force.
 ///
@@ -58,27 +53,22 @@ pub(crate) fn run_with_handover(
     outcome
 }
 
-/// Runs a lane on a thread of its own. The future returns the lane's failure, with which the caller
-/// must end the process.
+/// Starts a lane. The future returns its failure, with which the caller must end the process.
+#[allow(unsafe_code)]
 pub(crate) fn spawn_lane<
     F: Future<Output = anyhow::Result<Infallible>> + 'static,
     S: FnOnce() -> F + Send + 'static,
 >(
+    threads: &Threads,
     Lane(lane): Lane,
     start: S,
-) -> anyhow::Result<impl Future<Output = anyhow::Error>> {
-    let (fail, failure) = oneshot::channel();
-    let serve = move || {
-        twinsite_busy_poll::wake_promptly();
-        let _span = tracing::info_span!("lane", lane).entered();
-        // Destructors could wait for a disk that has hung.
-        let runtime = std::mem::ManuallyDrop::new(runtime()?);
-        runtime.block_on(async { tokio::task::spawn_local(start()).await })?
-    };
-    let thread = std::thread::Builder::new().name(format!("lane-{lane}")).stack_size(LANE_STACK);
-    thread.spawn(move || fail.send(serve())).context("cannot start a lane")?;
+) -> anyhow::Result<impl Future<Output = anyhow::Error> + use<F, S>> {
+    let _span = tracing::info_span!(parent: None, "lane", lane).entered();
+    // SAFETY: a gateway's lane is not `Send` only for the `Rc`s and cells that its own tasks share. No lane
+    // holds a lock across an `await`, which the linter checks, or uses a thread-local value across one.
+    let failure = unsafe { threads.start(start) }.context("cannot start a lane")?;
     Ok(async {
-        let Err(error) = failure.await.expect("a panic ends the process");
+        let Err(error) = failure.await;
         error
     })
 }
@@ -115,10 +105,6 @@ pub(crate) fn compression(setting: Option<bool>, here: Site, nodes: &[NodeEntry]
 }
 
 /// Enables busy polling as `setting` says, or by default on machines with at least eight cores.
-pub(crate) fn busy_poll(setting: Option<bool>) -> BusyPoll {
-    BusyPoll::new(polls(setting))
-}
-
 pub(crate) fn polls(setting: Option<bool>) -> bool {
     setting.unwrap_or_else(|| cores() >= 8)
 }

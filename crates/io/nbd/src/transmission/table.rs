@@ -100,6 +100,12 @@ fn find<V>(places: &mut [Option<Box<Entry<V>>>], key: Key) -> Option<&mut Entry<
     places[key.place].as_deref_mut().filter(|entry| entry.connection.key == key)
 }
 
+#[allow(unsafe_code)]
+fn watch(epoll: OwnedFd) -> io::Result<AsyncFd<OwnedFd>> {
+    // SAFETY: it owns the descriptor, which is never taken out or replaced.
+    Ok(unsafe { AsyncFd::register_with_interest(epoll, Interest::READABLE) }?)
+}
+
 /// Most connections have left the processor's cache by their next request. This fetches all the lines of
 /// one together, which a turn would miss one after another.
 #[allow(unsafe_code)]
@@ -155,19 +161,24 @@ impl<V> Table<V> {
         key
     }
 
-    #[allow(unsafe_code)]
     fn register(&mut self, connection: &Connection<V>) -> io::Result<()> {
         let Some(socket) = connection.stream.socket.fd() else { return Ok(()) };
         let epoll = match &mut self.epoll {
             Some(epoll) => epoll,
-            none => {
-                let epoll = epoll::create(CreateFlags::CLOEXEC)?;
-                // SAFETY: it owns the descriptor, which is never taken out or replaced.
-                none.insert(unsafe { AsyncFd::register_with_interest(epoll, Interest::READABLE) }?)
-            }
+            none => none.insert(watch(epoll::create(CreateFlags::CLOEXEC)?)?),
         };
         let data = EventData::new_u64(connection.key.place as u64);
         Ok(epoll::add(epoll.get_ref(), socket, data, READING)?)
+    }
+
+    /// Has the current runtime wake the table's owner, from the next poll on. If that fails, the old one still does.
+    pub fn move_here(&mut self) {
+        if let Some(epoll) = &mut self.epoll
+            && let Ok(moved) = epoll.get_ref().try_clone().and_then(watch)
+        {
+            *epoll = moved;
+        }
+        (self.timer, self.expects_events) = (None, true);
     }
 
     /// Gives a connection a turn in a coming poll, because its announced request may have been admitted.

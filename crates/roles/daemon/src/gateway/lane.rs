@@ -1,4 +1,4 @@
-//! One lane of a gateway: a thread with its own state machine, hosts and connections to the nodes.
+//! One lane of a gateway: its own state machine, hosts and connections to the nodes.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -7,10 +7,9 @@ use std::path::PathBuf;
 use std::rc::Rc;
 
 use tokio::sync::watch;
-use tokio::task::spawn_local;
 use tokio::time::timeout;
 use twinsite_nbd::Budgets;
-use twinsite_net::{Network, Port, clock, drive};
+use twinsite_net::{Network, Port, clock, drive, spawn_on_lane};
 use twinsite_protocol::gateway::{Commons, Gateway, Saved};
 use twinsite_protocol::types::ids::{Lane, Peer};
 use twinsite_protocol::types::time::LEASE;
@@ -68,17 +67,16 @@ pub(super) async fn run(
             gateway.handle(clock::now(), Event::Tick);
         }
     }
-    let (monitor, busy_poll) = (monitor.for_lane(lane), process::busy_poll(settings.poll));
-    let backend = Rc::new(Backend::new(lane, gateway, services, monitor, busy_poll));
+    let backend = Rc::new(Backend::new(lane, gateway, services, monitor.for_lane(lane)));
     backend.add_front_end(Nbd::new(budgets));
     backend.follow_groups_of(&points);
-    spawn_local(backend.clone().follow_directory());
-    spawn_local(backend.clone().follow_limits());
-    spawn_local(backend.clone().follow_removals(revoked));
-    spawn_local(backend.clone().follow_saves(settings.dir));
-    spawn_local(backend.clone().follow_orders(orders));
+    spawn_on_lane(backend.clone().follow_directory());
+    spawn_on_lane(backend.clone().follow_limits());
+    spawn_on_lane(backend.clone().follow_removals(revoked));
+    spawn_on_lane(backend.clone().follow_saves(settings.dir));
+    spawn_on_lane(backend.clone().follow_orders(orders));
     if lane == Lane(0) {
-        spawn_local(backend.clone().keep_connected(settings.site));
+        spawn_on_lane(backend.clone().keep_connected(settings.site));
     }
     match drive(backend.machine(), network, &*backend).await? {}
 }

@@ -1,7 +1,7 @@
 //! `twinsite gateway`: serves volumes to hosts over NBD, and sends their requests to the nodes.
 //!
 //! The main thread's `reception` answers a host's handshake, and gives its connection to the `lane` that
-//! owns the volume's shard. A write then takes these steps, all on that lane's thread:
+//! owns the volume's shard. A write then takes these steps, all in that lane:
 //!
 //! 1. The NBD server (`twinsite_nbd`) reads the header, and its front end, `nbd`, announces the write
 //!    through the `backend` to the [`Gateway`] state machine.
@@ -42,7 +42,7 @@ use twinsite_api::sync::{Contact, Directory, Introducer};
 use twinsite_formats::InForce;
 use twinsite_identity::{Credential, Role};
 use twinsite_nbd::Limits;
-use twinsite_net::{Compression, Options, Port};
+use twinsite_net::{Compression, Options, Port, Threads};
 use twinsite_protocol::gateway::{Commons, Owners, Saved};
 use twinsite_protocol::types::ids::Lane;
 use twinsite_settings::GatewaySettings;
@@ -138,6 +138,7 @@ async fn serve(
     spawn_local(points_file.clone().absorb(old_rings));
     let is_in_memory = twinsite_settings::is_in_memory(&settings.dir);
     let (commons, budgets) = (Commons::default(), Limits::default().into());
+    let threads = Threads::new(process::polls(settings.poll));
     let setup = Setup { settings, settings_file, commons, services, budgets, monitor, revoked };
     let (mut lanes, mut failures) = (Vec::new(), JoinSet::new());
     for (saved, port) in parts.into_iter().zip(ports) {
@@ -146,7 +147,7 @@ async fn serve(
         if is_in_memory {
             setup.services.points = Appender::new(points_file.clone());
         }
-        failures.spawn_local(process::spawn_lane(lane, || lane::run(setup, own))?);
+        failures.spawn_local(process::spawn_lane(&threads, lane, || lane::run(setup, own))?);
         lanes.push(inbox);
     }
 

@@ -56,6 +56,10 @@ impl FrontEnd for Nbd {
         self.table.is_busy()
     }
 
+    fn moved(&mut self) {
+        self.table.move_here();
+    }
+
     fn notice(&mut self, id: ConnectionId, notice: Notice) {
         let Some(&key) = self.keys.get(&id) else { return };
         match notice {

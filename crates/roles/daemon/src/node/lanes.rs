@@ -9,7 +9,7 @@ use anyhow::Context;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use twinsite_api::sync::Contact;
-use twinsite_net::{Network, Port, clock, drive};
+use twinsite_net::{Network, Port, Threads, clock, drive};
 use twinsite_protocol::node::{Node, NodeInput, NodeOptions};
 use twinsite_protocol::types::ids::Lane;
 use twinsite_settings::{LANES_MAX, NodeSettings};
@@ -43,6 +43,7 @@ pub(super) struct Lanes {
     pub handover: Handover,
     pub bids: Arc<Bids>,
     pub assistant: Option<Assistant>,
+    pub threads: Threads,
     pub main_runtime: Handle,
     /// The first failure ends the process.
     pub fail: mpsc::Sender<anyhow::Error>,
@@ -85,7 +86,6 @@ impl Lanes {
             shutdown: self.handover.add_lane(),
             version: LaneVersion::new(self.manager.in_force.clone()),
             bidder: Bidder::new(self.bids.clone(), lane),
-            busy_poll: process::busy_poll(settings.poll),
         };
         let witnesses = settings.witnesses.iter().map(|witness| witness.id).collect();
         let options = NodeOptions { id: settings.id.with_lane(lane), witnesses, seed: self.seed };
@@ -94,7 +94,7 @@ impl Lanes {
         let file = self.settings_file.clone();
         let book = crate::addresses::book(file, |now| (compression(&now), addresses(&now)));
         let failed = format!("the disk under {} has failed", settings.dir.display());
-        let failure = process::spawn_lane(lane, async move || {
+        let failure = process::spawn_lane(&self.threads, lane, async move || {
             let network = Network::on(port).with_address_book(book);
             let node = Node::new(options, durable_state, last, clock::now())
                 .recording_at_siblings(records_at_siblings);

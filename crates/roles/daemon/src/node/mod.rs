@@ -1,5 +1,5 @@
-//! `twinsite node`: runs several **lanes**, each a [`Node`] state machine with its own thread, network
-//! and storage [`Engine`]. They share the certificate, the port, the free space and the calls to the
+//! `twinsite node`: runs several **lanes**, each a [`Node`] state machine with its own network
+//! and storage [`Engine`]. They share [`Threads`], the certificate, the port, the free space and the calls to the
 //! manager. They start and end together.
 //!
 //! A write takes these steps:
@@ -29,16 +29,13 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::mem::ManuallyDrop;
 use std::path::PathBuf;
-use std::sync::LazyLock;
 use std::task::{Context, Poll};
-use std::time::Duration;
 
 use tokio::sync::mpsc;
 use twinsite_api::sync::Contact;
-use twinsite_busy_poll::{BusyPoll, Relayed, Rhythm};
 use twinsite_formats::InForce;
 use twinsite_identity::{Credential, Role};
-use twinsite_net::{Compression, Environment, Network, Options, Port, Revocations, clock};
+use twinsite_net::{Compression, Environment, Network, Options, Port, Revocations, Threads, clock};
 use twinsite_protocol::node::{Node, NodeInput, NodeOutput, Record};
 use twinsite_protocol::types::extent::BLOCK;
 use twinsite_protocol::types::ids::{Lsn, Peer};
@@ -115,6 +112,7 @@ async fn serve(
         running: Vec::new(),
         bids: Default::default(),
         assistant: process::polls(settings.poll).then(Assistant::start).transpose()?,
+        threads: Threads::new(process::polls(settings.poll)),
         settings,
         settings_file,
         engines,
@@ -182,7 +180,6 @@ struct NodeEnvironment {
     shutdown: Shutdown,
     version: version::LaneVersion,
     bidder: bids::Bidder,
-    busy_poll: BusyPoll,
     mailbox: Mailbox<NodeInput, orders::News>,
 }
 
@@ -233,11 +230,6 @@ impl Environment<Node> for NodeEnvironment {
         Ok(())
     }
 
-    fn arrived(&mut self) {
-        static RHYTHM: LazyLock<Rhythm> = LazyLock::new(Rhythm::default);
-        self.busy_poll.arrived(&RHYTHM);
-    }
-
     fn tick(&mut self, _: &mut Vec<NodeInput>) {
         self.written.tick();
         self.bidder.note_tick();
@@ -271,9 +263,6 @@ impl Environment<Node> for NodeEnvironment {
         if self.version.awaits_mark() {
             return;
         }
-        if !self.records.is_empty() {
-            self.busy_poll.worked();
-        }
         self.engine.append(self.records.drain(..));
     }
 
@@ -290,17 +279,5 @@ impl Environment<Node> for NodeEnvironment {
         if !self.ops.is_empty() {
             self.store.perform(std::time::Instant::now(), &mut self.ops);
         }
-    }
-
-    fn relayed(&mut self, relayed: Relayed) {
-        self.busy_poll.relayed(relayed);
-    }
-
-    fn alarm(&self) -> Option<Duration> {
-        self.busy_poll.alarm()
-    }
-
-    fn should_busy_poll(&mut self) -> bool {
-        self.busy_poll.should_poll()
     }
 }

@@ -18,7 +18,7 @@ use tokio::task::JoinSet;
 use twinsite_api::sync::{self, Contact, OrderId, Update, WitnessOrder, WitnessSync};
 use twinsite_formats::InForce;
 use twinsite_identity::{Credential, Role};
-use twinsite_net::{Compression, Environment, Network, Options, Port, clock, drive};
+use twinsite_net::{Compression, Environment, Network, Options, Port, Threads, clock, drive};
 use twinsite_protocol::types::ids::{Lane, WitnessId};
 use twinsite_protocol::types::status::{Changes, GroupStatus};
 use twinsite_protocol::types::time::Instant;
@@ -80,6 +80,7 @@ async fn serve(settings: WitnessSettings, in_force: InForce) -> anyhow::Result<I
     let in_force = manager.in_force.clone();
     let manager = Arc::new(follow_manager(&manager, settings.id, lanes, senders, asked));
     let (post, mut controlled, mut failures) = (Post::new(lanes), Vec::new(), JoinSet::new());
+    let threads = Threads::new(false);
     let parts = ports.into_iter().zip(savers).zip(mailboxes).zip(promotions).zip(monitors);
     for (lane, ((((port, saver), mailbox), promotions), monitor)) in lanes.all().zip(parts) {
         let (requests, commands) = tokio::sync::mpsc::channel(1);
@@ -99,7 +100,7 @@ async fn serve(settings: WitnessSettings, in_force: InForce) -> anyhow::Result<I
         let witness = Witness::on_lane(lane, lanes, settings.id, rand::random(), &known, now)
             .with_version(in_force.get());
         let serve = move || drive(witness.awaiting_recall(now), Network::on(port), environment);
-        failures.spawn_local(process::spawn_lane(lane, serve)?);
+        failures.spawn_local(process::spawn_lane(&threads, lane, serve)?);
     }
     drop(known);
     tokio::task::spawn_local(Control::of(&settings.dir)?.serve(lanes, controlled));

@@ -30,6 +30,9 @@ pub(in crate::gateway) trait FrontEnd: Sized + 'static {
     /// Whether a poll is known to have something to do.
     fn is_busy(&self) -> bool;
 
+    /// See [`Environment::moved`](twinsite_net::Environment::moved). A poll follows.
+    fn moved(&mut self) {}
+
     /// Every front end gets every notice, and ignores those for connections that it does not have.
     fn notice(&mut self, id: ConnectionId, notice: Notice);
 

@@ -6,8 +6,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::rc::Rc;
 
 use tokio::sync::oneshot;
-use tokio::task::spawn_local;
-use twinsite_net::clock;
+use twinsite_net::{clock, spawn_on_lane};
 use twinsite_protocol::gateway::{
     Accepted, ConnectionId, Handshake, HostEvent, Identity, VolumeAddress,
 };
@@ -139,7 +138,7 @@ impl Connection {
     pub(super) fn record(self: &Rc<Self>, record: ProcessRecord) {
         let (this, saving) =
             (self.clone(), self.recorder.as_ref().expect("a process has one").save(record));
-        spawn_local(async move {
+        spawn_on_lane(async move {
             let saved = saving.await.inspect_err(|error| {
                 tracing::error!(%error, "cannot record a grant for volume {}", this.target.name);
             });
@@ -149,7 +148,7 @@ impl Connection {
 
     pub(super) fn ask_manager(self: &Rc<Self>, volumes: &Volumes) {
         let (this, volumes) = (self.clone(), volumes.clone());
-        spawn_local(async move {
+        spawn_on_lane(async move {
             // The manager does not know what size a volume had in a snapshot.
             let voucher = match this.target.snapshot {
                 None => volumes.voucher(this.target.address).await,

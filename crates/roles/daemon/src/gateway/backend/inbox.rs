@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use tokio::sync::{mpsc, oneshot};
-use tokio::task::spawn_local;
+use twinsite_net::spawn_on_lane;
 use twinsite_protocol::gateway::{Accepted, Identity};
 use twinsite_protocol::types::outcome::Failure;
 
@@ -55,7 +55,7 @@ impl Inbox {
         task: impl FnOnce(Rc<Backend>) -> F + Send + 'static,
     ) {
         // A lane that has failed is about to end the process.
-        let _ = self.0.send(Box::new(|backend| drop(spawn_local(task(backend)))));
+        let _ = self.0.send(Box::new(|backend| spawn_on_lane(task(backend))));
     }
 
     /// Makes a connection to the volume's shard. A process needs a `recorder`. The future is safe to cancel.

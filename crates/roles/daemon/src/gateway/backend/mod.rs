@@ -1,7 +1,7 @@
 //! Connects one lane's hosts to its [`Gateway`] state machine, and decides nothing itself.
 //!
 //! [`Backend`] is the state machine's [`Environment`]: it polls each [`FrontEnd`] and carries out each
-//! [`HostEffect`]. It knows none of the protocols that hosts speak. It runs on the lane's thread, so there
+//! [`HostEffect`]. It knows none of the protocols that hosts speak. Only its lane uses it, so there
 //! are no locks.
 
 mod flow_control;
@@ -24,7 +24,6 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::time::sleep;
-use twinsite_busy_poll::{BusyPoll, Relayed};
 use twinsite_formats::InForce;
 use twinsite_net::{Environment, Network, clock};
 use twinsite_protocol::gateway::{
@@ -83,7 +82,6 @@ pub(super) struct Backend {
     last_number: Cell<u64>,
     monitor: RefCell<Monitor>,
     answers: Answers,
-    busy_poll: RefCell<BusyPoll>,
     lane: Lane,
     cuts: watch::Sender<Vec<Cuts>>,
     disk_suspect_until: Cell<Instant>,
@@ -108,7 +106,6 @@ impl Backend {
         gateway: Gateway,
         Services { volumes, acl, revoked, in_force, points, saves_in_background, cuts }: Services,
         monitor: Monitor,
-        busy_poll: BusyPoll,
     ) -> Backend {
         let answers = volumes.latencies().add_lane();
         Backend {
@@ -124,7 +121,6 @@ impl Backend {
             hosts: RefCell::default(),
             last_number: Cell::new(u64::from(lane.0) << 55),
             monitor: monitor.into(),
-            busy_poll: busy_poll.into(),
             lane,
             cuts,
             disk_suspect_until: Cell::default(),
@@ -229,27 +225,22 @@ impl<'a> Environment<&'a SharedMachine> for &Backend {
         }
     }
 
-    fn relayed(&mut self, relayed: Relayed) {
-        self.busy_poll.borrow_mut().relayed(relayed);
-    }
-
-    fn alarm(&self) -> Option<std::time::Duration> {
-        self.busy_poll.borrow().alarm()
-    }
-
     fn end_turn(&mut self) {
         self.hosts.borrow_mut().flush();
     }
 
-    fn should_busy_poll(&mut self) -> bool {
+    fn idle(&mut self) -> Option<Duration> {
         let hosts = &mut *self.hosts.borrow_mut();
-        if hosts.flush()
-            || hosts.running() < BUSY_POLL_DEPTH_MAX && self.busy_poll.borrow_mut().should_poll()
-        {
-            return true;
-        }
-        // The runtime has no timer this fine.
-        hosts.rounds.due().inspect(|due| std::thread::sleep(due.since(clock::now()))).is_some()
+        let next_round = hosts.rounds.due().map(|due| due.since(clock::now()));
+        hosts.flush().then_some(Duration::ZERO).or(next_round)
+    }
+
+    fn gains_by_polling(&self) -> bool {
+        self.hosts.borrow().running() < BUSY_POLL_DEPTH_MAX
+    }
+
+    fn moved(&mut self) {
+        self.hosts.borrow_mut().moved();
     }
 }
 

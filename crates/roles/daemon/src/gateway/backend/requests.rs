@@ -54,6 +54,7 @@ trait AnyFrontEnd: Any {
     fn poll(&mut self, cx: &mut Context<'_>, backend: &Backend, now: Instant);
     fn running(&self) -> usize;
     fn is_busy(&self) -> bool;
+    fn moved(&mut self);
     fn notice(&mut self, id: ConnectionId, notice: Notice);
     fn flush(&mut self) -> bool;
     fn has_read_all_replies(&mut self, id: ConnectionId) -> bool;
@@ -78,6 +79,10 @@ impl<F: FrontEnd> AnyFrontEnd for Served<F> {
 
     fn is_busy(&self) -> bool {
         self.front_end.is_busy()
+    }
+
+    fn moved(&mut self) {
+        self.front_end.moved();
     }
 
     fn notice(&mut self, id: ConnectionId, notice: Notice) {
@@ -126,6 +131,10 @@ impl Hosts {
         self.front_ends.iter().map(|it| it.running()).sum()
     }
 
+    pub(super) fn moved(&mut self) {
+        self.front_ends.iter_mut().for_each(|it| it.moved());
+    }
+
     /// Returns whether more replies are waiting.
     pub(super) fn flush(&mut self) -> bool {
         self.front_ends.iter_mut().fold(false, |has_more, it| it.flush() | has_more)
@@ -160,11 +169,8 @@ impl Backend {
         self.machine.set_version(self.in_force.get());
         hosts.front_ends.iter_mut().for_each(|it| it.poll(cx, self, now));
         let running = hosts.running();
-        if running > before {
-            self.busy_poll.borrow_mut().worked();
-            if !hosts.front_ends.iter().any(|it| it.is_busy()) {
-                hosts.rounds.end(now, running);
-            }
+        if running > before && !hosts.front_ends.iter().any(|it| it.is_busy()) {
+            hosts.rounds.end(now, running);
         }
     }
 
@@ -195,7 +201,7 @@ impl Backend {
                 let mut result = Some(result);
                 front_ends.iter_mut().for_each(|it| it.answer(self, tag, &mut result));
                 assert!(result.is_none(), "a request is answered once");
-                return self.busy_poll.borrow_mut().worked();
+                return;
             }
             HostEffect::Greet(_) | HostEffect::Record(_) | HostEffect::AskManager => {
                 unreachable!("they concern no request")

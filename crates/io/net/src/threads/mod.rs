@@ -1,0 +1,76 @@
+//! Runs a process's lanes on as few threads as their load allows. See `journal/lanes-share-threads.md`.
+//!
+//! Each lane brings a thread, and begins on it. Threads that have little to do give their lanes to one
+//! another and sleep, and one whose lanes keep requests waiting deals them out to those that sleep.
+//!
+//! - `lane` is what moves: a lane's tasks.
+//! - `worker` is a thread's loop.
+//! - `balance` decides the moves.
+//! - [`here`] is what a lane tells the thread that it is on.
+
+mod balance;
+pub(crate) mod here;
+mod lane;
+#[cfg(test)]
+mod tests;
+mod worker;
+
+use std::io;
+use std::mem::ManuallyDrop;
+use std::sync::{Arc, Mutex};
+
+use tokio::runtime::Builder;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::coop::unconstrained;
+
+use self::balance::Board;
+use self::lane::Lane;
+use self::worker::Worker;
+
+/// The size of a thread's stack, which is that of a main thread's.
+const STACK: usize = 8 << 20;
+
+/// The threads that one process's lanes share.
+pub struct Threads {
+    board: Arc<Mutex<Board<mpsc::UnboundedSender<Lane>>>>,
+    polls: bool,
+}
+
+impl Threads {
+    /// If it `polls`, a thread with steady work looks for more instead of sleeping.
+    pub fn new(polls: bool) -> Threads {
+        Threads { board: Arc::default(), polls }
+    }
+
+    /// Starts a lane, and returns a future for its output. The lane's other tasks must be started with
+    /// [`spawn_on_lane`](here::spawn_on_lane).
+    ///
+    /// # Safety
+    /// The lane moves between threads whenever it waits, though it need not be `Send`. So across an
+    /// `await` it must hold nothing that belongs to its thread, such as a lock's guard or `rand::rng()`,
+    /// and it must leave no `Rc` of its own in a thread-local variable.
+    #[allow(unsafe_code)]
+    pub unsafe fn start<F: Future<Output: Send> + 'static, S: FnOnce() -> F + Send + 'static>(
+        &self,
+        start: S,
+    ) -> io::Result<impl Future<Output = F::Output> + use<F, S>> {
+        let (end, ended) = oneshot::channel();
+        // SAFETY: the caller has promised it, and all that the future begins with is `Send`.
+        let lane = unsafe { Lane::new(async move { _ = end.send(start().await) }) };
+        // Destructors could wait for a disk that has hung.
+        let runtime = ManuallyDrop::new(Builder::new_current_thread().enable_all().build()?);
+        // No more lanes can be on their way to a thread than the process has.
+        let (door, arrivals) = mpsc::unbounded_channel();
+        let number = self.board.lock().expect("nothing panics under this lock").add(door);
+        let (worker, polls) = (Worker::new(number, self.board.clone(), arrivals, lane), self.polls);
+        let serve = move || {
+            twinsite_busy_poll::wake_promptly();
+            here::begin(number, polls);
+            // It runs as a task, because waking the `block_on` future would cost a system call. Each turn
+            // is bounded already, and tokio's cooperative budget would only delay its writes.
+            runtime.block_on(runtime.spawn(unconstrained(worker.run())))
+        };
+        std::thread::Builder::new().name(format!("lane-{number}")).stack_size(STACK).spawn(serve)?;
+        Ok(async { ended.await.expect("a panic ends the process") })
+    }
+}
