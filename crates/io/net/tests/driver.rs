@@ -1,10 +1,10 @@
-//! Toy machines, each on a thread of its own, that play ping-pong.
+//! Toy machines, each in a lane of its own, that play ping-pong.
 
 mod common;
 
 use std::task::Context;
 
-use twinsite_net::{Compression, Environment, Network, Options, clock, drive};
+use twinsite_net::{Compression, Environment, Network, Options, Threads, clock, drive};
 use twinsite_protocol::types::ids::{GatewayId, NodeId, Peer};
 use twinsite_protocol::types::time::Instant;
 use twinsite_protocol::wire::message::Message;
@@ -74,11 +74,17 @@ impl Environment<Player> for Umpire {
     }
 }
 
+#[allow(unsafe_code)]
 fn play(me: Peer, listener: Option<std::net::TcpListener>, address: &str) -> Vec<Instant> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-    let _context = runtime.enter();
+    let address = address.to_owned();
+    // SAFETY: the future is `Send`.
+    let lane = unsafe { Threads::new(false).start(move || rally(me, listener, address)) };
+    tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(lane.unwrap())
+}
+
+async fn rally(me: Peer, listener: Option<std::net::TcpListener>, address: String) -> Vec<Instant> {
     let listener = listener.map(|listener| tokio::net::TcpListener::from_std(listener).unwrap());
-    let addresses = [(RETURNER, address.to_owned())].into();
+    let addresses = [(RETURNER, address)].into();
     let network = Network::start(Options {
         credential: common::credential(me),
         listener,
@@ -92,7 +98,7 @@ fn play(me: Peer, listener: Option<std::net::TcpListener>, address: &str) -> Vec
     let player = Player { serves: me != RETURNER, effects: Vec::new() };
     let rounds = if me != RETURNER { ROUNDS } else { usize::MAX };
     let umpire = Umpire { rounds, hits: Vec::new() };
-    let Err(hits) = runtime.block_on(runtime.spawn(drive(player, network, umpire))).unwrap();
+    let Err(hits) = drive(player, network, umpire).await;
     hits
 }
 

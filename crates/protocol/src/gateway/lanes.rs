@@ -10,11 +10,8 @@ use super::Saved;
 use super::admission::{GroupBuckets, Pool};
 use super::router::Timelines;
 use crate::types::ids::{GroupId, Lane, NodeId, ShardIndex, Site};
-use crate::types::layout::{CROWD_MIN, Placement, home_lane};
+use crate::types::layout::Placement;
 use crate::util::tables::Map;
-
-/// The lanes that a crowded node is expected to fill. If it has another number, they are less well matched.
-const LANES_EXPECTED: u8 = 4;
 
 /// All that the lanes of one process share. Clones share it. A small request takes no lock here
 /// while its group keeps up and has no limit.
@@ -33,32 +30,20 @@ pub struct Owners {
     of_shard: Map<(GroupId, ShardIndex), Lane>,
     /// The nodes' lanes are dealt out in the order of their first use.
     of_node: Map<NodeId, Lane>,
-    /// The first lanes whose shards count as having moved to their [`home_lane`] already.
-    crowded: Vec<NodeId>,
 }
 
 impl Owners {
     pub fn new(site: Site, count: NonZeroU8) -> Owners {
-        Owners {
-            site,
-            count,
-            of_shard: Map::default(),
-            of_node: Map::default(),
-            crowded: Vec::new(),
-        }
+        Owners { site, count, of_shard: Map::default(), of_node: Map::default() }
     }
 
     /// `placements` are those of the shard's group. They count only the first time.
     pub fn lane_of(&mut self, shard: (GroupId, ShardIndex), placements: &[Placement]) -> Lane {
         let nth = |n: usize| Lane((n % usize::from(self.count.get())) as u8);
         *self.of_shard.entry(shard).or_insert_with(|| {
-            let Some(mut node) = nearest(self.site, shard.1, placements) else {
+            let Some(node) = nearest(self.site, shard.1, placements) else {
                 return nth(shard.1.0.into());
             };
-            let is_beside = |it: &Placement| it.shard != shard.1 && it.node.shares_disk_with(node);
-            if self.crowded.contains(&node) && !placements.iter().any(is_beside) {
-                node = node.with_lane(home_lane(shard.0, shard.1, LANES_EXPECTED));
-            }
             let next = nth(self.of_node.len());
             *self.of_node.entry(node).or_insert(next)
         })
@@ -70,8 +55,6 @@ impl Owners {
         saved: Saved,
         placements: impl Fn(GroupId) -> &'a [Placement],
     ) -> Vec<Saved> {
-        let nodes = saved.points.keys().filter_map(|id| nearest(self.site, id.1, placements(id.0)));
-        self.crowded = crowded(nodes, self.count);
         let mut parts = vec![Saved::default(); self.count.get().into()];
         let mut place = |id: (GroupId, _)| usize::from(self.lane_of(id, placements(id.0)).0);
         saved.points.into_iter().for_each(|(id, it)| _ = parts[place(id)].points.insert(id, it));
@@ -83,22 +66,6 @@ impl Owners {
 fn nearest(site: Site, shard: ShardIndex, placements: &[Placement]) -> Option<NodeId> {
     let copies = placements.iter().filter(|it| it.shard == shard);
     Some(copies.min_by_key(|it| (it.site != site, it.node))?.node)
-}
-
-/// Given each shard's node, returns the first lanes that have far more shards than the others of their
-/// nodes. It returns none if there are enough nodes to give work to all `count` lanes here.
-fn crowded(nodes: impl Iterator<Item = NodeId>, count: NonZeroU8) -> Vec<NodeId> {
-    let mut shards = Map::<NodeId, usize>::default();
-    nodes.for_each(|node| *shards.entry(node).or_default() += 1);
-    let mut firsts = Vec::from_iter(shards.keys().copied().filter(|it| it.lane() == Lane(0)));
-    if firsts.len() >= count.get().into() {
-        return Vec::new();
-    }
-    firsts.retain(|first| {
-        let others = shards.iter().filter(|it| it.0 != first && it.0.shares_disk_with(*first));
-        shards[first] >= CROWD_MIN + others.map(|it| it.1 * 3 / 2).max().unwrap_or(0)
-    });
-    firsts
 }
 
 #[cfg(test)]
@@ -129,18 +96,12 @@ mod tests {
     }
 
     #[test]
-    fn the_shards_of_a_crowded_lane_are_divided_as_they_will_be_once_they_have_moved() {
-        let ids = |groups| (0..groups).map(|group| (GroupId(group), ShardIndex(0)));
-        let old = on_lane(0, 0);
-        let lanes_after_saving = |groups| {
-            let points = ids(groups).map(|id| (id, Default::default())).collect();
-            let mut owners = owners(8);
-            owners.deal(Saved { points, ..Saved::default() }, |_| &old);
-            Vec::from_iter(ids(40).map(|id| owners.lane_of(id, &old)))
-        };
-        let homes = Vec::from_iter(ids(40).map(|(group, shard)| home_lane(group, shard, 4)));
-        assert_eq!(lanes_after_saving(20), homes);
-        assert_eq!(lanes_after_saving(7), [Lane(0); 40]);
+    fn the_shards_of_a_node_with_one_lane_still_share_a_lane_after_a_restart() {
+        let (ids, placements) = ((0..40).map(|it| (GroupId(it), ShardIndex(0))), on_lane(0, 0));
+        let points = ids.clone().map(|id| (id, Default::default())).collect();
+        let mut owners = owners(8);
+        owners.deal(Saved { points, ..Saved::default() }, |_| &placements);
+        assert!(ids.map(|id| owners.lane_of(id, &placements)).eq([Lane(0); 40]));
     }
 
     #[test]

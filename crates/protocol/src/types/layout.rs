@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::types::extent::{SECTOR, VOLUME_SIZE_MAX};
 use crate::types::fence::FencePolicy;
 use crate::types::fence::NameHash;
-use crate::types::ids::{GroupId, GroupKey, Lane, NodeId, ShardIndex, Site, VolumeId};
+use crate::types::ids::{GroupId, GroupKey, NodeId, ShardIndex, Site, VolumeId};
 use crate::types::snapshot::SnapshotOrders;
 use crate::util::tables::SmallVec;
 
@@ -24,16 +24,6 @@ pub struct Placement {
     pub shard: ShardIndex,
     pub site: Site,
     pub node: NodeId,
-}
-
-/// A node's first lane is *crowded* if it has this many shards more than another, as after an upgrade
-/// from a release without lanes.
-pub const CROWD_MIN: usize = 8;
-
-/// The lane, of so many, to which a shard moves from a crowded one. A gateway must choose the shard's
-/// own lane before that move, so this depends on nothing that it could not know.
-pub fn home_lane(group: GroupId, shard: ShardIndex, lanes: u8) -> Lane {
-    Lane((group.0.wrapping_add(shard.0.into()) % u128::from(lanes.max(1))) as u8)
 }
 
 /// The manager's description of one group: where its copies belong, its volumes and its settings.

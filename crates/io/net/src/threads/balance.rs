@@ -64,7 +64,13 @@ impl Tally {
     }
 
     /// Returns the load and begins again, once `period` has passed.
-    fn add(&mut self, now: Instant, took: Duration, requests: usize, period: Duration) -> Option<Load> {
+    fn add(
+        &mut self,
+        now: Instant,
+        took: Duration,
+        requests: usize,
+        period: Duration,
+    ) -> Option<Load> {
         self.squares += took.as_secs_f64() * took.min(ROUND_MAX).as_secs_f64();
         self.requests += requests;
         let elapsed = Some(now - self.since).filter(|it| *it >= period)?.as_secs_f64();
@@ -86,7 +92,12 @@ impl Meter {
         Meter { window: Tally::new(now), span: Tally::new(now), overloads: 0 }
     }
 
-    pub(super) fn note_round(&mut self, now: Instant, took: Duration, requests: usize) -> Option<Verdict> {
+    pub(super) fn note_round(
+        &mut self,
+        now: Instant,
+        took: Duration,
+        requests: usize,
+    ) -> Option<Verdict> {
         let steady = self.span.add(now, took, requests, SPAN).map(Verdict::Steady);
         let Some(load) = self.window.add(now, took, requests, WINDOW) else { return steady };
         let threads = load.waiting() / knob(0);
@@ -152,7 +163,14 @@ impl<Door: Clone> Board<Door> {
             return Vec::new();
         }
         if std::env::var_os("LOADS").is_some() && load.rate > 1000.0 {
-            tracing::info!(giver, lanes, round = (load.round * 1e6) as u64, rate = load.rate as u64, w = load.waiting() as u64, "load");
+            tracing::info!(
+                giver,
+                lanes,
+                round = (load.round * 1e6) as u64,
+                rate = load.rate as u64,
+                w = load.waiting() as u64,
+                "load"
+            );
         }
         self.0[giver].load = Some(load);
         let rank = |number: usize, load: Load| (load.rate as u64, Reverse(number));

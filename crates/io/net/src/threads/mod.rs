@@ -70,7 +70,10 @@ impl Threads {
             // is bounded already, and tokio's cooperative budget would only delay its writes.
             runtime.block_on(runtime.spawn(unconstrained(worker.run())))
         };
-        std::thread::Builder::new().name(format!("lane-{number}")).stack_size(STACK).spawn(serve)?;
+        std::thread::Builder::new()
+            .name(format!("lane-{number}"))
+            .stack_size(STACK)
+            .spawn(serve)?;
         Ok(async { ended.await.expect("a panic ends the process") })
     }
 }

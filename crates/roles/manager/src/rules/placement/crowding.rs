@@ -1,10 +1,10 @@
 //! Spreads the shards of a crowded first lane over their nodes' other lanes, busy or not.
 //!
 //! An upgraded node has all its shards there. Moving only the busy ones would leave the lane hot again
-//! whenever others became busy. Each goes to its [`home_lane`], where the gateways expect it.
+//! whenever others became busy. Each goes to its [`home_lane`].
 
 use twinsite_protocol::types::ids::{GroupId, Lane, NodeId, ShardIndex};
-use twinsite_protocol::types::layout::{CROWD_MIN, Placement, home_lane};
+use twinsite_protocol::types::layout::Placement;
 use twinsite_protocol::util::tables::Map;
 
 use super::Placer;
@@ -15,6 +15,14 @@ use crate::catalog::Group;
 /// The most moves, and the most data, that a node begins together. A single move may exceed the data.
 const BATCH_MOVES_MAX: usize = 16;
 const BATCH_BYTES_MAX: u64 = 1 << 30;
+
+/// A node's first lane is *crowded* if it has this many shards more than another.
+const CROWD_MIN: usize = 8;
+
+/// The lane, of so many, to which a shard moves from a crowded one.
+fn home_lane(group: GroupId, shard: ShardIndex, lanes: u8) -> Lane {
+    Lane((group.0.wrapping_add(shard.0.into()) % u128::from(lanes.max(1))) as u8)
+}
 
 /// A shard, and the lane to which all its copies should move.
 pub(crate) struct Departure<'a> {

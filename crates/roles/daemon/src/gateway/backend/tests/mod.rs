@@ -136,8 +136,7 @@ async fn with_scene(test: impl AsyncFnOnce(Scene)) {
         };
         let (saved, commons, monitor) = Default::default();
         let gateway = Gateway::new(GatewayId(0), Site::A, 0, clock::now(), saved, commons);
-        let backend =
-            Rc::new(Backend::new(Lane(0), gateway, services, monitor));
+        let backend = Rc::new(Backend::new(Lane(0), gateway, services, monitor));
         backend.add_front_end(Nbd::new(Limits::default().into()));
         let (owners, (inbox, orders)) = (Owners::new(Site::A, NonZeroU8::MIN).into(), Inbox::new());
         let reception = Rc::new_cyclic(|this| Reception {
