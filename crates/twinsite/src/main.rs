@@ -39,6 +39,8 @@ enum Command {
     Node(NodeArgs),
     /// Run a gateway, which serves volumes over NBD.
     Gateway(twinsite_daemon::Args),
+    #[command(name = twinsite_daemon::gateway::caretaker::COMMAND, hide = true)]
+    Caretaker,
     /// Run a witness, which decides who goes on after a failure, or end its wait.
     Witness(WitnessArgs),
     /// Measure latency under a verified load, beside the floor: a bare remote durable write.
@@ -126,6 +128,7 @@ fn run(cli: Cli) -> anyhow::Result<()> {
             memory::tend_gateway()?;
             twinsite_daemon::gateway::run(&args)
         }
+        Command::Caretaker => Ok(twinsite_daemon::gateway::caretaker::take_care()?),
         Command::Witness(WitnessArgs { run, manage }) => match (run, manage) {
             (Some(args), None) => {
                 memory::tune_for_bursts();

@@ -147,6 +147,16 @@ impl Gateway {
         self.router.set_local_reads(is_on);
     }
 
+    /// See [`Router::seal`].
+    pub fn seal(&mut self, now: Instant) -> Duration {
+        self.router.seal(now)
+    }
+
+    /// See [`Router::succeed`].
+    pub fn succeed(&mut self, now: Instant, live_for: Duration) {
+        self.router.succeed(now, live_for);
+    }
+
     /// Tells it the version that is in force. It sends nothing of a later one.
     pub fn set_version(&mut self, in_force: Version) {
         self.hosts.set_version(in_force);

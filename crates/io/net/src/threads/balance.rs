@@ -7,20 +7,24 @@
 use std::cmp::Reverse;
 use std::time::{Duration, Instant};
 
-fn knob(i: usize) -> f64 {
-    static K: std::sync::LazyLock<Vec<f64>> = std::sync::LazyLock::new(|| {
-        let s = std::env::var("KNOBS").unwrap_or("16,10,2".into());
-        s.split(',').map(|it| it.parse().unwrap()).collect()
-    });
-    K[i]
-}
+/// A process's only thread is overloaded once so many requests wait for it. With more threads the limit is
+/// divided by their number, since a further one then adds less to the process's cost.
+const WAITING_MAX: f64 = 32.0;
+
+/// Two threads become one only if that is expected to stay below this part of its limit.
+const MERGE_BELOW: f64 = 0.5;
+
+/// No lanes are gathered for a while after some were spread. A move delays requests, so that time doubles
+/// whenever the last gathering has not outlasted it. The threads then follow a load's bursts, and not its mean.
+const HOLD_MIN: Duration = Duration::from_secs(1);
+const HOLD_MAX: Duration = Duration::from_secs(16);
 
 /// Every thread counts as having this many more requests a second, so that long rounds overload it whatever
 /// fills them.
 const RATE_ADDED: f64 = 15_000.0;
 
 /// A longer round counts as many of this length, since the thread may only have lost its core.
-const ROUND_MAX: Duration = Duration::from_millis(2);
+const ROUND_MAX: Duration = Duration::from_millis(3);
 
 /// A thread judges whether it is overloaded after each window, and whether it could share after each span.
 const WINDOW: Duration = Duration::from_millis(4);
@@ -46,8 +50,9 @@ impl Load {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Verdict {
-    /// The lanes need so many threads.
-    Overloaded(usize),
+    /// At least so many requests have waited in each of the last two windows, which one stall cannot cause.
+    Waiting(f64),
+    /// The mean of a span.
     Steady(Load),
 }
 
@@ -83,13 +88,12 @@ impl Tally {
 pub(super) struct Meter {
     window: Tally,
     span: Tally,
-    /// How many windows in a row have been overloaded.
-    overloads: u32,
+    last_waiting: f64,
 }
 
 impl Meter {
     pub(super) fn new(now: Instant) -> Meter {
-        Meter { window: Tally::new(now), span: Tally::new(now), overloads: 0 }
+        Meter { window: Tally::new(now), span: Tally::new(now), last_waiting: 0.0 }
     }
 
     pub(super) fn note_round(
@@ -100,16 +104,14 @@ impl Meter {
     ) -> Option<Verdict> {
         let steady = self.span.add(now, took, requests, SPAN).map(Verdict::Steady);
         let Some(load) = self.window.add(now, took, requests, WINDOW) else { return steady };
-        let threads = load.waiting() / knob(0);
-        self.overloads = if threads > 1.0 { self.overloads.saturating_add(1) } else { 0 };
-        let is_overloaded = self.overloads >= knob(2) as u32;
-        is_overloaded.then(|| Verdict::Overloaded(threads.ceil() as usize)).or(steady)
+        let before = std::mem::replace(&mut self.last_waiting, load.waiting());
+        steady.or(Some(Verdict::Waiting(before.min(load.waiting()))))
     }
 }
 
 /// Divides lanes into at most so many parts of like heat, and returns the part of each. The hottest is in
 /// part 0, and no part is empty.
-pub(super) fn deal(heats: Vec<Duration>, parts: usize) -> Vec<usize> {
+fn deal(heats: &[Duration], parts: usize) -> Vec<usize> {
     let mut hottest_first = Vec::from_iter(0..heats.len());
     hottest_first.sort_by_key(|lane| Reverse(heats[*lane]));
     let mut sums = vec![(Duration::ZERO, 0); parts.min(heats.len())];
@@ -126,7 +128,13 @@ pub(super) fn deal(heats: Vec<Duration>, parts: usize) -> Vec<usize> {
 ///
 /// A move is entered before it is made. It is a door for each lane that leaves, `None` for each that stays,
 /// or empty if all stay.
-pub(super) struct Board<Door>(Vec<Place<Door>>);
+pub(super) struct Board<Door> {
+    places: Vec<Place<Door>>,
+    hold: Duration,
+    last_split: Option<Instant>,
+    /// The last merge since then.
+    last_merge: Option<Instant>,
+}
 
 struct Place<Door> {
     door: Door,
@@ -138,55 +146,75 @@ struct Place<Door> {
 
 impl<Door> Default for Board<Door> {
     fn default() -> Self {
-        Board(Vec::new())
+        Board { places: Vec::new(), hold: HOLD_MIN, last_split: None, last_merge: None }
     }
 }
 
 impl<Door: Clone> Board<Door> {
     /// Adds a thread that has one lane, and returns its number.
     pub(super) fn add(&mut self, door: Door) -> usize {
-        self.0.push(Place { door, lanes: 1, load: None });
-        self.0.len() - 1
+        self.places.push(Place { door, lanes: 1, load: None });
+        self.places.len() - 1
     }
 
-    /// Gives each part but the first to a thread that has no lane. There are as many threads as lanes.
-    pub(super) fn split(&mut self, giver: usize, parts: &[usize]) -> Vec<Option<Door>> {
-        let empty = (0..self.0.len()).filter(|it| self.0[*it].lanes == 0);
+    /// Deals an overloaded thread's lanes out to threads that have none. There are as many threads as lanes.
+    pub(super) fn split(
+        &mut self,
+        now: Instant,
+        giver: usize,
+        heats: &[Duration],
+        waiting: f64,
+    ) -> Vec<Option<Door>> {
+        let parts = (waiting * self.in_use() as f64 / WAITING_MAX).ceil() as usize;
+        if parts.min(heats.len()) < 2 {
+            return Vec::new();
+        }
+        if let Some(merged) = self.last_merge.take() {
+            let has_lasted = now - merged > self.hold;
+            self.hold = if has_lasted { HOLD_MIN } else { HOLD_MAX.min(2 * self.hold) };
+        }
+        self.last_split = Some(now);
+        let empty = (0..self.places.len()).filter(|it| self.places[*it].lanes == 0);
         let takers = Vec::from_iter([giver].into_iter().chain(empty));
-        Vec::from_iter(parts.iter().map(|part| self.shift(giver, takers[*part])))
+        Vec::from_iter(deal(heats, parts).into_iter().map(|part| self.shift(giver, takers[part])))
     }
 
     /// Notes a thread's load, and gives all its lanes to the busiest thread that has room for them. Only the
     /// quieter of two gives, so the hotter lanes keep their caches.
-    pub(super) fn merge(&mut self, giver: usize, lanes: usize, load: Load) -> Vec<Option<Door>> {
-        if self.0[giver].lanes != lanes {
+    pub(super) fn merge(
+        &mut self,
+        now: Instant,
+        giver: usize,
+        lanes: usize,
+        load: Load,
+    ) -> Vec<Option<Door>> {
+        if self.places[giver].lanes != lanes
+            || self.last_split.is_some_and(|at| now < at + self.hold)
+        {
             return Vec::new();
         }
-        if std::env::var_os("LOADS").is_some() && load.rate > 1000.0 {
-            tracing::info!(
-                giver,
-                lanes,
-                round = (load.round * 1e6) as u64,
-                rate = load.rate as u64,
-                w = load.waiting() as u64,
-                "load"
-            );
-        }
-        self.0[giver].load = Some(load);
+        self.places[giver].load = Some(load);
         let rank = |number: usize, load: Load| (load.rate as u64, Reverse(number));
-        let steady = self.0.iter().enumerate().filter_map(|(number, it)| Some((number, it.load?)));
-        let roomy = steady.filter(|(_, other)| other.and(load).waiting() < knob(1));
+        let steady =
+            self.places.iter().enumerate().filter_map(|(number, it)| Some((number, it.load?)));
+        let limit = MERGE_BELOW * WAITING_MAX / (self.in_use() - 1).max(1) as f64;
+        let roomy = steady.filter(|(_, other)| other.and(load).waiting() < limit);
         let best = roomy.map(|(number, other)| rank(number, other)).max();
         let Some((_, Reverse(taker))) = best.filter(|it| *it > rank(giver, load)) else {
             return Vec::new();
         };
+        self.last_merge = Some(now);
         Vec::from_iter((0..lanes).map(|_| self.shift(giver, taker)))
     }
 
+    fn in_use(&self) -> usize {
+        self.places.iter().filter(|it| it.lanes > 0).count()
+    }
+
     fn shift(&mut self, from: usize, to: usize) -> Option<Door> {
-        self.0[from].lanes -= 1;
-        self.0[to].lanes += 1;
-        (self.0[from].load, self.0[to].load) = (None, None);
-        (from != to).then(|| self.0[to].door.clone())
+        self.places[from].lanes -= 1;
+        self.places[to].lanes += 1;
+        (self.places[from].load, self.places[to].load) = (None, None);
+        (from != to).then(|| self.places[to].door.clone())
     }
 }

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
-use super::balance::{Meter, Verdict, deal};
+use super::balance::{Load, Meter, Verdict};
 use super::*;
 
 const US: Duration = Duration::from_micros(1);
@@ -24,36 +24,62 @@ fn verdicts(first: Duration, round: Duration, requests: usize) -> Vec<Verdict> {
     all
 }
 
-#[test]
-fn a_thread_is_overloaded_by_many_waiting_requests_or_long_rounds_but_not_by_one_stall() {
-    let is_steady = |all: Vec<Verdict>| all.iter().all(|it| matches!(it, Verdict::Steady(_)));
-    assert!(is_steady(verdicts(50 * US, 50 * US, 2)), "always busy, with few requests");
-    assert!(is_steady(verdicts(100_000 * US, 50 * US, 2)));
-    assert_eq!(verdicts(US, 400 * US, 24)[0], Verdict::Overloaded(2));
-    assert!(matches!(verdicts(US, 2000 * US, 200)[0], Verdict::Overloaded(8..)));
-    assert!(matches!(verdicts(US, 50_000 * US, 0)[0], Verdict::Overloaded(2..)));
+fn load(round: u32, requests: usize) -> Load {
+    let steady = |it| if let Verdict::Steady(load) = it { Some(load) } else { None };
+    verdicts(round * US, round * US, requests).into_iter().find_map(steady).unwrap()
+}
+
+/// A board whose first thread has all of four lanes.
+fn gathered(now: Instant) -> Board<usize> {
+    let mut board = Board::default();
+    (0..4).for_each(|door| assert_eq!(board.add(door), door));
+    for giver in 1..4 {
+        assert_eq!(board.merge(now, 0, giver, load(20, 0)), []);
+        assert_eq!(board.merge(now, giver, 1, load(20, 0)), [Some(0)]);
+    }
+    board
 }
 
 #[test]
-fn lanes_are_dealt_by_their_heat_and_no_part_is_empty() {
-    let deal = |heats: &[u32], parts| deal(heats.iter().map(|it| *it * US).collect(), parts);
-    assert_eq!(deal(&[1, 9, 2, 3], 2), [1, 0, 1, 1]);
-    assert_eq!(deal(&[5, 5, 5, 5], 2), [0, 1, 0, 1]);
-    assert_eq!(deal(&[0, 0, 0], 9), [0, 1, 2]);
+fn lanes_spread_if_many_requests_wait_or_rounds_are_long_but_not_after_one_stall() {
+    let moves = |first, round, requests| {
+        let (now, heats) = (Instant::now(), [1, 9, 2, 3].map(|it| it * US));
+        verdicts(first * US, round * US, requests).into_iter().find_map(|verdict| {
+            let Verdict::Waiting(waiting) = verdict else { return None };
+            Some(gathered(now).split(now, 0, &heats, waiting)).filter(|it| !it.is_empty())
+        })
+    };
+    assert_eq!(moves(50, 50, 2), None, "always busy, with few requests");
+    assert_eq!(moves(100_000, 50, 2), None);
+    assert_eq!(moves(1, 600, 40), Some(vec![Some(1), None, Some(1), Some(1)]));
+    assert_eq!(moves(1, 2000, 200), Some(vec![Some(3), None, Some(2), Some(1)]));
+    assert!(moves(1, 50_000, 0).is_some());
 }
 
 #[test]
 fn lanes_join_a_busier_thread_only_if_it_has_room_and_is_known_to_be_steady() {
-    let load = |round, requests| match verdicts(round * US, round * US, requests)[0] {
-        Verdict::Steady(load) => load,
-        other => panic!("{other:?}"),
-    };
-    let (quiet, warm, mut board) = (load(20, 0), load(100, 5), Board::default());
+    let (quiet, warm, now, mut board) =
+        (load(20, 0), load(100, 5), Instant::now(), Board::default());
     assert_eq!([0, 1, 2].map(|door| board.add(door)), [0, 1, 2]);
-    assert_eq!([0, 1].map(|thread| board.merge(thread, 1, warm)), [[], []]);
-    assert_eq!(board.merge(2, 1, quiet), [Some(0)]);
-    assert_eq!(board.merge(0, 1, quiet), [], "a lane is on its way to it");
-    assert_eq!(board.split(0, &[1, 0]), [Some(2), None]);
+    assert_eq!([0, 1].map(|thread| board.merge(now, thread, 1, warm)), [[], []]);
+    assert_eq!(board.merge(now, 2, 1, quiet), [Some(0)]);
+    assert_eq!(board.merge(now, 0, 1, quiet), [], "a lane is on its way to it");
+    assert_eq!(board.merge(now, 1, 1, quiet), []);
+}
+
+#[test]
+fn lanes_that_bursts_keep_spreading_stay_apart_for_ever_longer() {
+    let (mut now, quiet, second) = (Instant::now(), load(20, 0), Duration::from_secs(1));
+    let mut board = gathered(now);
+    let holds = [0, 0, 0, 0, 0, 60].map(|calm| {
+        now += calm * second;
+        assert_eq!(board.split(now, 0, &[US; 4], 40.0), [None, Some(1), None, Some(1)]);
+        (1..).find(|_| {
+            now += second;
+            board.merge(now, 0, 2, quiet).is_empty() && !board.merge(now, 1, 2, quiet).is_empty()
+        })
+    });
+    assert_eq!(holds, [2, 4, 8, 16, 16, 1].map(Some));
 }
 
 /// Each lane has a second task that shares a cell with it, and waits for a timer of the runtime.

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use tokio::sync::mpsc;
 use tokio::task::yield_now;
 
-use super::balance::{Board, Meter, Verdict, deal};
+use super::balance::{Board, Meter, Verdict};
 use super::here::with_busy_poll;
 use super::lane::Lane;
 use crate::alarm::Alarm;
@@ -89,10 +89,10 @@ impl Worker {
         let (count, heats) = (self.lanes.len(), self.lanes.iter().map(|lane| lane.heat));
         // No thread waits for another. The next verdict comes soon.
         let takers = match (verdict, self.board.try_lock().as_deref_mut()) {
-            (Verdict::Overloaded(parts), Ok(board)) if count > 1 => {
-                board.split(self.number, &deal(heats.collect(), parts))
+            (Verdict::Waiting(waiting), Ok(board)) if count > 1 => {
+                board.split(now, self.number, &Vec::from_iter(heats), waiting)
             }
-            (Verdict::Steady(load), Ok(board)) => board.merge(self.number, count, load),
+            (Verdict::Steady(load), Ok(board)) => board.merge(now, self.number, count, load),
             _ => Vec::new(),
         };
         self.lanes.iter_mut().for_each(|lane| lane.heat /= 2);

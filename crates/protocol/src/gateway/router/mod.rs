@@ -210,6 +210,7 @@ impl Router {
             incarnation: Incarnation(Rng::new(seed).next_u32()),
             site,
             writes_from: now + with_drift(REQUEST_LIFE),
+            repeats_live_until: now,
             connections: Connections::new(now),
             windows: BTreeMap::new(),
             removed: BTreeSet::new(),
@@ -237,6 +238,20 @@ impl Router {
     /// process's clock and the node's both stand still. See `connections/local_reads.rs`.
     pub fn set_local_reads(&mut self, is_on: bool) {
         self.context.reads_locally = is_on;
+    }
+
+    /// From now on it sends nothing that a log takes in. Returns for how long a sequencer may still accept
+    /// what this run or an earlier one has sent, which after a drain is usually no time.
+    pub fn seal(&mut self, now: Instant) -> Duration {
+        let inherited = std::mem::replace(&mut self.context.writes_from, Instant(u64::MAX));
+        let pending = self.shards.all().filter_map(|(_, shard)| shard.live_until());
+        pending.fold(inherited.max(self.context.repeats_live_until), Instant::max).since(now)
+    }
+
+    /// Holds writes only for `live_for`, which must be the longest that the last run's lanes have returned
+    /// from [`seal`](Router::seal). It must be called before any event.
+    pub fn succeed(&mut self, now: Instant, live_for: Duration) {
+        self.context.writes_from = now + live_for.min(with_drift(REQUEST_LIFE));
     }
 
     pub(super) fn sharing(mut self, timelines: Timelines) -> Router {

@@ -85,6 +85,8 @@ pub(super) struct Context {
     pub(super) site: Site,
     /// No write is sent before this time, which follows a start or a pause.
     pub(super) writes_from: Instant,
+    /// A part that was sent twice may still be on its way when it has been answered, until this time.
+    pub(super) repeats_live_until: Instant,
     pub(super) connections: Connections,
     pub(super) windows: BTreeMap<(NodeId, Class), Window>,
     pub(super) removed: BTreeSet<NodeId>,
@@ -618,6 +620,11 @@ impl Shard {
         SendOutcome::Done
     }
 
+    /// Until when a sequencer may accept a part that has not been answered.
+    pub(super) fn live_until(&self) -> Option<Instant> {
+        self.pending.iter().map(|(_, it)| it.live_until).max()
+    }
+
     fn needs_host_check(&self, part: &Part, jobs: &Jobs) -> bool {
         matches!(part.command, Command::Write(..))
             && jobs.host_unseen_for(part.tag, self.rerouted_at) > UNCHECKED_WAIT_MAX
@@ -649,6 +656,9 @@ impl Shard {
         let pending = self.pending.get_mut(&id).expect("an unsent request is pending");
         self.unsent[pending.class()].remove(&id);
         jobs.restamp(&mut pending.part);
+        if pending.fingerprint.is_some() && pending.part.command.is_logged() {
+            context.repeats_live_until = now + with_drift(REQUEST_LIFE);
+        }
         let volume = pending.volume;
         let fingerprint = *pending.fingerprint.get_or_insert_with(|| {
             let clock = context.connections.peer_clock(Peer::Node(to));

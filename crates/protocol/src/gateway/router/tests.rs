@@ -340,6 +340,36 @@ fn writable() -> Fixture {
 }
 
 #[test]
+fn a_run_says_that_no_write_lives_only_if_none_of_its_own_or_of_the_last_runs_can() {
+    let seal = |mut fixture: Fixture| fixture.gateway.seal(fixture.now);
+    let written = |replies| {
+        let mut fixture = writable();
+        fixture.replies = replies;
+        fixture.write(1, 512);
+        fixture.run(IN_SYNC, 50);
+        fixture
+    };
+    assert_eq!(seal(written(true)), Duration::ZERO);
+    assert!(seal(written(false)) > LEASE, "it has not been answered");
+    let mut resent = written(false);
+    resent.replies = true;
+    assert_eq!(resent.run([IN_SYNC[1], IN_SYNC[0]], 200), Some(true));
+    assert!(seal(resent) > LEASE, "its first copy may still be on its way");
+    assert!(seal(Fixture::new(IN_SYNC)) > LEASE, "the last run has crashed");
+}
+
+#[test]
+fn a_successor_holds_writes_for_as_long_as_it_is_told_and_a_sealed_run_for_good() {
+    let mut fixture = Fixture::new(IN_SYNC);
+    fixture.gateway.succeed(fixture.now, Duration::from_millis(200));
+    fixture.write(1, 512);
+    assert_eq!([150, 150].map(|millis| fixture.run(IN_SYNC, millis)), [None, Some(true)]);
+    fixture.gateway.seal(fixture.now);
+    fixture.write(2, 512);
+    assert_eq!((fixture.run(IN_SYNC, 9900), fixture.applied.len()), (Some(false), 1));
+}
+
+#[test]
 fn a_write_does_not_wait_for_a_replica_that_has_closed_its_route() {
     let mut fixture = writable();
     fixture.replies = false;

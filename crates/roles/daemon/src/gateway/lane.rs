@@ -5,6 +5,7 @@ use std::convert::Infallible;
 use std::num::NonZeroU8;
 use std::path::PathBuf;
 use std::rc::Rc;
+use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -40,6 +41,8 @@ pub(super) struct Setup {
     pub(super) budgets: Budgets,
     pub(super) monitor: Monitor,
     pub(super) revoked: watch::Receiver<BTreeSet<Peer>>,
+    /// Set if the last run has stopped cleanly, and has said so.
+    pub(super) old_writes_live_for: Option<Duration>,
 }
 
 /// What only one is given.
@@ -51,7 +54,16 @@ pub(super) struct Own {
 }
 
 pub(super) async fn run(
-    Setup { settings, settings_file, commons, services, budgets, monitor, revoked }: Setup,
+    Setup {
+        settings,
+        settings_file,
+        commons,
+        services,
+        budgets,
+        monitor,
+        revoked,
+        old_writes_live_for,
+    }: Setup,
     Own { lane, saved, port, mut orders }: Own,
 ) -> anyhow::Result<Infallible> {
     let network = Network::on(port)
@@ -60,6 +72,9 @@ pub(super) async fn run(
         }));
     let (id, points) = (settings.id.with_lane(lane), saved.points.clone());
     let mut gateway = Gateway::new(id, settings.site, rand::random(), clock::now(), saved, commons);
+    if let Some(live_for) = old_writes_live_for {
+        gateway.succeed(clock::now(), live_for);
+    }
     gateway.set_local_reads(settings.local_reads == Some(true));
     if lane != Lane(0) && points.is_empty() {
         // It has no shard yet. The ticks only tell it that the process has not been paused.

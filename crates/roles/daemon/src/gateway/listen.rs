@@ -2,12 +2,15 @@
 
 use std::fs::{self, Permissions};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{FileTypeExt, PermissionsExt};
+use std::os::fd::OwnedFd;
+use std::os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt};
 use std::os::unix::net::UnixStream;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::Context;
-use tokio::net::UnixListener;
+use serde::{Deserialize, Serialize};
+use tokio::net::{TcpListener, UnixListener};
 use twinsite_api::sync::Listing;
 use twinsite_identity::Credential;
 use twinsite_nbd::{Listener, Tls};
@@ -15,6 +18,7 @@ use twinsite_protocol::types::fence::{Attachment, NameHash};
 use twinsite_settings::{GatewaySettings, NbdAddress, NbdTls};
 
 use super::backend::Purpose;
+use super::caretaker::Bequest;
 use crate::process;
 
 /// Decides which volumes a client may use. A host may use the volumes that are attached to it. A
@@ -66,22 +70,80 @@ pub(super) fn tls(settings: &GatewaySettings, credential: &Credential) -> Tls {
     }
 }
 
-pub(super) async fn listen(settings: &GatewaySettings) -> anyhow::Result<Listener> {
-    let mut listeners = Vec::new();
-    for address in settings.nbd_addresses() {
-        listeners.push(listen_on(address).await?);
-    }
-    Ok(Listener::Several(listeners))
+/// What leads hosts to a listening socket.
+#[derive(PartialEq, Serialize, Deserialize)]
+pub(super) enum Place {
+    Tcp(String),
+    /// The file has a device and an inode unless it has been deleted.
+    Unix(PathBuf, Option<(u64, u64)>),
 }
 
-async fn listen_on(address: NbdAddress<'_>) -> anyhow::Result<Listener> {
+impl Place {
+    fn now_at(address: NbdAddress<'_>) -> Place {
+        match address {
+            NbdAddress::Tcp(address) => Place::Tcp(address.into()),
+            NbdAddress::Unix(path) => {
+                Place::Unix(path.into(), path.metadata().ok().map(|it| (it.dev(), it.ino())))
+            }
+        }
+    }
+
+    fn is_intact(&self) -> bool {
+        let Place::Unix(path, _) = self else { return true };
+        *self == Place::now_at(NbdAddress::Unix(path))
+    }
+}
+
+/// Holds the listening sockets open for the next run.
+pub(super) struct Sockets(Vec<(Place, OwnedFd)>);
+
+impl Sockets {
+    /// Goes on with the last run's sockets if they are just those that are wanted, and then also returns for
+    /// how long its writes live. Otherwise another run may have served hosts since.
+    pub(super) async fn open(
+        addresses: &[NbdAddress<'_>],
+        bequest: Option<Bequest>,
+    ) -> anyhow::Result<(Listener, Sockets, Option<Duration>)> {
+        let places = || addresses.iter().copied().map(Place::now_at);
+        let wanted = Vec::from_iter(places());
+        let sockets = match bequest.filter(|it| it.sockets.iter().map(|it| &it.0).eq(&wanted)) {
+            Some(Bequest { sockets, writes_live_for }) => (sockets, Some(writes_live_for)),
+            None => {
+                let mut bound = Vec::new();
+                for address in addresses {
+                    bound.push(listen_on(*address).await?);
+                }
+                (places().zip(bound).collect(), None)
+            }
+        };
+        let listeners = sockets.0.iter().map(|(place, socket)| watch(place, socket));
+        Ok((Listener::Several(listeners.collect::<Result<_, _>>()?), Sockets(sockets.0), sockets.1))
+    }
+
+    /// There is nothing to leave if somebody has deleted a socket's file, as a lab does when it goes down.
+    pub(super) fn bequeath(self, writes_live_for: Duration) -> Option<Bequest> {
+        let is_intact = self.0.iter().all(|(place, _)| place.is_intact());
+        is_intact.then_some(Bequest { sockets: self.0, writes_live_for })
+    }
+}
+
+fn watch(place: &Place, socket: &OwnedFd) -> io::Result<Listener> {
+    // That makes this process the one that hosts see at the other end. Any backlog is cut to the limit.
+    rustix::net::listen(socket, i32::MAX)?;
+    match place {
+        Place::Tcp(_) => TcpListener::from_std(socket.try_clone()?.into()).map(Listener::Tcp),
+        Place::Unix(..) => UnixListener::from_std(socket.try_clone()?.into()).map(Listener::Unix),
+    }
+}
+
+async fn listen_on(address: NbdAddress<'_>) -> anyhow::Result<OwnedFd> {
     match address {
-        NbdAddress::Tcp(address) => process::listen(address).await.map(Listener::Tcp),
+        NbdAddress::Tcp(address) => Ok(process::listen(address).await?.into_std()?.into()),
         NbdAddress::Unix(path) => {
             let listener =
                 bind(path).with_context(|| format!("cannot listen on {}", path.display()))?;
             tracing::info!("listening on {}", path.display());
-            Ok(Listener::Unix(listener))
+            Ok(listener.into_std()?.into())
         }
     }
 }

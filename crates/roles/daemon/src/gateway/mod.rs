@@ -17,6 +17,7 @@
 mod anonymous;
 mod backend;
 mod cache;
+pub mod caretaker;
 mod directory;
 mod lane;
 mod latencies;
@@ -29,7 +30,7 @@ mod saved;
 mod saver;
 mod translate;
 
-use std::cell::OnceCell;
+use std::cell::Cell;
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::path::PathBuf;
@@ -37,7 +38,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use tokio::sync::watch;
-use tokio::task::{JoinSet, spawn_local};
+use tokio::task::{AbortHandle, JoinSet, spawn_blocking, spawn_local};
 use twinsite_api::sync::{Contact, Directory, Introducer};
 use twinsite_formats::InForce;
 use twinsite_identity::{Credential, Role};
@@ -45,6 +46,7 @@ use twinsite_nbd::Limits;
 use twinsite_net::{Compression, Options, Port, Threads};
 use twinsite_protocol::gateway::{Commons, Owners, Saved};
 use twinsite_protocol::types::ids::Lane;
+use twinsite_protocol::types::version::Version;
 use twinsite_settings::GatewaySettings;
 use twinsite_storage::{Folder, OwnFolder, Owner};
 
@@ -52,7 +54,7 @@ use self::anonymous::AnonymousRule;
 use self::backend::{Inbox, Services};
 use self::directory::Volumes;
 use self::lane::{Own, Setup};
-use self::listen::ExportAcl;
+use self::listen::{ExportAcl, Sockets};
 use self::points::{Appender, PointsFile};
 use self::reception::Reception;
 use self::records::{FolderPast, Records};
@@ -61,23 +63,46 @@ use crate::monitor::Monitor;
 use crate::{Args, checksummed, format_12, process, removals};
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
-    let reception = Rc::new(OnceCell::new());
+    let running = Rc::new(Cell::new(None));
     let settings: GatewaySettings = twinsite_settings::load(&args.config)?;
     let in_force = InForce::read(&settings.dir)?;
-    let role = serve(settings, args.config.clone(), in_force.clone(), reception.clone());
+    let role = serve(settings, args.config.clone(), in_force.clone(), running.clone());
     process::run_with_handover(&in_force, role, async {
-        if let Some(reception) = reception.get() {
-            reception.stop().await;
+        if let Some(running) = running.take() {
+            running.stop().await;
         }
     })
 }
 
-/// Puts the reception in `started` before it serves any host.
+/// What a stop needs of a gateway that serves hosts.
+struct Running {
+    reception: Rc<Reception>,
+    accepting: AbortHandle,
+    sockets: Sockets,
+    caretaker: caretaker::Address,
+}
+
+impl Running {
+    async fn stop(self) {
+        // Until then the next run may be of a release that could not bind a socket which is held.
+        if self.reception.in_force.get() < Version::TAGGED {
+            self.reception.stop().await;
+            return;
+        }
+        self.accepting.abort();
+        let bequest = self.sockets.bequeath(self.reception.stop().await);
+        if let Some(Err(error)) = bequest.map(|it| self.caretaker.leave(it)) {
+            tracing::warn!(%error, "cannot keep the sockets open for the next start");
+        }
+    }
+}
+
+/// Fills `started` before it serves any host.
 async fn serve(
     settings: GatewaySettings,
     settings_file: PathBuf,
     in_force: InForce,
-    started: Rc<OnceCell<Rc<Reception>>>,
+    started: Rc<Cell<Option<Running>>>,
 ) -> anyhow::Result<Infallible> {
     let role = Role::Gateway(settings.site, settings.id);
     let credential = Credential::load_as(&settings.credential, role)?;
@@ -86,6 +111,12 @@ async fn serve(
     crate::one_stop::await_manager(&settings.manager, &credential, &in_force).await?;
     let _folder = Folder::claim(&settings.dir, Owner::Gateway(settings.id))?;
     own_folder.mark();
+    let caretaker = caretaker::Address::of(&credential, settings.id)?;
+    let (bequest, caretaker) = spawn_blocking(|| (caretaker.inherit(), caretaker)).await?;
+    let bequest = bequest.unwrap_or_else(|error| {
+        tracing::warn!(%error, "cannot take over from the last run");
+        None
+    });
     // Every file is read before any is written, in case one has an unknown format.
     let cuts = checksummed::load(&settings.dir.join(saved::CUTS), &format_12::CUTS)?;
     settings.socket().map(|it| points::own_spare(it, settings.id)).transpose()?;
@@ -105,7 +136,11 @@ async fn serve(
     let (rule, is_returning) = (anonymous.clone(), Arc::default());
     let introducer = Introducer { anonymous_writes: Arc::new(move || rule.report()), is_returning };
     let (volumes, _manager) = Volumes::follow(&settings, &manager, introducer.clone())?;
-    let listener = listen::listen(&settings).await?;
+    let (listener, sockets, old_writes_live_for) =
+        Sockets::open(&settings.nbd_addresses(), bequest).await?;
+    if old_writes_live_for.is_some() {
+        tracing::info!("took over the sockets of the last run, which has stopped cleanly");
+    }
     let records = settings
         .socket()
         .map(|socket| Records::open(socket, &settings.dir, folder_past, introducer.is_returning))
@@ -139,7 +174,16 @@ async fn serve(
     let is_in_memory = twinsite_settings::is_in_memory(&settings.dir);
     let (commons, budgets) = (Commons::default(), Limits::default().into());
     let threads = Threads::new(process::polls(settings.poll));
-    let setup = Setup { settings, settings_file, commons, services, budgets, monitor, revoked };
+    let setup = Setup {
+        settings,
+        settings_file,
+        commons,
+        services,
+        budgets,
+        monitor,
+        revoked,
+        old_writes_live_for,
+    };
     let (mut lanes, mut failures) = (Vec::new(), JoinSet::new());
     for (saved, port) in parts.into_iter().zip(ports) {
         let (lane, (inbox, orders)) = (Lane(lanes.len() as u8), Inbox::new());
@@ -164,8 +208,9 @@ async fn serve(
         in_force,
     });
     spawn_local(reception.clone().report_departures());
-    started.get_or_init(|| reception.clone());
-    spawn_local(twinsite_nbd::accept(listener, Some(tls), reception, Limits::default()));
+    let accept = twinsite_nbd::accept(listener, Some(tls), reception.clone(), Limits::default());
+    let accepting = spawn_local(accept).abort_handle();
+    started.set(Some(Running { reception, accepting, sockets, caretaker }));
     // systemd then starts the guests.
     if let Err(error) = sd_notify::notify(&[sd_notify::NotifyState::Ready]) {
         tracing::warn!(%error, "cannot tell systemd that the gateway is up");

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::num::NonZeroU8;
+use std::time::Duration;
 
 use twinsite_protocol::Event;
 use twinsite_protocol::gateway::{
@@ -27,6 +28,9 @@ pub(super) struct Run {
     connections: BTreeMap<ConnectionId, Lane>,
     /// Each lane's saves, with the node whose commit has caused each, where that can be told.
     saves: BTreeMap<Lane, VecDeque<(PointChanges, Option<NodeId>)>>,
+    /// For how long the last run's writes live, if it has said so, and likewise this one's.
+    inherited: Option<Duration>,
+    bequeathed: Option<Duration>,
 }
 
 impl World {
@@ -36,8 +40,8 @@ impl World {
 
     /// Each run has its own number of lanes.
     fn start_gateway(&mut self, id: GatewayId) {
-        let mut placements =
-            self.gateway_runs.remove(&id).map(|it| it.placements).unwrap_or_default();
+        let last = self.gateway_runs.remove(&id).map(|it| (it.placements, it.bequeathed));
+        let (mut placements, inherited) = last.unwrap_or_default();
         // No promise may depend on a gateway's folder, so it is often empty.
         if self.rng.chance(0.5) {
             self.gateway_folders.remove(&id);
@@ -50,9 +54,11 @@ impl World {
         let mut owners = Owners::new(site_of_gateway(id), count);
         let saved = self.gateway_folders.get(&id).cloned().unwrap_or_default();
         let parts = owners.deal(saved, |group| placements.get(&group).map_or(&[], Vec::as_slice));
-        let (commons, connections, saves) = Default::default();
-        self.gateway_runs
-            .insert(id, Run { owners, commons, parts, placements, connections, saves });
+        let (commons, connections, saves, bequeathed) = Default::default();
+        self.gateway_runs.insert(
+            id,
+            Run { owners, commons, parts, placements, connections, saves, inherited, bequeathed },
+        );
     }
 
     pub(super) fn boot_gateway(&mut self, id: GatewayId, seed: u64, now: Instant) -> Gateway {
@@ -63,9 +69,21 @@ impl World {
         let saved = run.parts.get(usize::from(id.lane().0)).cloned().unwrap_or_default();
         let mut gateway =
             Gateway::new(id, site_of_gateway(id), seed, now, saved, run.commons.clone());
+        run.inherited.inspect(|live_for| gateway.succeed(now, *live_for));
         gateway.set_local_reads(self.has_local_reads);
         gateway.set_version(self.in_force());
         gateway
+    }
+
+    /// Every other run says how long its writes live. A real one drains first, but that must hold at any moment.
+    pub(super) fn seal_gateway(&mut self, id: GatewayId) {
+        let (now, mut live_for) = (self.now, Vec::new());
+        for lane in self.topology.process_of(Peer::Gateway(id)) {
+            let Some(own) = self.process(lane).seal(now) else { return };
+            live_for.push(own);
+        }
+        let is_heard = self.process(Peer::Gateway(id)).run % 4 == 1;
+        self.run_of(id).bequeathed = live_for.into_iter().max().filter(|_| is_heard);
     }
 
     /// The lane that has a host's connection, or else the first.

@@ -83,6 +83,14 @@ struct Batch {
     has_backlog: bool,
 }
 
+impl Process {
+    /// Seals a gateway's lane that runs.
+    pub(super) fn seal(&mut self, now: Time) -> Option<std::time::Duration> {
+        let Some(Program::Gateway(server)) = &mut self.program else { return None };
+        Some(server.gateway.seal(self.clock.read(now)))
+    }
+}
+
 impl World {
     pub(super) fn wall_time(&self) -> WallTime {
         WallTime(self.wall_origin.0 + self.now.as_millis() as u64)
@@ -178,6 +186,9 @@ impl World {
 
     /// Ends the whole process.
     pub(crate) fn stop(&mut self, peer: Peer, death: Death) {
+        if let (Peer::Gateway(id), Death::Kill) = (peer, death) {
+            self.seal_gateway(id.process());
+        }
         self.topology.process_of(peer).into_iter().for_each(|lane| self.stop_lane(lane, death));
     }
 

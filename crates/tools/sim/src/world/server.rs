@@ -20,7 +20,7 @@ pub(super) enum ServerInput {
 }
 
 pub(super) struct Server {
-    gateway: Gateway,
+    pub(super) gateway: Gateway,
     sockets: BTreeMap<ConnectionId, Socket>,
     /// The answers to requests that the state machine never had.
     refusals: Vec<GatewayOutput>,

@@ -1,6 +1,7 @@
 //! What the main thread asks of a lane. No request of a host passes here.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use tokio::sync::{mpsc, oneshot};
 use twinsite_net::spawn_on_lane;
@@ -81,14 +82,11 @@ impl Inbox {
         Ok((Berth(berth), answered.await.unwrap_or(Err(Failure::Unavailable))?))
     }
 
-    /// The lane stops at once. The future ends when its writes have been answered.
-    pub(in crate::gateway) fn stop(&self) -> impl Future<Output = ()> + use<> {
+    /// The lane stops at once. The future ends as [`Backend::stop`] does.
+    pub(in crate::gateway) fn stop(&self) -> impl Future<Output = Duration> + use<> {
         let (done, stopped) = oneshot::channel();
-        self.spawn(async |backend| {
-            backend.stop().await;
-            let _ = done.send(());
-        });
-        async { _ = stopped.await }
+        self.spawn(async |backend| _ = done.send(backend.stop().await));
+        async { stopped.await.unwrap_or(Duration::MAX) }
     }
 }
 

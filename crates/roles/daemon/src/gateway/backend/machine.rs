@@ -42,6 +42,10 @@ impl SharedMachine {
         self.gateway.borrow_mut().set_version(in_force);
     }
 
+    pub(super) fn seal(&self) -> Duration {
+        self.gateway.borrow_mut().seal(clock::now())
+    }
+
     pub(super) fn tell(&self, input: GatewayInput) {
         self.tell_at(clock::now(), input);
     }

@@ -51,9 +51,9 @@ use crate::monitor::Monitor;
 const BUSY_POLL_DEPTH_MAX: usize = 256;
 
 /// How often a gateway that is stopping looks whether its writes have been answered.
-const STOP_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const STOP_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
-/// How long it then leaves its hosts to take the replies. A host that finds its connection closed
+/// How long it then leaves its hosts to take the replies, unless it sees that all have. A host that finds its connection closed
 /// may throw away those that it has not read.
 const STOP_DELAY: Duration = Duration::from_millis(100);
 
@@ -156,13 +156,19 @@ impl Backend {
     }
 
     /// Submits no more requests, and returns when the writes under way have been answered. A host
-    /// would otherwise send them again after the restart, and they would take effect twice.
-    async fn stop(&self) {
+    /// would otherwise send them again after the restart, and they would take effect twice. The result is
+    /// that of [`Gateway::seal`].
+    async fn stop(&self) -> Duration {
         self.machine.tell(GatewayInput::Stop);
         while self.machine.get().has_writes_under_way() {
             sleep(STOP_POLL_INTERVAL).await;
         }
-        sleep(STOP_DELAY).await;
+        let (mut unread, end) =
+            (Vec::from_iter(self.connections.borrow().keys().copied()), clock::now() + STOP_DELAY);
+        while !unread.is_empty() && clock::now() < end {
+            sleep(STOP_POLL_INTERVAL).await;
+            while unread.pop_if(|id| self.has_read_all_replies(*id)).is_some() {}
+        }
         for id in self.connections.borrow().keys() {
             if self.has_read_all_replies(*id) {
                 self.machine.tell(GatewayInput::Host(*id, HostEvent::Settled));
@@ -175,6 +181,7 @@ impl Backend {
         if self.machine.saves.are_in_background {
             self.machine.saves.catch_up().await;
         }
+        self.machine.seal()
     }
 }
 

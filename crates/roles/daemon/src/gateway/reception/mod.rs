@@ -10,6 +10,7 @@ mod snapshots;
 use std::cell::RefCell;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
+use std::time::Duration;
 
 use twinsite_formats::InForce;
 use twinsite_nbd::{Bitmap, Caller, Client, Export, Exports, Refusal, Terms};
@@ -81,11 +82,14 @@ impl Reception {
         &self.lanes[usize::from(target.lane.0)]
     }
 
-    /// Stops all lanes at once, and returns when their writes have been answered.
-    pub(super) async fn stop(&self) {
+    /// Stops all lanes at once, and returns when their writes have been answered. The result says for how
+    /// long anything that they have sent may still enter a log.
+    pub(super) async fn stop(&self) -> Duration {
+        let mut live_for = Duration::ZERO;
         for stopped in Vec::from_iter(self.lanes.iter().map(Inbox::stop)) {
-            stopped.await;
+            live_for = live_for.max(stopped.await);
         }
+        live_for
     }
 }
 
