@@ -1,7 +1,7 @@
 //! The node, gateway and witness processes.
 //!
 //! Each process connects one of the protocol's state machines to sockets, clocks and disks. A
-//! state machine and all sockets that carry its I/O share one thread. Disk access and calls to the
+//! state machine and all sockets that carry its I/O make one lane, which one thread runs at a time. Disk access and calls to the
 //! manager may block, so they run on other threads.
 //!
 //! A write enters at [`gateway`], whose state machine sends it to a node. [`node`] describes its

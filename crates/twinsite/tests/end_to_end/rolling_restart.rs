@@ -5,6 +5,7 @@ use std::time::Instant;
 
 use serde_json::json;
 
+use crate::harness::nbd::Connection;
 use crate::harness::{Expect, Host, KIB, Lab, Load, SITES, Stalls, Way, eventually};
 
 fn stop_cleanly(lab: &Lab, node: &str) {
@@ -135,4 +136,25 @@ fn a_clean_restart_of_a_gateway_leaves_no_write_to_a_shared_volume_in_doubt() {
     stop_cleanly_now(&lab, "a-gateway-0");
     lab.control("start a-gateway-0").succeeds();
     at_a.connect().write(0, &[1; 512]).unwrap();
+}
+
+#[test]
+fn a_host_that_connects_between_two_runs_of_a_gateway_is_served_and_a_crash_leaves_nothing() {
+    let lab = Lab::with_volume("1MiB");
+    let data = lab.fill("a", "v", 0, 4 * KIB);
+    let log = || std::fs::read_to_string(lab.path("lab/logs/a-gateway-0.log")).unwrap();
+    eventually("the gateway knows the version", || log().contains("version 20 is in force"));
+    let host = Host::start(&lab, Way::Process, "a", "v");
+
+    lab.control("stop a-gateway-0").succeeds();
+    let socket = host.dial().expect("the socket stays open");
+    lab.control("start a-gateway-0").succeeds();
+    assert!(Connection::negotiate(socket, "v").is_ok());
+    lab.expect_contents("a", "v", &data);
+
+    lab.control("kill a-gateway-0").succeeds();
+    assert!(host.dial().is_none());
+    lab.control("start a-gateway-0").succeeds();
+    host.connect();
+    assert_eq!(log().matches("took over the sockets").count(), 1);
 }

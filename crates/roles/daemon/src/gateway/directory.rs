@@ -19,7 +19,7 @@ use twinsite_settings::GatewaySettings;
 use super::cache::Cache;
 use super::latencies::Latencies;
 
-/// For this long after start-up, a lookup waits for the manager's update before it uses the cached
+/// For this long after start-up, a lookup waits for the manager's first answer before it uses the cached
 /// directory.
 const CACHE_REFRESH_WAIT: Duration = Duration::from_millis(500);
 
@@ -115,7 +115,11 @@ impl Volumes {
     ) -> Option<Listing> {
         let mut directory = self.directory.clone();
         if Instant::now() < self.refresh_wait_until {
-            let _ = timeout_at(self.refresh_wait_until, directory.changed()).await;
+            let mut reports = self.reports.subscribe();
+            tokio::select! {
+                _ = timeout_at(self.refresh_wait_until, directory.changed()) => {}
+                _ = reports.wait_for(|count| *count > 0) => {}
+            }
         }
         let listed = async {
             let is_listed = |it: &Directory| it.volumes.get(name).is_some_and(&allowed);
@@ -221,5 +225,11 @@ pub(super) mod tests {
 
         let (_silent, cached) = watch::channel(directory_of(&[("v", 1)]));
         assert!(Volumes::new(cached, Arc::new(|_| None)).find("v", |_| true).await.is_some());
+
+        let (_unchanged, cached) = watch::channel(directory_of(&[("v", 1)]));
+        let (volumes, began) = (Volumes::new(cached, Arc::new(|_| None)), Instant::now());
+        let answer = async { volumes.reports.send_modify(|count| *count += 1) };
+        assert!(tokio::join!(volumes.find("v", |_| true), answer).0.is_some());
+        assert_eq!(began.elapsed(), Duration::ZERO, "the manager has found nothing to change");
     }
 }
