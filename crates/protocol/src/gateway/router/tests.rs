@@ -361,9 +361,9 @@ fn a_run_says_that_no_write_lives_only_if_none_of_its_own_or_of_the_last_runs_ca
 #[test]
 fn a_successor_holds_writes_for_as_long_as_it_is_told_and_a_sealed_run_for_good() {
     let mut fixture = Fixture::new(IN_SYNC);
-    fixture.gateway.succeed(fixture.now, Duration::from_millis(200));
+    fixture.gateway.succeed(fixture.now, 2 * TICK);
     fixture.write(1, 512);
-    assert_eq!([150, 150].map(|millis| fixture.run(IN_SYNC, millis)), [None, Some(true)]);
+    assert_eq!([25, 75].map(|millis| fixture.run(IN_SYNC, millis)), [None, Some(true)]);
     fixture.gateway.seal(fixture.now);
     fixture.write(2, 512);
     assert_eq!((fixture.run(IN_SYNC, 9900), fixture.applied.len()), (Some(false), 1));
