@@ -19,6 +19,9 @@ const MERGE_BELOW: f64 = 0.5;
 const HOLD_MIN: Duration = Duration::from_secs(1);
 const HOLD_MAX: Duration = Duration::from_secs(16);
 
+/// A lane that takes so many times less than its thread's hottest is no reason for another thread.
+const IDLE_BELOW: u32 = 64;
+
 /// Every thread counts as having this many more requests a second, so that long rounds overload it whatever
 /// fills them.
 const RATE_ADDED: f64 = 15_000.0;
@@ -109,12 +112,12 @@ impl Meter {
     }
 }
 
-/// Divides lanes into at most so many parts of like heat, and returns the part of each. The hottest is in
+/// Divides lanes into so many parts of like heat, and returns the part of each. The hottest is in
 /// part 0, and no part is empty.
 fn deal(heats: &[Duration], parts: usize) -> Vec<usize> {
     let mut hottest_first = Vec::from_iter(0..heats.len());
     hottest_first.sort_by_key(|lane| Reverse(heats[*lane]));
-    let mut sums = vec![(Duration::ZERO, 0); parts.min(heats.len())];
+    let mut sums = vec![(Duration::ZERO, 0); parts];
     let mut dealt = vec![0; heats.len()];
     for lane in hottest_first {
         let part = (0..sums.len()).min_by_key(|part| sums[*part]).expect("there is a part");
@@ -166,7 +169,9 @@ impl<Door: Clone> Board<Door> {
         waiting: f64,
     ) -> Vec<Option<Door>> {
         let parts = (waiting * self.in_use() as f64 / WAITING_MAX).ceil() as usize;
-        if parts.min(heats.len()) < 2 {
+        let hottest = heats.iter().copied().max().unwrap_or_default();
+        let parts = parts.min(heats.iter().filter(|heat| **heat >= hottest / IDLE_BELOW).count());
+        if parts < 2 {
             return Vec::new();
         }
         if let Some(merged) = self.last_merge.take() {
@@ -188,12 +193,13 @@ impl<Door: Clone> Board<Door> {
         lanes: usize,
         load: Load,
     ) -> Vec<Option<Door>> {
-        if self.places[giver].lanes != lanes
-            || self.last_split.is_some_and(|at| now < at + self.hold)
-        {
+        if self.places[giver].lanes != lanes {
             return Vec::new();
         }
         self.places[giver].load = Some(load);
+        if self.last_split.is_some_and(|at| now < at + self.hold) {
+            return Vec::new();
+        }
         let rank = |number: usize, load: Load| (load.rate as u64, Reverse(number));
         let steady =
             self.places.iter().enumerate().filter_map(|(number, it)| Some((number, it.load?)));

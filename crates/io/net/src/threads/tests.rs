@@ -54,6 +54,8 @@ fn lanes_spread_if_many_requests_wait_or_rounds_are_long_but_not_after_one_stall
     assert_eq!(moves(1, 600, 40), Some(vec![Some(1), None, Some(1), Some(1)]));
     assert_eq!(moves(1, 2000, 200), Some(vec![Some(3), None, Some(2), Some(1)]));
     assert!(moves(1, 50_000, 0).is_some());
+    let (now, one_is_hot) = (Instant::now(), [1, 900, 2, 3].map(|it| it * US));
+    assert_eq!(gathered(now).split(now, 0, &one_is_hot, 500.0), []);
 }
 
 #[test]
@@ -74,7 +76,7 @@ fn lanes_that_bursts_keep_spreading_stay_apart_for_ever_longer() {
     let holds = [0, 0, 0, 0, 0, 60].map(|calm| {
         now += calm * second;
         assert_eq!(board.split(now, 0, &[US; 4], 40.0), [None, Some(1), None, Some(1)]);
-        (1..).find(|_| {
+        (1..20).find(|_| {
             now += second;
             board.merge(now, 0, 2, quiet).is_empty() && !board.merge(now, 1, 2, quiet).is_empty()
         })
