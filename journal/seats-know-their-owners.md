@@ -24,7 +24,7 @@ The price is that a guest which replaces one at a lost site waits 5 s for its fi
 ## Members that lose a split
 The gateway alone cannot decide: after an outage of the whole group every member has been cut off, and the first to write would shut out the rest. The log alone cannot either, since a site also drops out when only its node fails, and its hosts are then forwarded.
 So the log dates each site's loss, and the gateway says whether its path has lapsed. Marking all members and letting the winners clear themselves was dropped: the winner's route can close for a moment too.
-A site that has no members cannot drop out. There a failed request stands in for the date, so an idle member at such a site is not caught.
+A site that has no members cannot drop out. There a failed request stands in for the date, so an idle member at such a site was not caught. [That has been replaced](memory-names-its-run.md#a-cut-of-a-site-that-has-no-members).
 
 ## Wrong guesses
 - To complete a handover when its source leaves looked simplest. But a source also leaves when its connection breaks, and would then be fenced by its own destination.

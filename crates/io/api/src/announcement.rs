@@ -31,14 +31,30 @@ pub struct Announcement {
     /// How its latest run at this machine has ended, if that is known.
     #[serde(default)]
     pub ending: Option<GuestEnding>,
+    /// The grants in its mark: those of the run that its memory comes from, or at its release its own.
+    #[serde(default)]
+    pub mark: Vec<String>,
+}
+
+/// What a gateway answers.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct AnnouncementAnswer {
+    /// It is never set, and the hook of 0.4.1 reads it.
+    needs_names: bool,
+    /// The grants that have been claimed for a guest which has started.
+    #[serde(default)]
+    pub mark: Vec<String>,
+}
+
+impl AnnouncementAnswer {
+    pub fn new(mark: Vec<String>) -> AnnouncementAnswer {
+        AnnouncementAnswer { needs_names: false, mark }
+    }
 }
 
 impl Announcement {
     /// How a gateway refuses a step that it does not know.
     pub const MALFORMED: &str = "the announcement is malformed";
-
-    /// What a gateway answers. The hook of 0.4.1 reads it.
-    pub const ANSWER: &str = r#"{"needs_names":false}"#;
 
     /// Whether the step has disks to claim or to check. Any other must succeed without the gateway.
     pub fn needs_gateway(&self) -> bool {

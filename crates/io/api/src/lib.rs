@@ -17,7 +17,7 @@ pub mod sync;
 pub mod transport;
 pub mod words;
 
-pub use announcement::{Announcement, GuestEnding, GuestStep};
+pub use announcement::{Announcement, AnnouncementAnswer, GuestEnding, GuestStep};
 pub use export_name::{BadExportName, ExportName};
 pub use leader::LeaderState;
 pub use manager_time::{TIME_HEADER, manager_time};

@@ -13,7 +13,7 @@ use anyhow::{Context, bail, ensure};
 use bytes::{Buf, BufMut};
 use rustls::{ClientConnection, StreamOwned};
 use socket2::{SockRef, TcpKeepalive};
-use twinsite_api::{Announcement, ExportName, GuestStep};
+use twinsite_api::{Announcement, AnnouncementAnswer, ExportName, GuestStep};
 use twinsite_identity::{Credential, Identity, Role, server_name};
 use twinsite_nbd::Terms;
 use twinsite_nbd::wire::{handshake_flag, magic, option, option_reply};
@@ -74,20 +74,20 @@ impl Gateway<'_> {
         claim().with_context(|| format!("cannot claim {export} at {}", self.address))
     }
 
-    pub fn announce(&self, announcement: &Announcement) -> anyhow::Result<()> {
+    pub fn announce(&self, announcement: &Announcement) -> anyhow::Result<AnnouncementAnswer> {
         let announce = || {
             let timeout = if announcement.needs_gateway() { TIMEOUT } else { MENTION_TIMEOUT };
             let (kind, data) = self
                 .connect_within(timeout)?
                 .ask(option::GUEST, &serde_json::to_vec(announcement)?)?;
             match (kind, String::from_utf8_lossy(&data)) {
-                (option_reply::SERVER, _) => Ok(()),
+                (option_reply::SERVER, text) => Ok(serde_json::from_str(&text)?),
                 // A gateway of 0.4.1 has made the claims at an earlier step.
                 (_, text)
                     if announcement.step == GuestStep::Started
                         && text == Announcement::MALFORMED =>
                 {
-                    Ok(())
+                    Ok(AnnouncementAnswer::default())
                 }
                 (option_reply::UNSUPPORTED, _) => {
                     bail!("that is not a gateway of twinsite 0.4.1 or later")

@@ -17,17 +17,15 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::log::fence::{Fences, Now, Splits};
+use crate::log::fence::{Called, Fences, Now, Splits};
 use crate::log::history::{RequestHistories, Verdict};
 use crate::log::rollback::{RollbackStep, Rollbacks};
 use crate::log::snapshots::{Move, Snapshots};
 use crate::mutants::{self, Mutant};
 use crate::types::config::{TailLimit, Timeline};
 use crate::types::extent::{BLOCK, Content, Extent, Piece};
-use crate::types::fence::{
-    Authority, FenceChange, FencePolicy, FencingToken, Grant, SeatId, SiteRoll,
-};
-use crate::types::ids::{GatewayId, NodeId, VolumeId};
+use crate::types::fence::{Authority, FenceChange, FencePolicy, FencingToken, Grant, SiteRoll};
+use crate::types::ids::{GatewayId, NodeId, Site, VolumeId};
 use crate::types::outcome::{Description, Failure};
 use crate::types::position::{Index, Origin, Position, View};
 use crate::types::scrub::ScrubState;
@@ -100,6 +98,8 @@ pub enum Entry {
     Sites(SiteRoll),
     /// A [`Snapshot`](Entry::Snapshot) that names all the shards that are to take it.
     GroupSnapshot(SnapshotMark, Shards),
+    /// A gateway of this site has been cut off while the site had no members.
+    Cut(Site),
 }
 
 /// How many of a shard's members a view needs. See `node/replica/omission.rs`.
@@ -182,6 +182,7 @@ impl Entry {
             | Entry::Rescrub(_)
             | Entry::Quorum(_)
             | Entry::Sites(_)
+            | Entry::Cut(_)
             | Entry::Version(_)
             | Entry::Scrubbed(_) => false,
         }
@@ -496,10 +497,21 @@ impl Log {
     fn roll_call(
         &self,
         volume: VolumeId,
-        seat: Option<SeatId>,
+        called: Called,
     ) -> impl Iterator<Item = (GatewayId, Grant)> {
-        let connected = self.fences.get(&volume).into_iter().flat_map(move |it| it.connected(seat));
+        let connected =
+            self.fences.get(&volume).into_iter().flat_map(move |it| it.connected(called));
         connected.map(move |(gateway, id)| (gateway, Grant { volume, id }))
+    }
+
+    /// Calls those of every volume.
+    fn general_roll_call(&self, called: Called) -> Applied {
+        let calls = self.fences.keys().flat_map(|it| self.roll_call(*it, called));
+        Applied::RollCall(calls.collect(), None)
+    }
+
+    pub(crate) fn splits(&self) -> &Splits {
+        &self.splits
     }
 
     /// What the log says of the sites once its tail has been applied.
@@ -663,7 +675,7 @@ impl Log {
             }
             Entry::Change(update) => match self.apply_change(view, &update) {
                 Err(failure @ Failure::Occupied(_)) => {
-                    let calls = self.roll_call(update.volume, Some(update.change.seat()));
+                    let calls = self.roll_call(update.volume, Called::Seat(update.change.seat()));
                     Some(Applied::RollCall(calls.collect(), Some(failure)))
                 }
                 verdict => verdict.map_or_else(refused, |it| it.map(Applied::Described)),
@@ -671,8 +683,12 @@ impl Log {
             Entry::Sites(roll) => {
                 let is_lost = self.splits.follow(self.tail.base.index, roll);
                 self.raise_fences();
-                let calls = self.fences.keys().flat_map(|it| self.roll_call(*it, None));
-                is_lost.then(|| Applied::RollCall(calls.collect(), None))
+                is_lost.then(|| self.general_roll_call(Called::Members))
+            }
+            Entry::Cut(site) => {
+                self.splits.note_cut(self.tail.base.index, site);
+                self.raise_fences();
+                Some(self.general_roll_call(Called::Members))
             }
             Entry::Resize { volume, .. }
             | Entry::Clone { volume, .. }
@@ -729,8 +745,9 @@ impl Log {
                 None
             }
             Entry::Version(version) => {
+                let gets_owners = self.version() < Version::TAGGED && version >= Version::TAGGED;
                 self.raise_version(version);
-                None
+                gets_owners.then(|| self.general_roll_call(Called::NamelessLocks))
             }
             Entry::Scrubbed(state) => {
                 self.scrub = state;

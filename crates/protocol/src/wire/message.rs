@@ -89,7 +89,7 @@ pub enum GroupMessage {
     },
     /// The furthest write of a shard that the gateway has had acknowledged. It goes before the `Watch`.
     Acknowledged(ShardIndex, LogPoint),
-    /// The absence is given if the gateway's site has no member, and the group resumes only by hand.
+    /// The absence is given if the gateway's site has no member, and is not held.
     /// The shard is that of the node's copy, if it has one.
     Route(Route, Option<Absence>, Option<ShardIndex>),
     Request(RequestId, Request),
@@ -548,6 +548,8 @@ pub enum ViewMessage {
     Allowance(Option<u64>),
     /// Asks the sequencer, which may not hear the manager, to log the version that is in force.
     Version(Version),
+    /// Asks the sequencer to log an [`Entry::Cut`].
+    Cut(Site),
 }
 
 /// The steps by which shards agree on an instant, in order. See `node/view/snapshot.rs`.

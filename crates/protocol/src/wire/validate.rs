@@ -214,6 +214,7 @@ impl Validate for ViewMessage {
             | ViewMessage::Ask(_, _)
             | ViewMessage::Answer(_, _)
             | ViewMessage::Deleted(_)
+            | ViewMessage::Cut(_)
             | ViewMessage::Rescrub => Ok(()),
             ViewMessage::Append(index, entry) => index.validate().and(entry.validate()),
             ViewMessage::Reached(Reached { durable, committed }) => {
@@ -333,6 +334,7 @@ impl Validate for Entry {
             Entry::Delete { volume: _ }
             | Entry::Rescrub(_)
             | Entry::Quorum(_)
+            | Entry::Cut(_)
             | Entry::Sites(_) => Ok(()),
         }
     }

@@ -116,7 +116,7 @@ impl Connection {
 
     pub(super) fn bind(&mut self, shared: &Shared, stamps: Stamps, grantee: Option<Grantee>) {
         (self.standing, self.stamps, self.grantee) = (Ok(true), stamps, grantee);
-        self.service = Service::new(shared, self.link, self.stamps.token());
+        self.service = Service::new(shared, self.link);
     }
 
     /// Has it wait for another token. Returns who it was, and whether the log may have made a note of its path.
@@ -348,9 +348,6 @@ impl Connection {
         }
         let is_reader = || !self.has_written && self.grantee.iter().any(|it| it.may_only_read());
         if failure.is_some() || matches!(request, HostRequest::Flush) && is_reader() {
-            if failure == Some(Failure::Unavailable) {
-                self.note_unserved(shared);
-            }
             shared.admission.release(now, permit, None);
             self.checks.note_reply(tag);
             let result = failure.map_or(Ok(Outcome::Written), Err);
@@ -404,22 +401,9 @@ impl Connection {
         }
     }
 
-    pub(super) fn note_landed(&mut self, now: Instant, shared: &mut Shared) {
+    pub(super) fn note_landed(&mut self, now: Instant, shared: &Shared) {
         self.last_landed = now;
         self.service.note_landed(shared, self.link);
-        if self.grantee.as_ref().is_some_and(Grantee::is_member) {
-            shared.unserved.remove(self.link, self.stamps.token());
-        }
-    }
-
-    /// A member of a shared volume asks for its seat again, since it may have been taken for dead.
-    pub(super) fn note_unserved(&mut self, shared: &mut Shared) {
-        if self.service.note_unserved(shared, self.link)
-            && let Some(grantee) = self.grantee.as_mut().filter(|it| it.is_member())
-        {
-            grantee.revise(Seat::Unasked);
-            shared.unserved.add(self.link, self.stamps.token());
-        }
     }
 
     pub(super) fn note_done(&mut self, shared: &mut Shared, tag: Tag, writes: bool) {

@@ -109,11 +109,6 @@ impl Grantee {
         self.record.is_some_and(|it| it.profile.is_reader || it.role == Role::Guest)
     }
 
-    /// Whether it names a seat of a shared volume.
-    pub(super) fn is_member(&self) -> bool {
-        self.applicant.seat.is_some()
-    }
-
     /// Whether the first use of a grant other than this one is being recorded.
     pub(super) fn is_dating_another_than(&self, grant: Grant) -> bool {
         matches!(self.recording, Recording::FirstUse(_))

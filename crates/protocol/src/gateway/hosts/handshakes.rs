@@ -227,7 +227,7 @@ impl Hosts {
         if let Identity::Idle { grant, guest, .. } = greeting.identity {
             let (link, token) = (greeting.link, greeting.token(grant, description.now));
             if !greeting.has_gone {
-                let service = Service::new(&self.shared, link, token);
+                let service = Service::new(&self.shared, link);
                 self.stand_ins.insert(id, StandIn { link, grant, token, guest, service });
             }
             let accepted = Accepted { size: description.size, grant: None };

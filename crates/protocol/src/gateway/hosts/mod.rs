@@ -277,9 +277,6 @@ impl Hosts {
             if finished.writes && result.is_ok() {
                 it.note_landed(now, shared);
             }
-            if let Err(Failure::Unavailable) = result {
-                it.note_unserved(shared);
-            }
             if finished.writes {
                 let was_judged = matches!(result, Ok(_) | Err(Failure::InDoubt));
                 it.replies.note_reply(now, finished.date, result.is_ok(), was_judged);

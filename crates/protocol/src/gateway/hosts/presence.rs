@@ -3,7 +3,6 @@
 //! A contender asks again and again with [`Patience`]. Each time the nodes call the occupant's gateway, which
 //! answers for as long as it has the client. So the log can tell a frozen client from a gateway that is lost.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::Hosts;
@@ -11,7 +10,6 @@ use super::calls::Call;
 use super::shared::{Link, Shared};
 use crate::types::deadlines::ADMISSION_DEADLINE;
 use crate::types::fence::{FenceChange, FencingToken, Grant, GuestId, PATIENCE, Reach};
-use crate::types::ids::VolumeId;
 use crate::types::position::Index;
 use crate::types::time::Instant;
 
@@ -51,53 +49,21 @@ impl Patience {
     }
 }
 
-const UNSERVED_MAX: usize = 1 << 16;
-
-/// The members that have had a request fail after a lapse, and have not written since. A host may well
-/// answer the error by connecting anew. The oldest grant gives way.
-#[derive(Default)]
-pub(super) struct Unserved(BTreeSet<(Index, VolumeId)>);
-
-impl Unserved {
-    fn key(link: Link, token: FencingToken) -> (Index, VolumeId) {
-        (token.authority.since(), link.address.volume)
-    }
-
-    pub(super) fn add(&mut self, link: Link, token: FencingToken) {
-        if self.0.insert(Unserved::key(link, token)) && self.0.len() > UNSERVED_MAX {
-            self.0.pop_first();
-        }
-    }
-
-    pub(super) fn remove(&mut self, link: Link, token: FencingToken) {
-        self.0.remove(&Unserved::key(link, token));
-    }
-}
-
 /// What a connection knows of its gateway's path to the shard. Both are counts of that path's lapses.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Service {
     at_opening: u64,
     /// As of the last write that landed.
     at_write: Option<u64>,
-    /// Whether a request has failed after a lapse since then.
-    was_refused: bool,
 }
 
 impl Service {
-    pub(super) fn new(shared: &Shared, link: Link, token: FencingToken) -> Service {
-        let was_refused = shared.unserved.0.contains(&Unserved::key(link, token));
-        Service { at_opening: shared.lapses(link), at_write: None, was_refused }
+    pub(super) fn new(shared: &Shared, link: Link) -> Service {
+        Service { at_opening: shared.lapses(link), at_write: None }
     }
 
     pub(super) fn note_landed(&mut self, shared: &Shared, link: Link) {
-        (self.at_write, self.was_refused) = (Some(shared.lapses(link)), false);
-    }
-
-    /// Says whether the log must hear of this before the next write.
-    pub(super) fn note_unserved(&mut self, shared: &Shared, link: Link) -> bool {
-        self.was_refused |= self.at_write.unwrap_or(self.at_opening) != shared.lapses(link);
-        self.was_refused
+        self.at_write = Some(shared.lapses(link));
     }
 
     /// For a connection whose path was `opened` by that entry.
@@ -107,7 +73,7 @@ impl Service {
             lapses if self.at_write == Some(lapses) => Some(Index(0)),
             lapses => (self.at_opening == lapses).then_some(opened),
         };
-        Reach { site: shared.site, served_since, was_refused: self.was_refused }
+        Reach { site: shared.site, served_since }
     }
 }
 

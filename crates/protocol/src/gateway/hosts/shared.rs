@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use super::calls::{Call, Calls, Question};
 use super::paths::Paths;
-use super::presence::Unserved;
 use super::repeats::{Losses, Windows};
 use super::running::Running;
 use crate::gateway::admission::Admission;
@@ -59,7 +58,6 @@ pub(super) struct Shared {
     pub(super) lapses: Map<(GroupId, ShardIndex), u64>,
     /// The grants for which a roll call is being answered.
     pub(super) roll_calls: BTreeSet<Grant>,
-    pub(super) unserved: Unserved,
     pub(super) in_force: Version,
     /// Whether requests are now neither begun nor answered. Their hosts will send them again.
     pub(super) is_stopping: bool,
@@ -77,7 +75,6 @@ impl Shared {
             site,
             lapses: Map::default(),
             roll_calls: BTreeSet::new(),
-            unserved: Unserved::default(),
             volumes: Map::default(),
             admission,
             running: Running::default(),

@@ -1,7 +1,7 @@
 //! The cuts that a gateway has yet to report, which its driver keeps on disk.
 //!
-//! A site that has no member is held when its hosts are cut off, if the group resumes only by hand. The
-//! members may have seen no cut, so the gateway must tell them even if it has restarted since.
+//! A site that has no member is held when its hosts are cut off, if the group resumes only by hand, and
+//! its shared volumes' writers are doubted. The members may have seen no cut, so the gateway must tell them even if it has restarted since.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

@@ -48,11 +48,11 @@ struct World {
     replaced: Vec<Process>,
     /// The destination of the last migration, if that has been abandoned.
     abandoned: Option<Process>,
-    /// Where the latest save lies, if nobody has run since.
-    saved: Option<GatewayId>,
-    /// Where memory lies that has missed a write, and where memory lies that will miss the next.
-    stale: Vec<GatewayId>,
-    superseded: Vec<GatewayId>,
+    /// The run that was saved last, if nobody has run since.
+    saved: Option<Process>,
+    /// Those whose memory has missed a write, and those whose memory will miss the next.
+    stale: Vec<Process>,
+    superseded: Vec<Process>,
 }
 
 impl World {
@@ -82,6 +82,7 @@ impl World {
                     Process::claim(shard, elsewhere, ClaimKind::Start, OURS, None).ok()?;
                 guest.write(shard, None).unwrap();
                 shard.raise();
+                guest.answer(shard);
                 self.guest = Some(guest);
             }
             Write => {
@@ -94,8 +95,8 @@ impl World {
             }
             BeginMigration if self.destination.is_some() => return None,
             BeginMigration => {
-                let kind = ClaimKind::Handover { source: None };
-                let claimed = Process::claim(shard, elsewhere, kind, OURS, Some(self.guest?));
+                let moved = self.guest?.successor(elsewhere);
+                let claimed = moved.acquire(shard, ClaimKind::Handover, self.guest);
                 let Ok(destination) = claimed else { return refused("a migration") };
                 self.destination = Some(destination);
                 self.replaced.extend(self.abandoned.take());
@@ -105,14 +106,17 @@ impl World {
             Abandon => self.abandoned = Some(self.destination.take()?),
             Save if self.destination.is_some() => return None,
             Save => {
-                self.saved = Some(self.guest?.gateway);
-                self.guest.take()?.end(shard, Ending::Saved);
+                self.saved = self.guest;
+                self.guest.take()?.end(shard, Ending::SavedWithMark);
                 self.replaced.extend(self.abandoned.take());
             }
-            Restore => match Process::claim(shard, self.saved.take()?, RESTORE, OURS, None) {
-                Ok(guest) => self.guest = Some(guest),
-                Err(_) => return refused("a restore"),
-            },
+            Restore => {
+                let image = self.saved.take()?;
+                let restored = image.successor(image.gateway).acquire(shard, RESTORE, None);
+                let Ok(guest) = restored else { return refused("a restore") };
+                self.guest = Some(guest);
+                self.superseded.push(image);
+            }
         }
         Some(self.check().map(|()| self))
     }
@@ -130,10 +134,10 @@ impl World {
         let claims =
             |at, kind, guest| Process::claim(&mut shard(), at, kind, guest, self.guest).is_ok();
         require(!self.replaced.iter().copied().any(writes), "a replaced guest writes")?;
-        require(
-            !self.stale.iter().any(|at| claims(*at, RESTORE, OURS)),
-            "stale memory is restored",
-        )?;
+        let moves = |it: &Process, kind| {
+            it.successor(it.gateway).acquire(&mut shard(), kind, self.guest).is_ok()
+        };
+        require(!self.stale.iter().any(|it| moves(it, RESTORE)), "stale memory is restored")?;
         let Some(mut guest) = self.guest else { return Ok(()) };
         require(guest.write(&mut shard(), None).is_ok(), "the guest cannot write")?;
         let early = self.destination.into_iter().chain(self.abandoned).any(writes);

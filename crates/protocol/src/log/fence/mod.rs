@@ -39,6 +39,7 @@ pub use self::resends::LastWritesEdit;
 use self::resends::{LastWrites, Resends};
 pub(crate) use self::splits::Splits;
 use self::stamp::Stamp;
+pub(super) use self::table::Called;
 use self::table::{SeatRules, Table};
 pub(crate) use self::wanted::WantedFences;
 use crate::log::{Write, format_12};
@@ -148,9 +149,14 @@ impl Fences {
         self.table.as_deref_mut().map_or(&mut self.seats as _, |it| it as _)
     }
 
-    /// Whom a roll call must reach: the connected occupants of one seat, or else of all named ones.
-    pub(super) fn connected(&self, seat: Option<SeatId>) -> Vec<(GatewayId, GrantId)> {
-        self.table.as_ref().map(|it| it.connected(seat)).unwrap_or_default()
+    /// Whom a roll call must reach.
+    pub(super) fn connected(&self, called: Called) -> Vec<(GatewayId, GrantId)> {
+        self.table.as_ref().map(|it| it.connected(called)).unwrap_or_default()
+    }
+
+    /// Whether a named seat is in use, so that a split may count against somebody.
+    pub(crate) fn has_members(&self) -> bool {
+        self.table.as_ref().is_some_and(|it| it.named.iter().any(|it| !it.1.is_empty()))
     }
 
     pub(crate) fn policy(&self) -> &FencePolicy {

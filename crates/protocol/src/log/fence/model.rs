@@ -229,7 +229,7 @@ impl World {
                 require(!is_served || !host.is_ended, "a host read after its grant had ended")?;
             }
             (Answer, Some(token)) => {
-                let reach = Reach { site: Site::A, served_since: None, was_refused: false };
+                let reach = Reach { site: Site::A, served_since: None };
                 shard.change(FenceChange::Present { token, guest: None, reach }).unwrap();
                 host.seen = now;
             }

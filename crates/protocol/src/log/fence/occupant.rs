@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::mutants::{self, Mutant};
-use crate::types::fence::{Client, Ending, Fenced, GrantId, GuestId, Owner, Tenant};
+use crate::types::fence::{Client, Ending, Fenced, GrantId, GuestId, Memory, Owner, Tenant};
 use crate::types::ids::Site;
 use crate::types::position::Index;
 
@@ -24,8 +24,8 @@ pub(super) struct Occupant {
     pub(super) site: Option<Site>,
     /// No split before this entry counts against it.
     pub(super) cleared: Index,
-    /// Whether the operator has resumed it since its last write. Its gateway still knows of the failure.
-    pub(super) is_excused: bool,
+    /// Whether it is a guest that has come without a claim, so that no mark names its grant.
+    pub(super) is_plugged: bool,
     /// It is known only if libvirt's hook has said so.
     pub(super) ending: Option<Ending>,
 }
@@ -49,7 +49,7 @@ pub(super) enum Errand {
 impl Occupant {
     pub(super) fn new(grant: GrantId, owner: Owner, locks: bool, errand: Errand) -> Occupant {
         let tenant = Tenant { grant, client: None, is_connected: false, owner, is_cut_off: false };
-        let (at, is_excused) = (grant.number, false);
+        let (at, is_plugged) = (grant.number, errand == Errand::Opened);
         Occupant {
             tenant,
             path: at,
@@ -59,7 +59,7 @@ impl Occupant {
             seen: at,
             site: None,
             cleared: at,
-            is_excused,
+            is_plugged,
             ending: None,
         }
     }
@@ -92,6 +92,20 @@ impl Occupant {
     /// A lock names no guest if it was made by hand, or before version 20.
     pub(super) fn may_belong_to(&self, guest: Option<GuestId>) -> bool {
         self.belongs_to(guest) || self.locks && self.tenant.owner == Owner::Process
+    }
+
+    /// Whether this is where the `memory` of `guest` has run.
+    pub(super) fn has_run(&self, memory: Memory, guest: Option<GuestId>) -> bool {
+        // A start that has failed leaves one behind too, which is neither connected nor saved.
+        let has_lasted = self.is_connected() || self.ending == Some(Ending::SavedWithMark);
+        let is_plugged = self.is_plugged && self.belongs_to(guest) && has_lasted;
+        match memory {
+            Memory::Unmarked => self.ending != Some(Ending::SavedWithMark),
+            Memory::Of(grant) => {
+                self.tenant.grant == grant || is_plugged && self.tenant.grant > grant
+            }
+            Memory::Plugged => is_plugged,
+        }
     }
 
     pub(super) fn check_path(&self, path: Index) -> Result<(), Fenced> {

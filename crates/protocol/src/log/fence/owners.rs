@@ -7,7 +7,7 @@ use super::{Fences, Now};
 use crate::mutants::{self, Mutant};
 use crate::types::fence::{
     Applicant, Authority, ClaimKind, ClaimTerms, Client, Ending, FenceChange, Fenced, FencingToken,
-    GrantId, GuestId, Newcomer, Owner, SeatId, SeatRequest,
+    GrantId, GuestId, Memory, Newcomer, Owner, SeatId, SeatRequest,
 };
 use crate::types::ids::GatewayId;
 use crate::types::outcome::Failure;
@@ -68,7 +68,7 @@ impl Fences {
             FenceChange::EndHandovers { token, ending } => {
                 if let Some((seat, grant)) = self.seat_of(now, token) {
                     seat.end_handovers_of(grant);
-                    seat.note_ending(grant, gateway, ending);
+                    seat.note_ending(now.index, grant, ending);
                 }
                 Ok(())
             }
@@ -112,7 +112,8 @@ impl Fences {
         terms: ClaimTerms,
         patience: Patience,
     ) -> Result<(), Failure> {
-        let (ClaimTerms { kind, guest, locks, is_trial }, name) = (terms, who.seat.as_deref());
+        let (ClaimTerms { kind, guest, locks, is_trial, memory }, name) =
+            (terms, who.seat.as_deref());
         let id = SeatId::of(name);
         self.check_claimant(now, who)?;
         self.table().check_room(id)?;
@@ -123,13 +124,13 @@ impl Fences {
         let claimant = |errand| Occupant::new(now.grant(), Owner::of(guest), locks, errand);
         let seat = self.table().list(id, name)?;
         match kind {
-            ClaimKind::Handover { source } => {
-                seat.end_open_handovers(guest, source);
+            ClaimKind::Handover => {
+                seat.end_open_handovers(guest, memory);
                 let has_source = seat.source().is_some();
                 seat.line_up(claimant(Errand::Handover { has_source, waits_since: None }));
             }
             ClaimKind::PostCopy => {
-                seat.end_open_handovers(guest, None);
+                seat.end_open_handovers(guest, memory);
                 seat.line_up(claimant(Errand::PostCopy));
             }
             // Its process runs already, and its gateway will say when that ends.
@@ -153,17 +154,25 @@ impl Fences {
         now: Now,
         id: SeatId,
         client: &Client,
-        ClaimTerms { kind, guest, .. }: ClaimTerms,
+        terms: ClaimTerms,
         patience: Patience,
     ) -> Result<(), Failure> {
+        let ClaimTerms { kind, guest, memory, .. } = terms;
         let is_own_opening = |it: &Occupant| it.errand == Errand::Opened && it.belongs_to(guest);
         if let ClaimKind::Restore { saved_here } = kind
-            && !self.is_unchanged_since_save(now, id, client, guest, saved_here)
+            && !self.is_unchanged_since_save(now, id, client, terms, saved_here)
         {
             // That process has seen none of the writes, so it must not pass for a run that was saved.
             let seat = self.table().listed(id).into_iter();
             seat.for_each(|seat| seat.line.retain(|it| !(is_own_opening(it) && it.is_connected())));
             return Err(Fenced::Stale.into());
+        }
+        if kind.is_handover()
+            && memory != Memory::Unmarked
+            && !self.valid_occupants(now).any(|it| it.has_run(memory, guest))
+            && !mutants::active(Mutant::RestoreStaleMemory)
+        {
+            return Err(Fenced::Replaced.into());
         }
         let table = self.table();
         let mut members = table.get(id).occupants().filter(|it| it.errand != Errand::Opened);
@@ -174,41 +183,47 @@ impl Fences {
         {
             return Err(Fenced::CutOff.into());
         }
-        let (seat, may_be_own) = (table.get(id), |it: &Occupant| it.may_belong_to(guest));
+        let seat = table.get(id);
         match kind {
             _ if mutants::active(Mutant::IgnoreOwner) => Ok(()),
             ClaimKind::Seize => Ok(()),
-            ClaimKind::Start => seat.check_left(patience, |it| !it.belongs_to(guest), may_be_own),
-            ClaimKind::Restore { .. } => {
-                seat.check_left(patience, |it| !is_own_opening(it), may_be_own)
-            }
-            ClaimKind::Handover { .. } | ClaimKind::PostCopy => {
+            ClaimKind::Start => seat.check_left(patience, |it| !it.belongs_to(guest), guest),
+            ClaimKind::Restore { .. } => seat.check_left(patience, |it| !is_own_opening(it), guest),
+            ClaimKind::Handover | ClaimKind::PostCopy => {
                 let is_anothers = |it: &Occupant| {
                     guest.zip(it.tenant.owner.guest()).is_some_and(|it| it.0 != it.1)
                 };
-                seat.check_left(patience, is_anothers, |_| false)
+                seat.check_left(patience, is_anothers, None)
             }
         }
     }
 
+    /// Those of any seat that have been neither fenced nor ended. A guest's seat changes with the volume's access.
+    fn valid_occupants(&self, now: Now) -> impl Iterator<Item = &Occupant> {
+        let seats = self.table.iter().flat_map(|it| it.all());
+        let unfenced =
+            seats.flat_map(|seat| seat.occupants().filter(|it| it.number() >= seat.floor));
+        unfenced.filter(move |it| it.tenant.grant.era == now.era && it.number() >= self.ended)
+    }
+
     /// Whether the guest's run had seen every write when it ended, or the operator has given the seat up since.
     fn is_unchanged_since_save(
-        &mut self,
+        &self,
         now: Now,
         id: SeatId,
         client: &Client,
-        guest: Option<GuestId>,
+        ClaimTerms { guest, memory, .. }: ClaimTerms,
         saved_here: Option<bool>,
     ) -> bool {
-        let (ended, table) = (self.ended, self.table());
+        let table = self.table.as_ref().expect("the log has been raised to version 20");
         let (last, seat) = (table.plain.last_write, table.get(id));
         // Memory that was saved at this machine must not pass for what a later run has saved elsewhere.
-        // The hook knows of that from libvirt's log, unless the log has been lost.
-        let saved_here = saved_here.or(seat.saved_at.contains(&client.gateway).then_some(true));
+        // The hook knows of that from libvirt's log, even if no gateway was told.
         let was_saved = |it: &Occupant| {
             let ran_here = it.tenant.client.as_ref() == Some(client);
             match it.ending {
                 Some(Ending::Saved) => ran_here || saved_here != Some(true),
+                Some(Ending::SavedWithMark) => true,
                 Some(Ending::Stopped) => false,
                 None => ran_here && saved_here != Some(false),
             }
@@ -227,14 +242,17 @@ impl Fences {
                 None => until.is_some(),
             }
         };
-        // It has had another seat if the volume's access has changed.
-        let anywhere = table.all().flat_map(Seat::occupants).filter(|it| it.belongs_to(guest));
-        let runs = seat.occupants().filter(|it| it.may_belong_to(guest)).chain(anywhere);
-        let is_valid = |it: &&Occupant| it.tenant.grant.era == now.era && it.number() >= ended;
+        let is_here = |it: &Occupant| seat.occupants().any(|own| own.number() == it.number());
+        let mut runs = self.valid_occupants(now).filter(|it| {
+            it.has_run(memory, guest)
+                && (it.belongs_to(guest) || it.may_belong_to(guest) && is_here(it))
+        });
+        let may_be_older = memory == Memory::Unmarked
+            && seat.unmarked_save.zip(last).is_some_and(|(saved, it)| it.index > saved);
         let is_given_up = seat.given_up.is_some_and(|at| last.is_none_or(|it| it.index <= at))
             && !seat.holder.iter().any(Occupant::is_bound);
         is_given_up
-            || runs.filter(is_valid).any(has_seen_all)
+            || !may_be_older && runs.any(has_seen_all)
             || mutants::active(Mutant::RestoreStaleMemory)
     }
 
@@ -301,7 +319,7 @@ impl Fences {
                 let (grant, host) = (GrantId { era: token.era, number: grant }, who.host.clone());
                 let locks = who.locks || seat.awaits_locking_guest();
                 let holder = Occupant::new(grant, Owner::of(who.guest), locks, Errand::Seated);
-                let mut holder = Occupant { cleared, ..holder };
+                let mut holder = Occupant { cleared, is_plugged: who.guest.is_some(), ..holder };
                 admit(&mut holder)?;
                 (holder.connected_from(Client { gateway, host }), who.seat.as_deref())
             }

@@ -7,13 +7,11 @@ use serde::{Deserialize, Serialize};
 
 use super::occupant::{Errand, Occupant};
 use crate::mutants::{self, Mutant};
-use crate::types::fence::{Ending, Fenced, GrantId, GuestId, Newcomer, SeatStatus};
-use crate::types::ids::GatewayId;
+use crate::types::fence::{Ending, Fenced, GuestId, Memory, Newcomer, SeatStatus};
 use crate::types::outcome::Failure;
 use crate::types::position::Index;
 
 pub(super) const LINE_MAX: usize = 8;
-pub(super) const SAVES_MAX: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct LastWrite {
@@ -32,8 +30,8 @@ pub(super) struct Seat {
     pub(super) last_write: Option<LastWrite>,
     /// When the operator last released or claimed it, unless the volume has gone back since.
     pub(super) given_up: Option<Index>,
-    /// The gateways whose last run in it has ended in a save, so that an image may lie there.
-    pub(super) saved_at: Vec<GatewayId>,
+    /// When a run in it was first saved without a mark. Any image that has none may be that one.
+    pub(super) unmarked_save: Option<Index>,
     /// Its grant is the floor, unless it has been fenced and only keeps anonymous clients out.
     pub(super) holder: Option<Occupant>,
     /// The oldest comes first. A guest that has migrated stays here until its first write.
@@ -94,12 +92,12 @@ impl Seat {
     }
 
     /// Requires that none of the occupants that `are_ahead` is connected. One whose gateway has not answered
-    /// throughout the wait is lost, and counts as gone unless it has a lock. That `may_be_own`, though.
+    /// throughout the wait is lost, and counts as gone unless it has a lock. That may be the `guest`'s own, though.
     pub(super) fn check_left(
         &self,
         Patience { now, spent_since }: Patience,
         are_ahead: impl Fn(&Occupant) -> bool,
-        may_be_own: impl Fn(&Occupant) -> bool,
+        guest: Option<GuestId>,
     ) -> Result<(), Failure> {
         let mut ahead = self.occupants().filter(|it| it.is_connected() && are_ahead(it)).peekable();
         if ahead.peek().is_none() || mutants::active(Mutant::TakeWithoutWaiting) {
@@ -108,7 +106,7 @@ impl Seat {
         let since = spent_since.ok_or(Failure::Occupied(now))?;
         let is_lost = |it: &Occupant| it.seen <= since || mutants::active(Mutant::IgnorePresence);
         let is_free = self.last_write.is_none_or(|it| it.index <= since)
-            && ahead.all(|it| is_lost(it) && (!it.locks || may_be_own(it)));
+            && ahead.all(|it| is_lost(it) && (!it.locks || it.belongs_to(guest)));
         if is_free { Ok(()) } else { Err(Fenced::Locked.into()) }
     }
 
@@ -138,7 +136,7 @@ impl Seat {
                     || !has_source && (!it.locks || self.awaits_locking_guest()))
         };
         let are_ahead = |it: &Occupant| it.number() != grant && !waits_for_it(it);
-        self.check_left(patience, are_ahead, |it| it.belongs_to(who.guest))?;
+        self.check_left(patience, are_ahead, who.guest)?;
         // Nothing says when an anonymous writer has gone.
         let is_busy = !was_quiet && self.last_write.is_some_and(|it| it.grant.is_none());
         if is_busy { Err(Failure::Held) } else { Ok(()) }
@@ -160,7 +158,7 @@ impl Seat {
             let since = waits_since.unwrap_or(patience.now);
             self.line[at].errand = Errand::Handover { has_source, waits_since: Some(since) };
             self.check_unwritten(grant, since)?;
-            self.check_left(patience, |it| it.number() < grant, |_| false)?;
+            self.check_left(patience, |it| it.number() < grant, None)?;
         }
         Ok(self.line.remove(at))
     }
@@ -206,14 +204,14 @@ impl Seat {
     }
 
     /// A guest has one migration at a time, so the next one ends those that are not complete. One whose source
-    /// had no place here may be complete if libvirt's hook announces the next, or the operator `named` it.
-    pub(super) fn end_open_handovers(&mut self, guest: Option<GuestId>, named: Option<GrantId>) {
+    /// had no place here may be complete if libvirt's hook announces the next, or if it has the `memory`.
+    pub(super) fn end_open_handovers(&mut self, guest: Option<GuestId>, memory: Memory) {
         let source = self.source();
         self.line.retain(|it| {
             let has_source = matches!(it.errand, Errand::Handover { has_source: true, .. });
             let is_complete =
                 source.is_none_or(|first| first >= it.number()) && (has_source || guest.is_some());
-            !it.is_heir() || it.is_bound() && (is_complete || named == Some(it.tenant.grant))
+            !it.is_heir() || it.is_bound() && (is_complete || memory == Memory::Of(it.tenant.grant))
         });
     }
 
@@ -234,12 +232,10 @@ impl Seat {
         }
     }
 
-    pub(super) fn note_ending(&mut self, grant: Index, gateway: GatewayId, ending: Ending) {
+    pub(super) fn note_ending(&mut self, now: Index, grant: Index, ending: Ending) {
         self.occupant(grant).into_iter().for_each(|it| it.ending = Some(ending));
-        self.saved_at.retain(|it| *it != gateway);
         if ending == Ending::Saved {
-            self.saved_at.insert(0, gateway);
-            self.saved_at.truncate(SAVES_MAX);
+            self.unmarked_save.get_or_insert(now);
         }
     }
 

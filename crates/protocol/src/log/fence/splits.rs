@@ -2,6 +2,7 @@
 //!
 //! That one may have taken it for dead, and recovered its journal. The log knows when each site dropped out.
 //! Only the member's gateway knows whether it kept a serving path all the same, and says so in its [`Reach`].
+//! A site that has no members cannot drop out, so the nodes log each cut of its gateways instead.
 
 use serde::{Deserialize, Serialize};
 
@@ -16,25 +17,33 @@ use crate::types::position::Index;
 pub(crate) struct Splits {
     /// There is none before the first entry that names one.
     pub(crate) roll: Option<SiteRoll>,
-    /// When each site last dropped out other than by a handover.
+    /// When each site last dropped out other than by a handover, or was found to have been cut off.
     lost: [Index; 2],
-    /// When each site last got members again.
-    returned: [Index; 2],
+    /// Up to this entry, the site has had losses whose beginning is not known here: those before its last,
+    /// and the cuts that it has had without members.
+    undated: [Index; 2],
 }
 
 impl Splits {
     /// Says whether a site has been lost.
     pub(crate) fn follow(&mut self, now: Index, roll: SiteRoll) -> bool {
         let before = self.roll.replace(roll).unwrap_or(roll);
-        for site in Site::BOTH {
-            if roll.unclean_exits[site.index()] != before.unclean_exits[site.index()] {
-                self.lost[site.index()] = now;
-            }
-            if before.absent == Some(site) && roll.absent != Some(site) {
-                self.returned[site.index()] = now;
+        for site in Site::BOTH.map(Site::index) {
+            if roll.unclean_exits[site] != before.unclean_exits[site] {
+                self.undated[site] = std::mem::replace(&mut self.lost[site], now);
             }
         }
         self.lost.contains(&now)
+    }
+
+    /// A gateway of `site` has been cut off, at some time before `now`.
+    pub(crate) fn note_cut(&mut self, now: Index, site: Site) {
+        (self.lost[site.index()], self.undated[site.index()]) = (now, now);
+    }
+
+    /// Whether a cut of `site` that was noticed at the entry `noticed` has been allowed for.
+    pub(crate) fn covers_cut(&self, site: Site, noticed: Index) -> bool {
+        self.undated[site.index()] > noticed
     }
 
     /// Whether it must ask for its seat again before it writes.
@@ -44,6 +53,7 @@ impl Splits {
 
     /// Whether its memory must not move to another grant, which no split would count against.
     pub(super) fn keep_out(&self, member: &Occupant, last: Option<LastWrite>) -> bool {
+        let last = last.filter(|it| it.grant != Some(member.number()));
         let has_missed =
             self.doubted_since(member).zip(last).is_some_and(|(since, it)| it.index > since);
         member.tenant.is_cut_off || has_missed
@@ -51,23 +61,20 @@ impl Splits {
 
     fn doubted_since(&self, member: &Occupant) -> Option<Index> {
         let sites = Site::BOTH.into_iter().filter(|it| member.site.is_none_or(|own| own == *it));
-        let losses = sites.map(|it| self.lost[it.index()]).filter(|at| *at > member.cleared);
+        let losses = sites.filter_map(|it| self.first_loss(it, member.cleared));
         losses.min().filter(|_| !mutants::active(Mutant::IgnoreSplit))
     }
 
-    /// The entry since which a member with this `reach` may have been out, if it has lost a split since it
-    /// was cleared. A site that has no members cannot drop out, so there a request must have failed.
-    fn out_since(
-        &self,
-        &Occupant { cleared, is_excused, .. }: &Occupant,
-        reach: Reach,
-    ) -> Option<Index> {
-        let (lost, returned) = (self.lost[reach.site.index()], self.returned[reach.site.index()]);
-        let is_absent = self.roll.is_some_and(|it| it.absent == Some(reach.site));
-        if reach.was_refused && !is_excused && (is_absent || returned > cleared) {
-            return Some(cleared);
-        }
-        (lost > cleared && reach.served_since.is_none_or(|since| since > lost)).then_some(lost)
+    /// The earliest entry from which `site` may have been lost since the entry `cleared`.
+    fn first_loss(&self, site: Site, cleared: Index) -> Option<Index> {
+        let (lost, undated) = (self.lost[site.index()], self.undated[site.index()]);
+        (lost > cleared).then_some(if undated > cleared { cleared } else { lost })
+    }
+
+    /// The same for a member with this `reach`, unless it has had a serving path all along.
+    fn out_since(&self, member: &Occupant, reach: Reach) -> Option<Index> {
+        let lost = self.first_loss(reach.site, member.cleared);
+        lost.filter(|lost| reach.served_since.is_none_or(|since| since > *lost))
     }
 
     /// Clears a member that has kept a serving path.

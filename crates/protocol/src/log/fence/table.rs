@@ -3,10 +3,12 @@
 use serde::{Deserialize, Serialize};
 
 use super::occupant::Occupant;
-use super::seat::{LINE_MAX, LastWrite, SAVES_MAX, Seat};
+use super::seat::{LINE_MAX, LastWrite, Seat};
 use super::splits::Splits;
 use crate::mutants::{self, Mutant};
-use crate::types::fence::{Authority, Fenced, GrantId, GuestId, SEATS_MAX, SeatId, SeatStatus};
+use crate::types::fence::{
+    Authority, Fenced, GrantId, GuestId, Owner, SEATS_MAX, SeatId, SeatStatus,
+};
 use crate::types::ids::GatewayId;
 use crate::types::outcome::Failure;
 use crate::types::position::Index;
@@ -45,6 +47,16 @@ pub(super) trait SeatRules {
 
     /// Every grant has ended. The holders stay, to keep anonymous clients off their guests' disks.
     fn note_new_era(&mut self);
+}
+
+/// Whom a roll call is for.
+#[derive(Clone, Copy)]
+pub(in crate::log) enum Called {
+    Seat(SeatId),
+    /// The occupants of all named seats.
+    Members,
+    /// Those whose answers may say which guests they are.
+    NamelessLocks,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -170,15 +182,21 @@ impl Table {
     pub(super) fn resume(&mut self, now: Index, grants: &[GrantId]) {
         let members = self.all_mut().flat_map(Seat::occupants_mut);
         for member in members.filter(|it| grants.contains(&it.tenant.grant)) {
-            (member.tenant.is_cut_off, member.cleared, member.is_excused) = (false, now, true);
+            (member.tenant.is_cut_off, member.cleared) = (false, now);
         }
     }
 
-    /// The connected occupants of a seat, or else of all named ones, and their gateways.
-    pub(super) fn connected(&self, id: Option<SeatId>) -> Vec<(GatewayId, GrantId)> {
-        let named = self.named.iter().map(|it| &it.1).filter(|_| id.is_none());
-        let occupants = named.chain(id.map(|it| self.get(it))).flat_map(Seat::occupants);
-        let connected = occupants.map(|it| &it.tenant).filter(|it| it.is_connected);
+    /// The grants that a roll call is for, and their gateways.
+    pub(super) fn connected(&self, called: Called) -> Vec<(GatewayId, GrantId)> {
+        let occupants = match called {
+            Called::Seat(id) => Vec::from_iter(self.get(id).occupants()),
+            Called::Members => self.named.iter().flat_map(|it| it.1.occupants()).collect(),
+            Called::NamelessLocks => {
+                let all = self.all().flat_map(Seat::occupants);
+                all.filter(|it| it.locks && it.tenant.owner == Owner::Process).collect()
+            }
+        };
+        let connected = occupants.into_iter().map(|it| &it.tenant).filter(|it| it.is_connected);
         connected.filter_map(|it| Some((it.client.as_ref()?.gateway, it.grant))).collect()
     }
 }
@@ -218,7 +236,7 @@ impl SeatRules for Table {
         self.plain.last_write = Some(write);
         if let Some(seat) = self.listed(id).filter(|_| id != SeatId::NONE) {
             seat.last_write = Some(write);
-            seat.holder.iter_mut().for_each(|it| (it.cleared, it.is_excused) = (index, false));
+            seat.holder.iter_mut().for_each(|it| it.cleared = index);
         }
     }
 
@@ -280,7 +298,6 @@ impl Validate for Table {
         at_most(self.named.len(), SEATS_MAX)?;
         self.all().chain([&self.unlisted]).try_for_each(|seat| {
             seat_name(&seat.name).and(at_most(seat.line.len(), LINE_MAX))?;
-            at_most(seat.saved_at.len(), SAVES_MAX)?;
             seat.occupants()
                 .try_for_each(|it| it.tenant.validate().and(it.path.max(it.newest).validate()))
         })

@@ -114,9 +114,13 @@ impl Replica {
     }
 
     /// A gateway at `site` has been cut off. No arbitration follows the loss of a site that
-    /// has no member, so its hosts are kept out until the witness has held it.
+    /// has no member, so its hosts are kept out until the log knows, or the witness has held it.
     pub(in crate::node) fn note_cut(&mut self, cx: &Cx, site: Site, cut: CutOffIn) {
-        if let Some(absence) = absence_of(cx.durable, site)
+        let absence = absence_of(cx.durable, site);
+        if (absence.is_some() || cut != CutOffIn::Unknown) && self.unlogged_cuts.note(cx, site) {
+            self.request_reconcile();
+        }
+        if let Some(absence) = absence.filter(|_| cx.durable.layout.resume.is_manual())
             && [CutOffIn::Unknown, CutOffIn::Absence(absence)].contains(&cut)
         {
             self.shut_out = Some((site, absence));
@@ -136,11 +140,15 @@ impl Replica {
     pub(super) fn update_routes(&mut self, cx: &mut Cx) {
         // A copy that has been removed was probably the one that was cut off. The others know better.
         self.shut_out.take_if(|_| cx.membership().is_none());
+        if cx.membership().is_none() {
+            self.unlogged_cuts = Default::default();
+        }
         let route = self.route(cx);
         let shut_out = self.shut_out_site(cx.durable);
         self.routes =
             Site::BOTH.map(|site| match is_barred(cx.durable, site) || shut_out == Some(site) {
                 true => Route::Closed,
+                false if route != Route::Closed && self.unlogged_cuts.has(site) => Route::Soon,
                 false => route,
             });
         let routing = |site: Site| (self.routes[site.index()], absence_of(cx.durable, site));
@@ -289,11 +297,10 @@ fn is_barred(durable: &DurableReplica, site: Site) -> bool {
     is_held(durable, site) || (is_stale && durable.layout.when_stale == WhenStale::Refuse)
 }
 
-/// The present absence of `site`, if its hosts must be held when they are cut off.
+/// The present absence of `site`, if its gateways must say when they have been cut off.
 fn absence_of(durable: &DurableReplica, site: Site) -> Option<Absence> {
     let config = durable.acceptor.membership().filter(|config| !config.has_site(site))?;
-    (durable.layout.resume.is_manual() && !is_held(durable, site))
-        .then_some(Absence(config.losses[site.index()]))
+    (!is_held(durable, site)).then_some(Absence(config.losses[site.index()]))
 }
 
 fn is_held(durable: &DurableReplica, site: Site) -> bool {

@@ -6,6 +6,7 @@
 //! has changed. It serves nothing while that flag is set.
 
 mod access;
+mod cuts;
 mod laps;
 mod omission;
 mod opening;
@@ -122,6 +123,7 @@ pub(super) struct Replica {
     isolated_since: Option<Instant>,
     /// An absent site whose hosts have been cut off from this copy, and in which absence.
     shut_out: Option<(Site, Absence)>,
+    unlogged_cuts: cuts::UnloggedCuts,
     /// Whether the node is shutting down, and it is this copy's turn to say so.
     shutting_down: bool,
     /// The route that is announced to the gateways of each site.
@@ -170,6 +172,7 @@ impl Replica {
             set_aside: SetAside::No,
             isolated_since: None,
             shut_out: None,
+            unlogged_cuts: Default::default(),
             shutting_down,
             routes: [Route::Soon; 2],
             sources: Sources::default(),
@@ -333,6 +336,7 @@ impl Replica {
             view.follow_layout(cx);
             view.lead_snapshot(cx);
         }
+        self.needs_reconcile |= self.unlogged_cuts.advance(cx, view, may_serve);
         view.verify(cx, may_serve, self.laps.is_running());
         if may_serve && view.has_no_small_write_in_flight() && !cx.shared.writes.small.has_room() {
             self.admit_writes(cx, Class::Small);

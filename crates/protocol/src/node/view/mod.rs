@@ -302,6 +302,7 @@ impl OpenView {
                 self.append(cx, Entry::Fence { volume, policy });
             }
             ViewMessage::Version(version) if sequencing => self.log_version(cx, version),
+            ViewMessage::Cut(site) if sequencing => self.log_cut(cx, site),
             ViewMessage::Rescrub if sequencing => self.rescrub(cx, from),
             ViewMessage::Digests(index, digests, has_lost_file) => {
                 self.handle_digests(from, index, digests, has_lost_file)
@@ -405,13 +406,21 @@ impl OpenView {
 
     /// As the sequencer, logs which sites have dropped out, unless the log already says so.
     fn log_sites(&mut self, cx: &mut Cx) {
-        let roll =
-            cx.membership().filter(|_| cx.shared.in_force >= Version::TAGGED).map(|it| SiteRoll {
-                unclean_exits: it.last_unclean_exit,
-                absent: it.sole_site().map(Site::other),
-            });
+        let roll = cx
+            .membership()
+            .filter(|_| cx.shared.in_force >= Version::TAGGED)
+            .map(|it| SiteRoll { unclean_exits: it.last_unclean_exit });
         if let Some(roll) = roll.filter(|it| cx.durable.log.site_roll() != Some(*it)) {
             self.append(cx, Entry::Sites(roll));
+        }
+    }
+
+    /// Has it logged that a gateway of `site` has been cut off.
+    pub(super) fn log_cut(&mut self, cx: &mut Cx, site: Site) {
+        match self.sequencer == cx.shared.id {
+            true if cx.durable.log.version() < Version::TAGGED => {}
+            true => _ = self.append(cx, Entry::Cut(site)),
+            false => self.send(cx, self.sequencer, ViewMessage::Cut(site)),
         }
     }
 

@@ -157,8 +157,6 @@ pub struct Reach {
     pub site: Site,
     /// It has had one without a break since this entry.
     pub served_since: Option<Index>,
-    /// Whether a request has failed for lack of one, since its last write.
-    pub was_refused: bool,
 }
 
 /// What a group's configuration says of its sites.
@@ -166,8 +164,6 @@ pub struct Reach {
 pub struct SiteRoll {
     /// See [`ConfigInner::last_unclean_exit`](crate::types::config::ConfigInner::last_unclean_exit).
     pub unclean_exits: [u32; 2],
-    /// The one that has no member.
-    pub absent: Option<Site>,
 }
 
 impl FenceChange {

@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use super::policy::Renamings;
 use super::{
-    ClaimKind, ClaimTerms, Detachment, FenceChange, GrantId, NameHash, Newcomer, SeatRequest,
+    ClaimKind, ClaimTerms, Detachment, FenceChange, GrantId, Memory, NameHash, Newcomer,
+    SeatRequest,
 };
 use crate::types::position::Index;
 
@@ -57,8 +58,8 @@ impl FenceChange {
             FenceChange::Acquire { terms, .. } if terms.is_trial => return None,
             FenceChange::Acquire { applicant, terms, since, .. } => {
                 let (is_handover, locks) = (terms.kind.is_handover(), terms.locks);
-                let source = match terms.kind {
-                    ClaimKind::Handover { source: Some(grant) } => Some(Source::Named(grant)),
+                let source = match (terms.kind, terms.guest, terms.memory) {
+                    (ClaimKind::Handover, None, Memory::Of(grant)) => Some(Source::Named(grant)),
                     _ => terms.guest.filter(|_| is_handover).map(|_| Source::Announced),
                 };
                 match source {
@@ -100,9 +101,11 @@ impl FenceChange {
                 acquire(applicant, ClaimTerms::by_hand(is_handover, locks), since)
             }
             FenceChange::Migration { applicant, locks, since, source } => {
-                let source = if let Source::Named(grant) = source { Some(grant) } else { None };
-                let kind = ClaimKind::Handover { source };
-                acquire(applicant, ClaimTerms { kind, locks, ..ClaimTerms::default() }, since)
+                let memory = match source {
+                    Source::Named(grant) => Memory::Of(grant),
+                    Source::Announced => Memory::Unmarked,
+                };
+                acquire(applicant, ClaimTerms { memory, ..ClaimTerms::by_hand(true, locks) }, since)
             }
             FenceChange::Take { token, taker } => {
                 let locks = matches!(taker, Taker::Guest { .. });

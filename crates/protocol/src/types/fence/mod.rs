@@ -25,7 +25,7 @@ pub(crate) use self::grant::KEPT_WRITES_MAX;
 pub use self::grant::{
     BadGrant, Grant, GrantId, ProcessRecord, Role, SEAT_NAME_MAX, SEATS_MAX, SeatId,
 };
-pub use self::owner::{ClaimKind, ClaimTerms, Ending, GuestId, Owner, Profile};
+pub use self::owner::{ClaimKind, ClaimTerms, Ending, GuestId, Memory, Owner, Profile};
 pub use self::policy::{
     Access, AccessEpoch, AccessSetting, Attachment, AttachmentEpoch, BarsVersion, Detachment,
     FencePolicy, NameHash, Presence, Release, Revocations,

@@ -77,13 +77,24 @@ pub struct ClaimTerms {
     pub locks: bool,
     /// Asks only for the verdict.
     pub is_trial: bool,
+    pub memory: Memory,
+}
+
+/// Where the memory of a guest that is migrated or restored has last had the disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Memory {
+    #[default]
+    Unmarked,
+    /// Under this grant, unless the disk has been plugged in again since.
+    Of(GrantId),
+    /// Its mark names only other disks, so this one has been plugged in.
+    Plugged,
 }
 
 impl ClaimTerms {
     /// Those of an operator who names no guest.
     pub fn by_hand(is_handover: bool, locks: bool) -> ClaimTerms {
-        let kind =
-            if is_handover { ClaimKind::Handover { source: None } } else { ClaimKind::Seize };
+        let kind = if is_handover { ClaimKind::Handover } else { ClaimKind::Seize };
         ClaimTerms { kind, locks, ..ClaimTerms::default() }
     }
 }
@@ -91,7 +102,9 @@ impl ClaimTerms {
 /// How a guest has ended that has not migrated.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Ending {
+    /// In an image that does not say which run has saved it.
     Saved,
+    SavedWithMark,
     Stopped,
 }
 
@@ -106,14 +119,14 @@ pub enum ClaimKind {
     /// Nobody, and nobody else may have written since the guest's memory was saved. `saved_here` says
     /// whether the guest's last run at this gateway's machine has ended in a save, if that is known.
     Restore { saved_here: Option<bool> },
-    /// Its first write waits until the migration's source has ended. The operator may name that one's grant.
-    Handover { source: Option<GrantId> },
+    /// Its first write waits until the migration's source has ended.
+    Handover,
     /// A handover whose first write displaces the source.
     PostCopy,
 }
 
 impl ClaimKind {
     pub fn is_handover(self) -> bool {
-        matches!(self, ClaimKind::Handover { .. } | ClaimKind::PostCopy)
+        matches!(self, ClaimKind::Handover | ClaimKind::PostCopy)
     }
 }

@@ -50,6 +50,8 @@ pub const ADDITIONS: &[Addition] = &[
     (Version::TAGGED, "FenceChange", "Replies"),
     (Version::TAGGED, "Failure", "Occupied"),
     (Version::TAGGED, "Entry", "Sites"),
+    (Version::TAGGED, "Entry", "Cut"),
+    (Version::TAGGED, "ViewMessage", "Cut"),
     (Version::TAGGED, "GroupMessage", "RollCall"),
     (Version::TAGGED, "FenceChange", "Join"),
     (Version::TAGGED, "FenceChange", "Acquire"),

@@ -5,6 +5,8 @@ use std::ops::Range;
 use roxmltree::{Document, Node};
 use twinsite_api::ExportName;
 
+use super::mark::{self, Mark};
+
 #[derive(Debug)]
 pub(super) struct Disk {
     pub(super) export: ExportName,
@@ -28,6 +30,9 @@ pub(super) enum Usage {
 /// What the description says of the guest itself.
 pub(super) struct Domain {
     pub(super) uuid: Option<String>,
+    /// libvirt's number for this run, once it has begun.
+    pub(super) id: Option<String>,
+    pub(super) mark: Mark,
     /// What libvirt passes to the guest's emulator as `-uuid`.
     pub(super) uuid_of_emulator: Option<String>,
     /// Whether its `<metadata>` has twinsite's `<post-copy/>`.
@@ -47,7 +52,10 @@ impl Domain {
         let emulator = child(root, "devices").and_then(|it| child(it, "emulator"));
         let parts = root.children().filter(|it| ["os", "devices"].contains(&it.tag_name().name()));
         let mut metadata = child(root, "metadata").into_iter().flat_map(|it| it.children());
+        let mark = metadata.clone().find(|it| it.has_tag_name((mark::NAMESPACE, "run")));
         Ok(Domain {
+            id: root.attribute("id").filter(|it| it.parse::<u32>().is_ok()).map(Into::into),
+            mark: mark.map(Mark::parse).unwrap_or_default(),
             uuid: text("uuid"),
             uuid_of_emulator: emulator.and(text("hwuuid").or(text("uuid"))),
             is_post_copy: metadata.any(|it| it.has_tag_name((NAMESPACE, "post-copy"))),

@@ -2,10 +2,11 @@
 //!
 //! libvirt saves and copies a guest's XML, so that is no place for a grant. The gateway makes the claims,
 //! and gives them to the guest's process. The hook writes a migration's handovers into the XML only where
-//! no gateway can see that process: over TCP, and behind a proxy.
+//! no gateway can see that process: over TCP, and behind a proxy. A run's [`mark`] opens no disk.
 
 mod domain;
 mod ending;
+mod mark;
 
 use std::collections::BTreeMap;
 use std::io::{self, Write};
@@ -40,13 +41,16 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
+    if args.operation == mark::OPERATION {
+        return mark::set(&args.guest, &args.more);
+    }
     // libvirt takes a hook that leaves its input unread for one that has failed.
     let xml = io::read_to_string(io::stdin()).context("cannot read the guest's XML")?;
     let operation: fn(&Guest) -> _ = match args.operation.as_str() {
         "migrate" => |guest| guest.migrate(),
         "restore" => |guest| guest.restore(),
-        "prepare" => |guest| guest.announce(GuestStep::Prepare, ending::of_last_run(&guest.log())),
-        "started" => |guest| guest.announce(GuestStep::Started, None),
+        "prepare" => |guest| guest.prepare(),
+        "started" => |guest| guest.started(),
         "release" => |guest| guest.release(),
         _ => return Ok(()),
     };
@@ -79,8 +83,27 @@ impl<'a> Guest<'a> {
         Ok(Guest { args, xml, domain, sockets: sockets.map(|it| (resolved(it), &**it)).collect() })
     }
 
+    fn prepare(&self) -> anyhow::Result<()> {
+        let ending = ending::of_last_run(&self.log());
+        self.announce(GuestStep::Prepare, ending, &self.domain.mark.follows).map(drop)
+    }
+
+    fn started(&self) -> anyhow::Result<()> {
+        let grants = self.announce(GuestStep::Started, None, &[])?;
+        let id = self.domain.id.as_deref().filter(|_| !grants.is_empty());
+        id.map_or(Ok(()), |id| mark::set_later(id, &grants))
+    }
+
+    /// The grants under which the guest's memory has run. A disk may have been plugged in by a claimed name.
+    fn former_grants(&self) -> Vec<String> {
+        let mark = &self.domain.mark.grants;
+        let disks = self.domain.disks.iter().filter(|it| self.is_local(it) && !mark.is_empty());
+        let named = disks.filter_map(|it| it.export.grant.map(|it| it.to_string()));
+        mark.iter().cloned().chain(named).collect()
+    }
+
     fn migrate(&self) -> anyhow::Result<()> {
-        self.announce(GuestStep::Expect, None)?;
+        self.announce(GuestStep::Expect, None, &[])?;
         self.print_renamed(|disk| {
             if self.is_local(disk) {
                 Ok(Some(plain_name(disk)))
@@ -94,9 +117,9 @@ impl<'a> Guest<'a> {
 
     /// The gateway ignores a grant that is left in a name, but a release that it may go back to does not.
     fn restore(&self) -> anyhow::Result<()> {
-        self.announce(GuestStep::Restore, ending::of_last_run(&self.log()))?;
+        self.announce(GuestStep::Restore, ending::of_last_run(&self.log()), &self.former_grants())?;
         let is_stale = |disk: &Disk| self.is_local(disk) && disk.export.grant.is_some();
-        if self.domain.disks.iter().any(is_stale) {
+        if self.domain.mark.place.is_some() || self.domain.disks.iter().any(is_stale) {
             self.print_renamed(|disk| Ok(is_stale(disk).then(|| plain_name(disk))))?;
         }
         Ok(())
@@ -107,25 +130,26 @@ impl<'a> Guest<'a> {
             Some(reason) => ending::of_reason(reason),
             None => ending::of_last_process(&self.log()),
         };
-        self.announce(GuestStep::Release, ending)
+        self.announce(GuestStep::Release, ending, &self.domain.mark.grants).map(drop)
     }
 
     fn log(&self) -> String {
         ending::read_log(&self.args.logs, &self.args.guest)
     }
 
-    /// Gives libvirt the XML with the new names of those disks that have one.
+    /// Gives libvirt the XML with the new names of those disks that have one, and the mark of a new run.
     fn print_renamed(
         &self,
         new_name: impl Fn(&Disk) -> anyhow::Result<Option<ExportName>>,
     ) -> anyhow::Result<()> {
-        let mut xml = self.xml.to_owned();
-        // From the end, so that the places of the other names stay right.
-        for disk in self.domain.disks.iter().rev() {
-            if let Some(export) = new_name(disk)? {
-                xml.replace_range(disk.place_of_name.clone(), &export.to_string());
-            }
+        let (mut xml, mark) = (self.xml.to_owned(), self.domain.mark.place.clone());
+        let mut edits = Vec::from_iter(mark.map(|it| (it, mark::following(&self.former_grants()))));
+        for disk in &self.domain.disks {
+            edits.extend(new_name(disk)?.map(|it| (disk.place_of_name.clone(), it.to_string())));
         }
+        // From the end, so that the other places stay right.
+        edits.sort_by_key(|(place, _)| std::cmp::Reverse(place.start));
+        edits.into_iter().for_each(|(place, text)| xml.replace_range(place, &text));
         Ok(io::stdout().write_all(xml.as_bytes())?)
     }
 
@@ -133,8 +157,15 @@ impl<'a> Guest<'a> {
         self.sockets.contains_key(&resolved(&disk.address))
     }
 
-    /// A guest is announced even to a gateway at which it has no disk, since it may be given one.
-    fn announce(&self, step: GuestStep, ending: Option<GuestEnding>) -> anyhow::Result<()> {
+    /// A guest is announced even to a gateway at which it has no disk, since it may be given one. Returns
+    /// the grants for its new mark.
+    fn announce(
+        &self,
+        step: GuestStep,
+        ending: Option<GuestEnding>,
+        mark: &[String],
+    ) -> anyhow::Result<Vec<String>> {
+        let mut grants = Vec::new();
         for (path, socket) in &self.sockets {
             let disks = self.domain.disks.iter().filter(|it| resolved(&it.address) == *path);
             let names = |usages: &[Usage]| {
@@ -152,14 +183,15 @@ impl<'a> Guest<'a> {
                 shareable: names(&[Usage::Shareable]),
                 is_post_copy: self.domain.is_post_copy,
                 ending,
+                mark: mark.to_vec(),
             };
             let uses_tls = disks.clone().any(|it| it.uses_tls);
             let told = self.call(socket, uses_tls, |it| it.announce(&announcement));
             if announcement.needs_gateway() {
-                told?;
+                grants.extend(told?.mark);
             }
         }
-        Ok(())
+        Ok(grants)
     }
 
     /// A shared volume has nothing to claim.

@@ -259,10 +259,10 @@ fn new_process(evidence: &Evidence) -> Identity {
 
 fn claim(world: &mut World, evidence: &Evidence, is_handover: bool) -> Identity {
     let locks = evidence.scenario.locks && world.rng.chance(0.7);
-    let kind = if is_handover { ClaimKind::Handover { source: None } } else { ClaimKind::Seize };
+    let kind = if is_handover { ClaimKind::Handover } else { ClaimKind::Seize };
     Identity::Claim {
         seat: evidence.connections.seat.clone(),
-        terms: ClaimTerms { kind, guest: locks.then_some(GuestId(1)), locks, is_trial: false },
+        terms: ClaimTerms { kind, guest: locks.then_some(GuestId(1)), locks, ..Default::default() },
         is_remote: false,
     }
 }

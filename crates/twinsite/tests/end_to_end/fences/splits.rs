@@ -77,3 +77,20 @@ fn a_member_of_a_site_that_was_out_already_does_not_get_in_by_connecting_anew() 
     assert_eq!(write(&mut b.connect(), 4), REFUSED);
     expect_block(&mut survivor, 3);
 }
+
+#[test]
+fn an_idle_member_of_a_site_that_is_out_outlasts_a_restart_of_its_gateway_but_not_a_cut() {
+    let (lab, [(_a, mut survivor), (b, mut loser)]) = cluster(Way::Process);
+    control(&lab, &["kill b-node-0"]);
+    write(&mut loser, 1).unwrap();
+    restart_gateway(&lab, "b");
+    write(&mut survivor, 2).unwrap();
+    write(&mut b.connect(), 3).unwrap();
+
+    control(&lab, &["cut a b"]);
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    write(&mut survivor, 4).unwrap();
+    control(&lab, &["kill b-gateway-0", "heal", "start b-gateway-0"]);
+    assert_eq!(write(&mut b.connect(), 5), REFUSED);
+    expect_block(&mut survivor, 4);
+}

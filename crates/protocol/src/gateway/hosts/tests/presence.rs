@@ -19,7 +19,7 @@ impl Fixture {
 
     fn claim_start(&mut self) -> ConnectionId {
         let terms =
-            ClaimTerms { kind: ClaimKind::Start, guest: GUEST, locks: true, is_trial: false };
+            ClaimTerms { kind: ClaimKind::Start, guest: GUEST, locks: true, ..Default::default() };
         self.connect(Identity::Claim { seat: None, terms, is_remote: false })
     }
 }
@@ -142,7 +142,7 @@ fn a_destination_that_reads_a_header_early_follows_its_source() {
 fn a_member_outlasts_the_loss_of_its_site_only_if_its_path_has_not_lapsed() {
     for has_lapsed in [false, true] {
         let mut fixture = Fixture::new(Access::Shared);
-        let roll = |exits| Entry::Sites(SiteRoll { unclean_exits: [exits, 0], absent: None });
+        let roll = |exits| Entry::Sites(SiteRoll { unclean_exits: [exits, 0] });
         fixture.apply(roll(0)).unwrap();
         let (seat, role, profile) = (Some("one".to_owned()), Role::Plain, Profile::PLAIN);
         let member =

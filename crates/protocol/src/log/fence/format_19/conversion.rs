@@ -1,6 +1,6 @@
 //! Makes a table of owners of the seats. Every grant keeps its place, its path and its lock.
 //!
-//! A lock gets its guest when that one's gateway first answers a roll call.
+//! A lock gets its guest when that one's gateway answers a roll call, of which the first follows at once.
 
 use super::seats::{Occupant, Seat, Seats};
 use crate::log::fence::occupant::{self, Errand};
@@ -29,14 +29,14 @@ impl From<Seat> for seat::Seat {
         let holder = holder.or(source).map(|it| it.convert(Errand::Seated));
         let line = presumed.into_iter().chain(heir).collect();
         let given_up = Some(floor).filter(|it| it.0 > 0);
-        seat::Seat { name, floor, last_write, given_up, saved_at: Vec::new(), holder, line }
+        seat::Seat { name, floor, last_write, given_up, unmarked_save: None, holder, line }
     }
 }
 
 impl Occupant {
     fn convert(self, errand: Errand) -> occupant::Occupant {
         let Occupant { tenant, path, newest, locks } = self;
-        let (seen, cleared, is_excused) = (newest, tenant.grant.number, false);
+        let (seen, cleared, is_plugged) = (newest, tenant.grant.number, false);
         occupant::Occupant {
             tenant,
             path,
@@ -46,7 +46,7 @@ impl Occupant {
             seen,
             site: None,
             cleared,
-            is_excused,
+            is_plugged,
             ending: None,
         }
     }

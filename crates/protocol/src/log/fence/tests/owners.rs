@@ -6,7 +6,7 @@ use crate::types::fence::{ClaimKind, Ending, GuestId, Newcomer, Owner, SeatReque
 const OURS: GuestId = GuestId(1);
 const HERE: GatewayId = GatewayId(1);
 const THERE: GatewayId = GatewayId(2);
-const HANDOVER: ClaimKind = ClaimKind::Handover { source: None };
+const HANDOVER: ClaimKind = ClaimKind::Handover;
 const RESTORE: ClaimKind = ClaimKind::Restore { saved_here: Some(true) };
 const LOCKED: Result<(), Failure> = Err(Failure::Fenced(Fenced::Locked));
 
@@ -115,12 +115,13 @@ fn memory_is_restored_elsewhere_only_if_the_last_run_was_saved_and_none_there() 
 #[test]
 fn a_machine_that_has_forgotten_its_save_does_not_pass_it_for_a_later_one_elsewhere() {
     let (mut shard, first) = with_guest(Shard::new(Access::Auto));
-    first.end(&mut shard, Ending::Saved);
+    first.end(&mut shard, Ending::SavedWithMark);
     let mut second = claim(&mut shard, THERE, ClaimKind::Start).unwrap();
     second.write(&mut shard, None).unwrap();
-    second.end(&mut shard, Ending::Saved);
-    let restored = [HERE, THERE, GatewayId(3)]
-        .map(|at| claim(&mut shard.clone(), at, ClaimKind::Restore { saved_here: None }).is_ok());
+    second.end(&mut shard, Ending::SavedWithMark);
+    let kind = ClaimKind::Restore { saved_here: None };
+    let restored = [(first, HERE), (second, THERE), (second, GatewayId(3))]
+        .map(|(image, at)| image.successor(at).acquire(&mut shard.clone(), kind, None).is_ok());
     assert_eq!(restored, [false, true, true]);
 }
 
@@ -292,33 +293,87 @@ fn a_migration_outlasts_the_end_of_its_volumes_sharing() {
     }
 }
 
-/// Nothing in an image says which run has saved it.
 #[test]
-#[should_panic(expected = "the first image is restored")]
-fn known_issue_the_older_of_two_saves_passes_for_the_last() {
-    let (mut shard, guest) = with_guest(Shard::new(Access::Auto));
-    guest.end(&mut shard, Ending::Saved);
-    let mut guest = claim(&mut shard, HERE, RESTORE).unwrap();
-    guest.write(&mut shard, None).unwrap();
-    guest.end(&mut shard, Ending::Saved);
-    assert!(!is_restored(&shard), "the first image is restored");
+fn the_older_of_two_saves_does_not_pass_for_the_last() {
+    use Ending::{Saved, SavedWithMark};
+    for endings @ [older, newer] in
+        [[SavedWithMark; 2], [Saved, SavedWithMark], [SavedWithMark, Saved], [Saved; 2]]
+    {
+        let image =
+            |it: Process, ending| if ending == Saved { it.twin(HERE) } else { it.successor(HERE) };
+        let (mut shard, first) = with_guest(Shard::new(Access::Auto));
+        first.end(&mut shard, older);
+        let mut second = image(first, older).acquire(&mut shard, RESTORE, None).unwrap();
+        second.write(&mut shard, None).unwrap();
+        second.end(&mut shard, newer);
+        let restored = [image(first, older), image(second, newer)]
+            .map(|it| it.acquire(&mut shard.clone(), RESTORE, None).is_ok());
+        assert_eq!(restored, [false, endings != [Saved; 2]], "{endings:?}");
+    }
 }
 
-/// QEMU sends a flush, whose failure ends the migration.
+#[test]
+fn a_start_that_has_failed_does_not_vouch_for_old_memory() {
+    for ending in [Ending::Saved, Ending::SavedWithMark] {
+        let (mut shard, first) = with_guest(Shard::new(Access::Auto));
+        first.end(&mut shard, ending);
+        let mut second = claim(&mut shard, THERE, ClaimKind::Start).unwrap();
+        second.write(&mut shard, None).unwrap();
+        second.leave(&mut shard);
+        Process::plug(&mut shard, HERE, OURS).leave(&mut shard);
+        let image = if ending == Ending::Saved { first.twin(HERE) } else { first.successor(HERE) };
+        assert_eq!(image.acquire(&mut shard, RESTORE, None).err(), Some(Fenced::Stale.into()));
+    }
+}
+
+#[test]
+fn a_replaced_guest_is_not_migrated_although_it_sends_no_flush() {
+    for (kind, is_by_hand) in [(HANDOVER, true), (HANDOVER, false), (ClaimKind::PostCopy, false)] {
+        let (mut shard, replaced) = with_guest(Shard::new(Access::Auto));
+        match is_by_hand {
+            true => _ = shard.claim(&local(), false).unwrap(),
+            false => _ = claim(&mut shard, THERE, ClaimKind::Start).unwrap(),
+        }
+        let moved = replaced.successor(THERE).acquire(&mut shard, kind, None);
+        assert_eq!(moved.err(), Some(Fenced::Replaced.into()));
+    }
+}
+
+#[test]
+fn a_disk_that_has_been_plugged_in_again_moves_with_its_guest() {
+    let (mut shard, mut guest) = with_guest(Shard::new(Access::Auto));
+    guest.leave(&mut shard);
+    let mut again = Process::plug(&mut shard, HERE, OURS);
+    again.write(&mut shard, None).unwrap();
+    guest.successor(THERE).acquire(&mut shard.clone(), HANDOVER, None).unwrap();
+    again.end(&mut shard, Ending::SavedWithMark);
+    guest.successor(THERE).acquire(&mut shard, RESTORE, None).unwrap();
+}
+
+/// Without libvirt's hook, the log has the same entries if a guest is started. QEMU sends a flush, whose failure
+/// ends the migration.
 #[test]
 #[should_panic(expected = "the replaced guest has taken over")]
-fn known_issue_a_replaced_guest_that_sends_no_flush_can_be_migrated() {
+fn known_issue_a_replaced_guest_that_is_migrated_without_a_word_passes_for_a_start() {
     let (mut shard, _replaced) = with_guest(Shard::new(Access::Auto));
     shard.claim(&local(), false).unwrap();
-    let moved = claim(&mut shard, THERE, HANDOVER).and_then(|mut it| it.write(&mut shard, None));
+    let moved = Process::start(&mut shard, THERE).write(&mut shard, None);
     assert!(moved.is_err(), "the replaced guest has taken over");
 }
 
 #[test]
-#[should_panic(expected = "another guest has the disk")]
-fn known_issue_a_lock_from_version_19_yields_to_any_guest_while_its_gateway_is_away() {
-    let (mut shard, _) = with_guest(Shard::of_version_19(Access::Auto));
-    shard.raise();
-    let started = Process::claim(&mut shard, THERE, ClaimKind::Start, GuestId(2), None);
-    assert!(started.is_err(), "another guest has the disk");
+fn a_lock_that_names_no_guest_yields_to_none_while_its_gateway_is_away() {
+    for has_answered in [false, true] {
+        let (mut shard, guest) = with_guest(Shard::of_version_19(Access::Auto));
+        let raised = shard.commit(Entry::Version(Version::TAGGED)).unwrap();
+        assert!(
+            matches!(raised, Some(Applied::RollCall(calls, _)) if calls[0].1.id == guest.grant)
+        );
+        if has_answered {
+            guest.answer(&mut shard);
+        }
+        let another = Process::claim(&mut shard, THERE, ClaimKind::Start, GuestId(2), None);
+        assert_eq!(another.map(drop), LOCKED);
+        assert_eq!(claim(&mut shard, THERE, ClaimKind::Start).is_ok(), has_answered);
+    }
 }

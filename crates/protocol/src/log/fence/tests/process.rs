@@ -1,7 +1,9 @@
 //! A process on a gateway's machine, with the changes that its gateway would log for it.
 
 use super::*;
-use crate::types::fence::{ClaimKind, ClaimTerms, Ending, GuestId, Newcomer, Reach, SeatRequest};
+use crate::types::fence::{
+    ClaimKind, ClaimTerms, Ending, GuestId, Memory, Newcomer, Reach, SeatRequest,
+};
 use crate::types::ids::Site;
 
 #[derive(Clone, Copy, Debug)]
@@ -11,6 +13,7 @@ pub(in crate::log) struct Process {
     pub(super) seat: Option<&'static str>,
     pub(super) reach: Reach,
     guest: Option<GuestId>,
+    memory: Memory,
     has_claimed: bool,
     first_use: Option<Index>,
     token: Option<FencingToken>,
@@ -18,9 +21,9 @@ pub(in crate::log) struct Process {
 
 impl Process {
     fn new(gateway: GatewayId, grant: GrantId, guest: Option<GuestId>) -> Process {
-        let reach = Reach { site: Site::A, served_since: Some(Index(0)), was_refused: false };
-        let (seat, has_claimed, first_use, token) = Default::default();
-        Process { gateway, grant, seat, reach, guest, has_claimed, first_use, token }
+        let reach = Reach { site: Site::A, served_since: Some(Index(0)) };
+        let (seat, memory, has_claimed, first_use, token) = Default::default();
+        Process { gateway, grant, seat, reach, guest, memory, has_claimed, first_use, token }
     }
 
     fn applicant(&self) -> Applicant {
@@ -63,13 +66,25 @@ impl Process {
         Process { seat: self.seat, ..Process::new(gateway, GrantId::default(), self.guest) }
     }
 
-    pub(super) fn acquire(
+    /// The same, with its memory and the mark in that.
+    pub(in crate::log) fn successor(self, gateway: GatewayId) -> Process {
+        let memory = if self.has_claimed { Memory::Of(self.grant) } else { Memory::Plugged };
+        Process { memory, ..self.twin(gateway) }
+    }
+
+    pub(in crate::log) fn acquire(
         mut self,
         shard: &mut Shard,
         kind: ClaimKind,
         present: Option<Process>,
     ) -> Result<Process, Failure> {
-        let terms = ClaimTerms { kind, guest: self.guest, locks: true, is_trial: false };
+        let terms = ClaimTerms {
+            kind,
+            guest: self.guest,
+            locks: true,
+            is_trial: false,
+            memory: self.memory,
+        };
         let since = GrantId { era: shard.log.end().view.era, number: shard.now() };
         self.grant = self.contend(shard, present, |waited_since| FenceChange::Acquire {
             applicant: self.applicant(),
@@ -97,7 +112,7 @@ impl Process {
     }
 
     /// Answers a roll call.
-    pub(super) fn answer(mut self, shard: &mut Shard) {
+    pub(in crate::log) fn answer(mut self, shard: &mut Shard) {
         let (token, Process { guest, reach, .. }) = (self.connect(shard), self);
         shard.change(FenceChange::Present { token, guest, reach }).unwrap();
     }

@@ -9,13 +9,15 @@ use crate::types::ids::Site;
 enum Op {
     /// Site b's node fails, and its member is forwarded.
     LoseNode,
-    /// The link is cut, and a write of the member at site b fails.
+    /// The link is cut. The member at site b need not notice.
     Cut,
     /// The link and the node are back.
     Heal,
     SurvivorWrites,
     LoserWrites,
     Resume,
+    /// The gateway at site b forgets all but an unreported cut.
+    Restart,
 }
 
 #[derive(Clone)]
@@ -25,54 +27,65 @@ struct World {
     survivor: Process,
     loser: Process,
     is_cut: bool,
+    is_absent: bool,
+    /// Whether that gateway has a cut to report.
+    has_cut: bool,
     /// Whether the loser has been cut off since it last wrote, and whether the survivor has written since.
     was_cut: bool,
     may_be_dead: bool,
     /// Whether the survivor's write is the last. If site b had no members, the log cannot date the cut.
     may_be_refused: bool,
-    is_resumed: bool,
 }
 
 impl World {
     fn new() -> World {
-        let (mut shard, roll) =
-            (Shard::new(Access::Shared), SiteRoll { unclean_exits: [3, 5], absent: None });
+        let (mut shard, roll) = (Shard::new(Access::Shared), SiteRoll { unclean_exits: [3, 5] });
         shard.commit(Entry::Sites(roll)).unwrap();
         let [survivor, mut loser] =
             [("one", 1), ("two", 2)].map(|it| Process::member(&mut shard, it.0, GuestId(it.1)));
         loser.reach.site = Site::B;
-        let (is_cut, was_cut, may_be_dead, may_be_refused, is_resumed) = Default::default();
+        let (is_cut, is_absent, has_cut, was_cut, may_be_dead, may_be_refused) = Default::default();
         World {
             shard,
             roll,
             survivor,
             loser,
             is_cut,
+            is_absent,
+            has_cut,
             was_cut,
             may_be_dead,
             may_be_refused,
-            is_resumed,
         }
     }
 
     fn step(&mut self, op: Op) -> Result<(), &'static str> {
         let shard = &mut self.shard;
         match op {
-            // Its gateway knows only of its last write, so the operator's word covers all until the next.
-            LoseNode | Cut if self.is_resumed => {}
             LoseNode | Cut => {
-                if self.roll.absent.replace(Site::B).is_none() {
+                self.has_cut |= op == Cut && self.is_absent;
+                if !std::mem::replace(&mut self.is_absent, true) {
                     self.roll.unclean_exits[1] += 1;
-                    shard.commit(Entry::Sites(self.roll)).ok();
+                    shard.commit(Entry::Sites(self.roll)).unwrap();
+                    if op == LoseNode {
+                        self.loser.answer(shard);
+                    }
                 }
                 if op == Cut {
                     (self.is_cut, self.was_cut) = (true, true);
-                    (self.loser.reach.served_since, self.loser.reach.was_refused) = (None, true);
+                    self.loser.reach.served_since = None;
                 }
             }
             Heal => {
-                (self.is_cut, self.roll.absent) = (false, None);
-                shard.commit(Entry::Sites(self.roll)).unwrap();
+                (self.is_cut, self.is_absent) = (false, false);
+                if std::mem::take(&mut self.has_cut) {
+                    shard.commit(Entry::Cut(Site::B)).unwrap();
+                }
+            }
+            Restart if self.is_cut => {}
+            Restart => {
+                self.loser.leave(shard);
+                self.loser.reach.served_since = Some(self.loser.connect(shard).path());
             }
             SurvivorWrites => {
                 self.survivor.write(shard, None).map_err(|_| "the survivor is refused")?;
@@ -82,9 +95,8 @@ impl World {
             LoserWrites => match self.loser.write(shard, None) {
                 Ok(()) if self.may_be_dead => return Err("the loser overwrites the survivor"),
                 Ok(()) => {
-                    (self.was_cut, self.may_be_refused, self.is_resumed) = Default::default();
+                    (self.was_cut, self.may_be_refused) = Default::default();
                     self.loser.reach.served_since = Some(Index(0));
-                    self.loser.reach.was_refused = false;
                 }
                 Err(Failure::Fenced(Fenced::CutOff)) if self.was_cut && self.may_be_refused => {}
                 Err(_) => return Err("the loser is refused for nothing"),
@@ -95,14 +107,14 @@ impl World {
                 policy.resumed = Release { serial, grants: vec![self.loser.grant] };
                 shard.follow(policy);
                 (self.was_cut, self.may_be_dead, self.may_be_refused) = Default::default();
-                self.is_resumed = true;
+                self.loser.reach.served_since = Some(shard.now());
             }
         }
         Ok(())
     }
 
     fn explore(&self, depth: usize) -> Result<(), String> {
-        let ops = [LoseNode, Cut, Heal, SurvivorWrites, LoserWrites, Resume];
+        let ops = [LoseNode, Cut, Heal, SurvivorWrites, LoserWrites, Resume, Restart];
         ops.into_iter().filter(|_| depth > 0).try_for_each(|op| {
             let mut next = self.clone();
             let explored =
@@ -130,7 +142,8 @@ fn a_write_that_was_on_its_way_before_the_split_does_not_land_after_it() {
 fn a_member_that_answered_after_its_sites_loss_outlasts_a_later_restart_of_its_gateway() {
     for has_answered in [false, true] {
         let mut world = World::new();
-        [LoseNode, SurvivorWrites].into_iter().try_for_each(|op| world.step(op)).unwrap();
+        world.shard.commit(Entry::Sites(SiteRoll { unclean_exits: [3, 6] })).unwrap();
+        world.step(SurvivorWrites).unwrap();
         if has_answered {
             world.loser.answer(&mut world.shard);
         }
@@ -151,16 +164,16 @@ fn a_member_that_was_cut_off_may_be_started_anew_but_not_migrated() {
     let mut world = World::new();
     [LoserWrites, Cut, SurvivorWrites, Heal].into_iter().try_for_each(|op| world.step(op)).unwrap();
     let mut claim = |kind| world.loser.acquire(&mut world.shard, kind, None).map(drop);
-    assert_eq!(claim(ClaimKind::Handover { source: None }), Err(Fenced::CutOff.into()));
+    assert_eq!(claim(ClaimKind::Handover), Err(Fenced::CutOff.into()));
     assert_eq!(claim(ClaimKind::Start), Ok(()));
 }
 
 #[test]
-#[should_panic(expected = "the loser overwrites the survivor")]
-fn known_issue_a_member_of_an_absent_site_goes_on_if_its_gateway_knows_of_no_failure() {
-    let mut world = World::new();
-    let ops = [LoseNode, LoserWrites, Cut, SurvivorWrites, Heal];
-    ops.into_iter().try_for_each(|op| world.step(op)).unwrap();
-    world.loser.reach.was_refused = false;
-    world.step(LoserWrites).unwrap();
+fn an_idle_member_of_an_absent_site_stays_out_whatever_its_gateway_has_forgotten() {
+    for last in [&[][..], &[Restart], &[Restart, LoseNode]] {
+        let mut world = World::new();
+        let ops = [LoseNode, LoserWrites, Cut, SurvivorWrites, Heal];
+        ops.iter().chain(last).try_for_each(|op| world.step(*op)).unwrap();
+        assert_eq!(world.loser.write(&mut world.shard, None), Err(Fenced::CutOff.into()));
+    }
 }

@@ -4,8 +4,10 @@
 //! only try the claims, so that a start which could not have its disks fails with the reason.
 
 use tokio::task::spawn_local;
-use twinsite_api::{Announcement, ExportName, GuestStep};
-use twinsite_nbd::{Caller, Origin, Refusal};
+use twinsite_api::{Announcement, AnnouncementAnswer, ExportName, GuestStep};
+use twinsite_nbd::{Caller, Origin, Process, Refusal};
+use twinsite_protocol::types::fence::{Grant, Role};
+use twinsite_protocol::types::version::Version;
 
 use super::Reception;
 use super::handshake::unrecorded;
@@ -13,6 +15,9 @@ use crate::gateway::records::{Disk, Guest};
 
 /// The most bytes in a guest's names and uuids together.
 const NAMES_MAX: usize = 2048;
+
+/// The most grants in a guest's mark.
+const MARK_MAX: usize = 1024;
 
 impl Reception {
     pub(super) async fn take_announcement(
@@ -29,6 +34,7 @@ impl Reception {
         };
         let (records, name) = (self.records(), &announcement.guest);
         let take_expected = || records.change_guests(|it| it.take_expected(name));
+        let mut mark = Vec::new();
         match announcement.step {
             GuestStep::Expect | GuestStep::Prepare if records.guests().is_full() => {
                 return refuse("too many guests or disks have been announced");
@@ -52,6 +58,7 @@ impl Reception {
                 let process = records.guests().latest(name).and_then(Guest::process);
                 if let Some(process) = process {
                     self.claim_for(process, caller.host).await?;
+                    mark = self.mark_of(process);
                 }
             }
             GuestStep::Release => {
@@ -64,7 +71,15 @@ impl Reception {
                 }
             }
         }
-        Ok(Announcement::ANSWER.into())
+        Ok(serde_json::to_string(&AnnouncementAnswer::new(mark)).expect("it has only strings"))
+    }
+
+    /// The grants that have been claimed for a guest. A log of version 19 may not list them as they are.
+    fn mark_of(&self, process: Process) -> Vec<String> {
+        let records = self.records().of(process).into_iter().map(|(_, record)| record);
+        let has_owners = self.in_force.get() >= Version::TAGGED;
+        let claimed = records.filter(|it| it.role == Role::Claimed && has_owners);
+        claimed.map(|it| it.grant.to_string()).collect()
     }
 
     /// Gives the guest a seat on each shared volume that it writes.
@@ -105,5 +120,7 @@ fn is_valid(it: &Announcement) -> bool {
     let texts = [&it.uuid, &it.name, &it.identity].into_iter().flatten().chain([&it.guest]);
     let mut exports = it.written.iter().chain(&it.others).chain(&it.shareable);
     texts.map(String::len).sum::<usize>() <= NAMES_MAX
+        && it.mark.len() <= MARK_MAX
+        && it.mark.iter().all(|it| it.parse::<Grant>().is_ok())
         && exports.all(|it| it.parse::<ExportName>().is_ok())
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use tokio::task::{JoinSet, spawn_local};
 use twinsite_nbd::{Caller, Origin, Refusal};
 use twinsite_protocol::gateway::Identity;
-use twinsite_protocol::types::fence::{ClaimKind, ClaimTerms, Fenced, Grant, GuestId};
+use twinsite_protocol::types::fence::{ClaimKind, ClaimTerms, Fenced, Grant, GuestId, Memory};
 use twinsite_protocol::types::outcome::Failure;
 use twinsite_protocol::types::version::Version;
 
@@ -24,10 +24,12 @@ pub(super) struct Wanted {
     pub(super) target: Target,
     pub(super) seat: Option<String>,
     pub(super) names: Vec<String>,
+    memory: Memory,
 }
 
 impl Wanted {
     fn claim(&self, terms: ClaimTerms) -> Identity {
+        let terms = ClaimTerms { memory: self.memory, ..terms };
         Identity::Claim { seat: self.seat.clone(), terms, is_remote: false }
     }
 
@@ -45,7 +47,19 @@ impl Reception {
     ) -> Result<Vec<Wanted>, Refusal> {
         let names =
             guests.iter().flat_map(|guest| guest.written().map(|it| (it, guest.seat_on(it))));
-        self.resolve_all(names, host).await
+        let mut seats = self.resolve_all(names, host).await?;
+        let mark = Vec::from_iter(guests.iter().flat_map(|it| &it.mark));
+        let grant_for = |seat: &Wanted| {
+            let those = mark.iter().filter(|it| it.volume == seat.target.address.volume);
+            those.map(|it| it.id).max()
+        };
+        // A mark says nothing unless it names one of the disks.
+        if seats.iter().any(|it| grant_for(it).is_some()) {
+            seats
+                .iter_mut()
+                .for_each(|it| it.memory = grant_for(it).map_or(Memory::Plugged, Memory::Of));
+        }
+        Ok(seats)
     }
 
     async fn resolve_all(
@@ -57,7 +71,8 @@ impl Reception {
         for (text, given) in names {
             let (name, target) = self.resolve(text, caller).await.map_err(|it| it.about(text))?;
             let seat = seat_of(&name).or(given);
-            let new = Wanted { target, seat: seat.clone(), names: Vec::new() };
+            let new =
+                Wanted { target, seat: seat.clone(), names: Vec::new(), memory: Memory::Unmarked };
             seats.entry((name.volume, seat)).or_insert(new).names.push(text.clone());
         }
         Ok(seats.into_values().collect())
@@ -118,7 +133,7 @@ impl Reception {
         }
         let mut grants = vec![None; wanted.len()];
         let claimed = self.claim_in_rounds(wanted, terms(guest, kind), &mut grants).await;
-        for (Wanted { target, seat, names }, grant) in wanted.iter().zip(&grants) {
+        for (Wanted { target, seat, names, .. }, grant) in wanted.iter().zip(&grants) {
             match (grant, &claimed) {
                 (Some(_), Ok(())) => {
                     tracing::info!(?kind, "{} has been claimed for guest {guest}", names[0])
@@ -181,5 +196,5 @@ impl Reception {
 }
 
 fn terms(guest: GuestId, kind: ClaimKind) -> ClaimTerms {
-    ClaimTerms { kind, guest: Some(guest), locks: true, is_trial: false }
+    ClaimTerms { kind, guest: Some(guest), locks: true, ..ClaimTerms::default() }
 }

@@ -102,7 +102,8 @@ impl Reception {
             }
         }
         let ending = match last_word.ending {
-            Some(GuestEnding::Saved) => Ending::Saved,
+            Some(GuestEnding::Saved) if last_word.mark.is_empty() => Ending::Saved,
+            Some(GuestEnding::Saved) => Ending::SavedWithMark,
             Some(GuestEnding::Stopped) => Ending::Stopped,
             Some(GuestEnding::Migrated) | None => return,
         };

@@ -5,7 +5,7 @@ use std::io;
 use twinsite_api::{BadExportName, ExportName, Name};
 use twinsite_nbd::{Caller, Export, Origin, Refusal, Terms};
 use twinsite_protocol::gateway::{Accepted, Identity};
-use twinsite_protocol::types::fence::{ClaimKind, ClaimTerms, Fenced};
+use twinsite_protocol::types::fence::{ClaimKind, ClaimTerms, Fenced, Memory};
 use twinsite_protocol::types::outcome::Failure;
 
 use super::Reception;
@@ -137,13 +137,13 @@ impl Reception {
         let seat = seat_of(&name);
         let is_remote = matches!(caller.origin, Origin::Tcp(_));
         let shown = name.grant.filter(|it| it.volume == target.address.volume);
-        let source = shown.map(|it| it.id);
+        let memory = shown.map_or(Memory::Unmarked, |it| Memory::Of(it.id));
         let kind = match (is_handover, is_post_copy) {
             (false, _) => ClaimKind::Seize,
-            (true, false) => ClaimKind::Handover { source },
+            (true, false) => ClaimKind::Handover,
             (true, true) => ClaimKind::PostCopy,
         };
-        let terms = ClaimTerms { kind, locks, ..ClaimTerms::default() };
+        let terms = ClaimTerms { kind, locks, memory, ..ClaimTerms::default() };
         let claim = Identity::Claim { seat, terms, is_remote };
         let (_, Accepted { grant, .. }) = self.connect_as(&target, claim).await?;
         assert!(grant.is_some(), "a claim that is accepted has a grant");

@@ -49,6 +49,9 @@ pub(in crate::gateway) struct Guest {
     /// Whether its last run at this machine has ended in a save, if that is known.
     #[serde(default)]
     saved_here: Option<bool>,
+    /// The grants of the run that its memory comes from, if any.
+    #[serde(default)]
+    pub mark: Vec<Grant>,
     /// Whether its process gets its memory from a migration or a file.
     #[serde(default)]
     pub is_incoming: bool,
@@ -89,6 +92,7 @@ impl Guest {
             is_post_copy: announcement.is_post_copy,
             is_incoming: is_handover,
             saved_here: announcement.ending.map(|it| it == GuestEnding::Saved),
+            mark: announcement.mark.iter().filter_map(|it| it.parse().ok()).collect(),
             awaits_claims: true,
             disks: others.chain(written.into_iter().map(|it| (it, Disk::Named))).collect(),
             seated: BTreeSet::new(),
@@ -107,7 +111,7 @@ impl Guest {
             (false, _) => ClaimKind::Start,
             (true, false) => self.restore(),
             (true, true) if self.is_post_copy => ClaimKind::PostCopy,
-            (true, true) => ClaimKind::Handover { source: None },
+            (true, true) => ClaimKind::Handover,
         }
     }
 

@@ -89,6 +89,10 @@ impl Hypervisor {
         said.contains("ops/sec")
     }
 
+    pub(super) fn await_mark(&self) {
+        eventually("the run is marked", || self.virsh("dumpxml vm").succeeds().contains("grants="));
+    }
+
     pub(super) fn writes(&self) -> [bool; 2] {
         ["v", "w"].map(|volume| self.io("write", volume))
     }

@@ -180,3 +180,24 @@ fn a_guest_migrates_after_its_read_only_disk_has_had_a_new_writer() {
         assert!(b.io("write", "v") && b.io("read", "w"));
     });
 }
+
+#[test]
+fn memory_names_its_run_so_neither_an_older_image_nor_a_fenced_guest_goes_on() {
+    with_hypervisors(|lab, a, b| {
+        for (begin, image) in [("create vm.xml", "1"), ("create vm.xml", "2"), ("restore 2", "3")] {
+            a.virsh(begin).succeeds();
+            a.await_mark();
+            assert_eq!(a.writes(), [true; 2]);
+            a.virsh(&format!("save vm {image}")).succeeds();
+        }
+        for older in ["restore 1", "restore 2"] {
+            a.virsh(older).fails_saying("volume release");
+        }
+        a.virsh("restore 3").succeeds();
+        a.await_mark();
+        a.migration(b).succeeds();
+        b.await_mark();
+        lab.claim("a", "w").succeeds();
+        b.migration(a).fails_saying("another writer has taken the volume");
+    });
+}
