@@ -45,6 +45,24 @@ pub enum Mutant {
     LeaveOutAcrossTakeover,
     /// A write is accepted although a new connection has changed the stamp since its host was seen.
     IgnoreStamp,
+    /// A host's write lands although another of its paths has written there since its mark.
+    IgnoreMark,
+    /// A host sends its data with the command, so their arrival shows nothing. The simulator's host does this.
+    SendUnasked,
+    /// A write gets its mark only when its data has come.
+    MarkOnArrival,
+    /// A write that is no longer listed counts against no mark.
+    ForgetWithoutFloor,
+    /// A gateway sends a late write again with a newer mark.
+    RenewMark,
+    /// A mark lies beyond what is known to be committed.
+    MarkUncommitted,
+    /// A host that has been preempted, and registers again, revives the writes that were to be aborted.
+    AbortWithoutFloor,
+    /// A host's attachment gets a new grant once its first has ended.
+    ReviveHost,
+    /// A host of a site that is held gets a new path through the other site.
+    IgnoreHostsSite,
     /// A write is accepted although its attachment has been revoked.
     IgnoreRevocation,
     /// The revocations of an old catalog replace those in the log.
@@ -329,6 +347,14 @@ impl Mutant {
         Mutant::NoteOnlyLoggedWrites,
         Mutant::PassWaitingWrites,
         Mutant::IgnoreStamp,
+        Mutant::IgnoreMark,
+        Mutant::SendUnasked,
+        Mutant::MarkOnArrival,
+        Mutant::ForgetWithoutFloor,
+        Mutant::RenewMark,
+        Mutant::MarkUncommitted,
+        Mutant::ReviveHost,
+        Mutant::IgnoreHostsSite,
         Mutant::IgnoreRevocation,
         Mutant::ReviveAttachment,
         Mutant::SpareFormerWriter,

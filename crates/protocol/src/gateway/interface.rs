@@ -5,6 +5,8 @@
 //! and sent. The next is announced only after that, so a host that must wait is slowed down by its
 //! own socket. A driver that asks its host for a payload says [`HostEvent::Fetching`] before it sends
 //! the request, and may announce others meanwhile. Nothing here depends on the protocol that the host speaks.
+//!
+//! A registered host's writes must all be fetched so, and it must be asked for the payload only afterwards.
 
 use std::time::Duration;
 
@@ -13,7 +15,8 @@ use serde::{Deserialize, Serialize};
 use super::{Tag, VolumeAddress};
 use crate::types::extent::{Extent, Piece, SECTOR};
 use crate::types::fence::{
-    Attachment, ClaimTerms, Ending, Grant, GrantId, GuestId, ProcessRecord, Profile, Role,
+    Attachment, ClaimTerms, Ending, Grant, GrantId, GuestId, HostAttachment, ProcessRecord,
+    Profile, ReservationChange, Role,
 };
 use crate::types::ids::{VolumeId, newtype};
 use crate::types::outcome::{Failure, Outcome};
@@ -62,12 +65,15 @@ pub enum Identity {
     /// Stands for a living process that has not reconnected since the gateway started. It sends no request, and
     /// lets the gateway say that the process is still there.
     Idle { seat: Option<String>, grant: Grant, guest: Option<GuestId> },
+    /// One path of the registered host that the handshake names. The manager does not vouch for it, so the driver
+    /// connects again until the shard serves. Its only checks are `Fresh` ones, for which nothing waits.
+    Host { attached: HostAttachment, host_id: [u8; 16] },
 }
 
 impl Identity {
     pub(super) fn seat(&self) -> Option<&String> {
         match self {
-            Identity::Anonymous => None,
+            Identity::Anonymous | Identity::Host { .. } => None,
             Identity::NewProcess { seat, .. }
             | Identity::Process { seat, .. }
             | Identity::Token { seat, .. }
@@ -106,7 +112,8 @@ pub struct Demand {
     pub writes: bool,
     /// Whether it reads no more than sector 0, as a migration's destination does when it starts.
     pub is_glance: bool,
-    /// Whether it passes the operator's limits and the other connections' requests, as a flush does.
+    /// Whether it passes the operator's limits and the other connections' requests, as a flush does. The only
+    /// write that is announced so is a change of reservations.
     pub is_exempt: bool,
     /// Whether it is a connection's first write, and the driver has left the check of its host to the gateway.
     pub is_unseen: bool,
@@ -126,6 +133,11 @@ pub enum HostRequest {
     MapWritten(Extent, Box<Bitmaps>),
     /// Fails if the host has been fenced, or if no copy can say.
     Flush,
+    /// Writes zeros to each of these, of which there is at least one. This and the rest are a registered host's.
+    Trim(Vec<Extent>),
+    Reserve(ReservationChange),
+    /// Asks for a report of the persistent reservations.
+    Reservations,
 }
 
 impl HostRequest {
@@ -137,9 +149,10 @@ impl HostRequest {
             HostRequest::Map(extent) | HostRequest::MapWritten(extent, _) => {
                 (0, false, extent.end() <= SECTOR)
             }
-            HostRequest::Flush => (0, false, true),
+            HostRequest::Flush | HostRequest::Reservations => (0, false, true),
+            HostRequest::Trim(_) | HostRequest::Reserve(_) => (0, true, false),
         };
-        let is_exempt = matches!(self, HostRequest::Flush);
+        let is_exempt = matches!(self, HostRequest::Flush | HostRequest::Reserve(_));
         Demand { bytes, writes, is_glance, is_exempt, is_unseen: false, since }
     }
 }

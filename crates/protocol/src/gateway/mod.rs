@@ -223,6 +223,7 @@ impl Gateway {
                 Effect::Local(RouterOutput::CheckCover(tag, cover)) => {
                     self.hosts.check_cover(tag, cover)
                 }
+                Effect::Local(RouterOutput::Committed(tag, at)) => self.hosts.note_commit(tag, at),
                 Effect::Local(RouterOutput::RollCall(grant)) => self.hosts.answer_roll_call(grant),
                 Effect::Local(RouterOutput::Lapse(group, shard)) => {
                     self.hosts.note_lapse((group, shard))

@@ -24,7 +24,9 @@ use crate::log::snapshots::{Move, Snapshots};
 use crate::mutants::{self, Mutant};
 use crate::types::config::{TailLimit, Timeline};
 use crate::types::extent::{BLOCK, Content, Extent, Piece};
-use crate::types::fence::{Authority, FenceChange, FencePolicy, FencingToken, Grant, SiteRoll};
+use crate::types::fence::{
+    Authority, FenceChange, FencePolicy, Fenced, FencingToken, Grant, ReservationReport, SiteRoll,
+};
 use crate::types::ids::{GatewayId, NodeId, Site, VolumeId};
 use crate::types::outcome::{Description, Failure};
 use crate::types::position::{Index, Origin, Position, View};
@@ -171,6 +173,7 @@ impl Entry {
             | Entry::Fence { volume, .. }
             | Entry::Clone { volume, .. }
             | Entry::Format12(volume, _) => *volume == target,
+            Entry::Change(update) => update.volume == target && update.change.is_reservation(),
             Entry::Rollback(_) => true,
             Entry::Snapshot(_)
             | Entry::GroupSnapshot(..)
@@ -178,7 +181,6 @@ impl Entry {
             | Entry::DeleteSnapshot(_)
             | Entry::CompareLayer { .. }
             | Entry::Compare { .. }
-            | Entry::Change(_)
             | Entry::Rescrub(_)
             | Entry::Quorum(_)
             | Entry::Sites(_)
@@ -458,8 +460,23 @@ impl Log {
             _ if is_volume && self.rollbacks.closes_volumes() => Err(Failure::Unavailable),
             // A rollback changes no snapshot, so its readers go on.
             Some(fences) if !is_volume => fences.check_attachment(now, token),
-            Some(fences) => fences.check_access(now, token),
-            None => Fences::default().check_access(now, token),
+            Some(fences) => fences.check_reader(now, token),
+            None => Fences::default().check_reader(now, token),
+        }
+    }
+
+    /// A reservation does not keep a host from its report.
+    pub(crate) fn report_reservations(
+        &self,
+        volume: VolumeId,
+        token: FencingToken,
+    ) -> Result<ReservationReport, Failure> {
+        self.volumes.get(&volume).ok_or(Failure::OutOfRange)?;
+        match self.check_read(volume, token) {
+            Ok(()) | Err(Failure::Fenced(Fenced::Reserved)) => {
+                Ok(self.fences.get(&volume).map(Fences::reservations).unwrap_or_default())
+            }
+            Err(failure) => Err(failure),
         }
     }
 
@@ -467,7 +484,7 @@ impl Log {
     pub(crate) fn check_flush(&self, volume: VolumeId, token: FencingToken) -> Result<(), Failure> {
         self.check_read(volume, token)?;
         self.size_of(volume).ok_or(Failure::OutOfRange)?;
-        Ok(self.fences.get(&volume).map_or(Ok(()), |it| it.check_unfenced(token.authority))?)
+        self.fences.get(&volume).map_or(Ok(()), |it| it.check_unfenced(token))
     }
 
     /// The sum of the committed volumes' sizes.
@@ -678,6 +695,11 @@ impl Log {
                     let calls = self.roll_call(update.volume, Called::Seat(update.change.seat()));
                     Some(Applied::RollCall(calls.collect(), Some(failure)))
                 }
+                Ok(None) if update.change.is_reservation() => {
+                    let calls =
+                        self.roll_call(update.volume, Called::Aborted(self.tail.base.index));
+                    Some(Applied::RollCall(calls.collect(), None))
+                }
                 verdict => verdict.map_or_else(refused, |it| it.map(Applied::Described)),
             },
             Entry::Sites(roll) => {
@@ -788,11 +810,12 @@ impl Log {
         if !new {
             history.verdict(origin).transpose()?;
         } else if let Err(failure) = fences
-            .check_new_write(&write)
+            .check_new_write(now.index, &write)
             .and_then(|()| fences.check_resend(now.index, version, &write))
         {
-            // The host's own retry will land, so the gateway's repeat must not pass for that.
-            if failure == Failure::InDoubt {
+            // The host's own retry will land, so the gateway's repeat must not pass for that. Nor may it
+            // land once a reservation has ended.
+            if matches!(failure, Failure::InDoubt | Failure::Fenced(Fenced::Reserved)) {
                 history.once(origin, || Err(failure))?;
             }
             return Err(failure);

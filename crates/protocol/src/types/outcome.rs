@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::types::extent::{Extent, Piece, Run, SECTOR};
-use crate::types::fence::{Fenced, StampHold, WriterStamp};
+use crate::types::fence::{Fenced, ReservationReport, StampHold, WriterStamp};
 use crate::types::position::{Era, Index};
 use crate::types::validate::{Invalid, Validity, require};
 
@@ -17,6 +17,7 @@ pub enum Outcome {
     /// Runs that cover a prefix of the extent.
     Map(Vec<Run>),
     Described(Description),
+    Reservations(Box<ReservationReport>),
 }
 
 /// A volume as its shard has committed it.
@@ -75,6 +76,17 @@ pub enum Failure {
     /// Only a contender for a seat is answered so, and its gateway asks again. It names the entry.
     #[error("another writer is still connected")]
     Occupied(Index),
+    /// It names the entry. The host is told `Bounced`.
+    #[error("the host may have sent this again by another path")]
+    Late(Index),
+    /// Only a gateway says so, to a registered host. The request has not taken effect in full, and never will.
+    #[error("the host must send this again")]
+    Bounced,
+    /// Only a registered host's new path is answered so.
+    #[error("the host's site is held until `twinsite group resume`")]
+    SiteHeld,
+    #[error("the change of reservations names a key or a kind that it must not")]
+    BadReservation,
 }
 
 impl Outcome {

@@ -251,6 +251,8 @@ pub enum Request {
     MapWritten(VolumeId, Extent, FencingToken, Box<Bitmaps>),
     /// Asks whether a host has been fenced. It is answered as written if not.
     Flush(VolumeId, FencingToken),
+    /// Asks for a report of the persistent reservations. It is as fresh as a read.
+    Reservations(VolumeId, FencingToken),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -16,7 +16,7 @@ use crate::log::rollback::RollbackStep;
 use crate::log::{COVERS_MAX, Entry, FenceUpdate, Place, Tail, Write};
 use crate::membership::{Announcement, Omissions, Report};
 use crate::types::extent::{BLOCK, Content, Piece};
-use crate::types::fence::Authority;
+use crate::types::fence::{Authority, SEATS_MAX};
 use crate::types::ids::{NodeId, Peer};
 use crate::types::layout::PLACEMENTS_MAX;
 use crate::types::layout::SHARDS_MAX;
@@ -68,6 +68,7 @@ impl GroupMessage {
                 | Request::Map(..)
                 | Request::MapWritten(..)
                 | Request::Describe(_)
+                | Request::Reservations(..)
                 | Request::Flush(..)
                 | Request::Date(_) => {
                     matches!(sender, Peer::Gateway(_))
@@ -132,6 +133,7 @@ impl Validate for GroupMessage {
                 | Request::Describe(_)
                 | Request::Date(_)
                 | Request::Flush(_, _)
+                | Request::Reservations(_, _)
                 | Request::Write { write: _, expires: _, mark: _, setbacks: _ }
                 | Request::Change { update: _, expires: _ } => Ok(()),
             },
@@ -189,6 +191,7 @@ impl Validate for Reply {
             Reply::Done(Outcome::Read(read)) => pieces(read, PART_MAX),
             Reply::Done(Outcome::Map(runs)) => at_most(runs.len(), ITEMS_MAX),
             Reply::Done(Outcome::Described(description)) => volume_size(description.size),
+            Reply::Done(Outcome::Reservations(it)) => at_most(it.registrants.len(), SEATS_MAX),
             Reply::Committed(point) => point.validate(),
             Reply::Done(Outcome::Written) | Reply::Failed(_) | Reply::Retry | Reply::Overtaken => {
                 Ok(())

@@ -56,6 +56,8 @@ pub enum Family {
     Locks,
     /// Snapshots, rollbacks and clones are made while copies are out. The survivor then rots or is lost.
     Restores,
+    /// Registered hosts give paths up, on which writes are still under way, among the faults that make those late.
+    Paths,
 }
 
 impl Family {
@@ -94,6 +96,16 @@ impl Family {
                 Scenario { fenced_volume: true, locks: true, ..scenario }
             }
             Restores => restores::draw(rng),
+            Paths => {
+                use Fault::{LinkCut, NodeKill, SurvivorLoss};
+                let scenario = match rng.within(0..=3) {
+                    0 => Scenario::stopped_clocks(rng),
+                    1 => Scenario { failovers: false, ..Scenario::failovers(rng) },
+                    2 => Scenario::under(rng, vec![LinkCut, SurvivorLoss]),
+                    _ => Scenario::under(rng, vec![LinkCut, NodeKill]),
+                };
+                Scenario { registered_hosts: true, hot_blocks: rng.chance(0.5), ..scenario }
+            }
             Aftershocks => Scenario::with_aftershocks(rng),
             LostTakeovers => {
                 let faults = vec![Fault::LinkCut, Fault::SurvivorLoss];
@@ -118,6 +130,8 @@ pub(crate) struct Scenario {
     pub(crate) fenced_volume: bool,
     /// Whether their claims may lock it.
     pub(crate) locks: bool,
+    /// Whether two hosts also write the first volume, by several paths each.
+    pub(crate) registered_hosts: bool,
     /// Whether hosts leave writes unanswered, and change the stamp for a new connection.
     pub(crate) failovers: bool,
     /// Whether a request may set off a volley of others for the same sectors.
@@ -300,6 +314,7 @@ impl Scenario {
             failovers: false,
             hot_blocks: false,
             locks: false,
+            registered_hosts: false,
             lone_lanes: None,
             recalls: rng.chance(0.5),
             aftershocks: 0,
@@ -331,6 +346,7 @@ impl Scenario {
             failovers: false,
             hot_blocks: false,
             locks: false,
+            registered_hosts: false,
             lone_lanes: None,
             recalls: false,
             aftershocks: 0,
@@ -362,6 +378,7 @@ impl Scenario {
             failovers: false,
             hot_blocks: false,
             locks: false,
+            registered_hosts: false,
             lone_lanes: None,
             recalls: false,
             aftershocks: 0,
@@ -471,6 +488,7 @@ impl Scenario {
             failovers: false,
             hot_blocks: false,
             locks: false,
+            registered_hosts: false,
             lone_lanes: None,
             recalls: false,
             aftershocks: 0,

@@ -13,7 +13,7 @@ use twinsite_protocol::types::status::{GroupStatus, ReplicaStatus};
 use twinsite_protocol::witness::PromotionRefused;
 use twinsite_protocol::witness::WitnessLanes;
 
-use crate::actors::{Clients, Hosts, Manager, snapshots, sockets};
+use crate::actors::{Clients, Hosts, Initiators, Manager, snapshots, sockets};
 use crate::agenda::{Time, ms};
 use crate::campaign::Options;
 use crate::check::p9_aftershocks::{self, Situation};
@@ -57,6 +57,7 @@ pub(crate) struct Simulation {
     referee: Referee,
     clients: Clients,
     hosts: Hosts,
+    initiators: Initiators,
     manager: Manager,
     nemesis: Nemesis,
 }
@@ -84,6 +85,7 @@ impl Simulation {
             referee: Referee::default(),
             clients: Clients::new(scenario.storm.end + ms(1000), scenario.load),
             hosts: Hosts::new(&scenario),
+            initiators: Initiators::new(&scenario),
             manager: Manager::new(&scenario, options),
             nemesis: Nemesis::new(&mut world, &scenario),
             evidence: Evidence::new(scenario, options.strict),
@@ -292,9 +294,11 @@ impl Simulation {
     fn run_until(&mut self, end: Time) -> Verdict {
         loop {
             self.take_notices()?;
-            let Simulation { world, evidence, clients, hosts, manager, nemesis, .. } = self;
+            let Simulation {
+                world, evidence, clients, hosts, initiators, manager, nemesis, ..
+            } = self;
             let next = world.next_at().min(clients.next_at()).min(manager.next_at());
-            let next = next.min(hosts.next_at()).min(nemesis.next_at());
+            let next = next.min(hosts.next_at()).min(initiators.next_at()).min(nemesis.next_at());
             world.advance(next.min(end));
             if next >= end {
                 return Ok(());
@@ -304,6 +308,8 @@ impl Simulation {
                 clients.step(world, evidence);
             } else if next == hosts.next_at() {
                 hosts.step(world, evidence, manager);
+            } else if next == initiators.next_at() {
+                initiators.step(world, evidence);
             } else if next == manager.next_at() {
                 manager.step(world, evidence);
             } else {
@@ -424,17 +430,22 @@ impl Simulation {
         effect: HostEffect,
         from: Option<NodeId>,
     ) -> Verdict {
-        let Simulation { world, evidence, referee, clients, .. } = self;
+        let Simulation { world, evidence, referee, clients, initiators, .. } = self;
         match effect {
-            HostEffect::Greet(greeting) => sockets::on_greeting(world, evidence, id, greeting),
+            HostEffect::Greet(greeting) => {
+                initiators.on_greeting(evidence, id, greeting.err())?;
+                sockets::on_greeting(world, evidence, id, greeting)
+            }
             HostEffect::Record(record) => sockets::record(world, evidence, id, record),
             HostEffect::AskManager => sockets::vouch(world, evidence, id),
             HostEffect::Check(check, _) => sockets::check(world, evidence, id, check),
             HostEffect::CountUnread { of } => sockets::count_unread(world, evidence, id, of),
-            HostEffect::Admitted | HostEffect::DropCheck(_) => {}
+            HostEffect::Admitted => initiators.on_admission(world, evidence, id),
+            HostEffect::DropCheck(_) => {}
             HostEffect::Done { tag, result, .. } => {
                 referee.on_answer(world, evidence, tag, &result, from)?;
                 clients.react(world, evidence.history.request(tag), result.is_ok());
+                initiators.on_answer(world, evidence, tag, result.as_ref().err().copied())?;
                 match result {
                     Ok(_) => {
                         let left = clients.failovers.on_success(evidence, tag, world.now);

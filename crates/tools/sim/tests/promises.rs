@@ -250,6 +250,17 @@ fn a_write_that_its_host_has_left_does_not_land_on_those_of_a_new_connection() {
 }
 
 #[test]
+fn a_write_on_a_path_that_its_host_has_given_up_lands_on_no_later_one() {
+    let summary = sweep(0..SEEDS / 10, only(Family::Paths), 20);
+    assert_eq!(summary.failed(), 0, "{summary}");
+    for state in ["host Retried", "answer Bounced", "write Beneath", "fence Promotion"] {
+        assert!(summary.reach.seeds(state) > 0, "no seed reached {state}\n{}", summary.reach);
+    }
+    let summary = sweep(0..SEEDS / 30, Options { family: Family::Paths, ..with_restores() }, 20);
+    assert_eq!(summary.failed(), 0, "{summary}");
+}
+
+#[test]
 fn no_process_takes_a_locked_volume() {
     let summary = sweep(0..SEEDS / 12, only(Family::Locks), 20);
     assert_eq!(summary.failed(), 0, "{summary}");
@@ -374,6 +385,14 @@ fn every_deliberate_bug_is_caught() {
             | Mutant::TakeAfterStaleRead
             | Mutant::ReviveAttachment => Family::Locks,
             Mutant::IgnoreStamp => Family::Failovers,
+            Mutant::IgnoreMark
+            | Mutant::SendUnasked
+            | Mutant::MarkOnArrival
+            | Mutant::ForgetWithoutFloor
+            | Mutant::RenewMark
+            | Mutant::MarkUncommitted
+            | Mutant::ReviveHost
+            | Mutant::IgnoreHostsSite => Family::Paths,
             Mutant::OutlivePromotion => Family::LostTakeovers,
             Mutant::IgnoreDeficit => Family::Slowness,
             Mutant::DiscardDiverged

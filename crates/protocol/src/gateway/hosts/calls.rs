@@ -15,6 +15,7 @@ pub(super) enum Question {
     FirstUse,
     Seat,
     Stamp,
+    Mark,
     Backlog,
     /// It may have several of these.
     Replies,

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use super::Need;
 use super::backlog::{Backlog, Work};
-use super::calls::Question;
+use super::calls::{Call, Question};
 use super::checks::Checks;
 use super::grantee::{Grantee, Seat};
 use super::presence::Service;
+use super::registered::HostPath;
 use super::repeats::{PathId, Replies, path_of};
 use super::shared::{Link, Shared};
 use super::stamps::Stamps;
@@ -15,8 +16,10 @@ use crate::gateway::Tag;
 use crate::gateway::admission::Permit;
 use crate::gateway::interface::{Accepted, CheckId, Demand, HostEffect, HostRequest};
 use crate::gateway::router::{Command, Cover, RouterInput};
+use crate::mutants::{self, Mutant};
 use crate::types::fence::{
-    Applicant, Authority, BacklogStep, FenceChange, FencingToken, Grant, GrantId, SeatId,
+    Applicant, Authority, BacklogStep, FenceChange, Fenced, FencingToken, Grant, GrantId, Reach,
+    SeatId,
 };
 use crate::types::outcome::{Failure, Outcome};
 use crate::types::position::Index;
@@ -64,11 +67,14 @@ pub(super) struct Connection {
     stamps: Stamps,
     /// An anonymous connection has none.
     grantee: Option<Grantee>,
+    /// Only a registered host's connection has it.
+    pub(super) host: Option<Box<HostPath>>,
     /// The writes that the log has refused for lack of a seat.
     unseated: Vec<Tag>,
     next: Option<Next>,
-    /// The admitted requests whose payloads the driver has asked for. Their permits bound their number.
-    fetching: Vec<(Tag, Next)>,
+    /// The admitted requests whose payloads the driver has asked for. Their permits bound their number. Each has the
+    /// token of that moment.
+    fetching: Vec<(Tag, Next, FencingToken)>,
     /// When the request that was announced last had arrived, and when one was last admitted.
     last_arrived: Instant,
     last_admitted: Instant,
@@ -97,6 +103,7 @@ impl Connection {
             has_left: false,
             stamps: Stamps::new(shared, FencingToken::default()),
             grantee: None,
+            host: None,
             unseated: Vec::new(),
             next: None,
             fetching: Vec::new(),
@@ -135,8 +142,35 @@ impl Connection {
         let token = self.stamps.token();
         let is_its = (token.era, token.authority.since()) == (grant.era, grant.number);
         let guest = self.grantee.as_ref().filter(|_| is_its)?.profile().guest;
-        let reach = self.service.reach(shared, self.link, token.path());
-        Some((self.link, FenceChange::Present { token, guest, reach }))
+        Some((self.link, FenceChange::Present { token, guest, reach: self.reach(shared) }))
+    }
+
+    fn reach(&self, shared: &Shared) -> Reach {
+        let reach = self.service.reach(shared, self.link, self.token().path());
+        Reach { site: self.host.as_ref().map_or(reach.site, |it| it.attached.site), ..reach }
+    }
+
+    pub(super) fn is_host_path(&self, GrantId { era, number }: GrantId) -> bool {
+        self.host.is_some() && (self.token().era, self.token().path()) == (era, number)
+    }
+
+    pub(super) fn begin_roll_call(&mut self, shared: &mut Shared) {
+        self.host.iter_mut().for_each(|it| it.begin_roll_call(shared, self.link));
+    }
+
+    /// Learns what it can from the failure of a registered host's request.
+    pub(super) fn note_failure(&mut self, shared: &mut Shared, failure: Failure) {
+        let (Some(host), Some(grantee)) = (&mut self.host, &mut self.grantee) else { return };
+        match failure {
+            Failure::Late(at) => host.hear(at),
+            Failure::Fenced(Fenced::Reserved) => host.doubt_mark(),
+            Failure::NotSeated => grantee.revise(Seat::Unasked),
+            Failure::OldStamp(stamp) => {
+                grantee.revise(Seat::Shared);
+                *shared.newest_stamp(self.link) = stamp;
+            }
+            _ => {}
+        }
     }
 
     /// Fails all its requests from now on.
@@ -160,7 +194,7 @@ impl Connection {
     /// Returns its token, and whether the log may have made a note of its path.
     pub(super) fn close(mut self, now: Instant, shared: &mut Shared) -> (FencingToken, bool) {
         self.withdraw(now, shared);
-        while let Some(&(tag, _)) = self.fetching.first() {
+        while let Some(&(tag, ..)) = self.fetching.first() {
             self.drop_fetch(now, shared, tag);
         }
         if let Some(path) = self.window {
@@ -175,7 +209,8 @@ impl Connection {
 
     /// The token of a path that has written to a shared volume, whose last writes the log keeps.
     pub(super) fn path_with_kept_writes(&self) -> Option<FencingToken> {
-        self.grantee.as_ref().filter(|it| it.seat == Seat::Shared).map(|_| self.stamps.token())
+        let is_kept = |it: &&Grantee| it.seat == Seat::Shared && self.host.is_none();
+        self.grantee.as_ref().filter(is_kept).map(|_| self.stamps.token())
     }
 
     pub(super) fn token(&self) -> FencingToken {
@@ -221,6 +256,10 @@ impl Connection {
             (Question::FirstUse, Some(it)) => it.take_date(now, shared, link, answer),
             (Question::Seat, Some(it)) => it.take_verdict(now, shared, link, answer),
             (Question::Stamp, _) => self.stamps.take_answer(now, shared, link, answer),
+            (Question::Mark, _) => {
+                let host = self.host.as_mut().expect("only a registered host has marks");
+                host.take_answer(self.stamps.token(), answer)
+            }
             (Question::Backlog, _) => return self.backlog.take_answer(now, answer.err()),
             _ => unreachable!("the connection has not asked that"),
         };
@@ -271,6 +310,12 @@ impl Connection {
         assert!(!(demand.writes && demand.is_glance), "a write is announced as a glance");
         self.has_written |= demand.writes;
         self.last_arrived = demand.since;
+        if let Some(host) = &mut self.host {
+            host.last_used = host.last_used.max(demand.since);
+            if demand.writes && demand.is_exempt {
+                host.doubt_mark();
+            }
+        }
         if demand.is_unseen {
             self.stamps.forget(shared);
         }
@@ -288,16 +333,22 @@ impl Connection {
     pub(super) fn fetch(&mut self, shared: &mut Shared, tag: Tag) {
         assert!(self.is_admitted(), "a payload is fetched without having been admitted");
         self.leave_window(shared, Some(tag));
-        self.fetching.extend(self.next.take().map(|next| (tag, next)));
+        let token = self.marked_token();
+        self.fetching.extend(self.next.take().map(|next| (tag, next, token)));
     }
 
-    fn take_fetch(&mut self, tag: Tag) -> Option<Next> {
+    fn marked_token(&self) -> FencingToken {
+        self.host.as_ref().map_or(self.token(), |it| it.marked(self.token()))
+    }
+
+    fn take_fetch(&mut self, tag: Tag) -> Option<(Next, FencingToken)> {
         let place = self.fetching.iter().position(|it| it.0 == tag)?;
-        Some(self.fetching.swap_remove(place).1)
+        let (_, next, token) = self.fetching.swap_remove(place);
+        Some((next, token))
     }
 
     pub(super) fn drop_fetch(&mut self, now: Instant, shared: &mut Shared, tag: Tag) {
-        let next = self.take_fetch(tag).expect("its payload has been asked for");
+        let (next, _) = self.take_fetch(tag).expect("its payload has been asked for");
         self.end_in_window(shared, tag);
         self.give_up(now, shared, next);
     }
@@ -328,14 +379,14 @@ impl Connection {
         request: HostRequest,
         waited: Duration,
     ) {
-        let fetched = self.take_fetch(tag);
+        let (fetched, token_of_fetch) = self.take_fetch(tag).unzip();
         let was_fetched = fetched.is_some();
         let Some(Next { demand, stage: Stage::Admitted(permit), failure, .. }) =
             fetched.or_else(|| self.next.take())
         else {
             panic!("a request is sent without having been admitted");
         };
-        assert_eq!(demand.writes, matches!(request, HostRequest::Write(_)), "it was announced so");
+        assert_eq!(demand.writes, request.demand(now).writes, "it was announced so");
         if shared.is_stopping {
             // Its permit is never released, which bounds the number of such requests.
             return;
@@ -355,10 +406,26 @@ impl Connection {
             let done = HostEffect::Done { tag, result, is_unserved };
             return shared.effects.push((self.link.id, done));
         }
-        let (token, probes) = (self.stamps.token(), self.stamps.probes());
+        let (mut token, probes) = (self.stamps.token(), self.stamps.probes());
+        if let Some(host) = self.host.as_mut().filter(|_| demand.writes) {
+            host.last_used = now;
+            token = match mutants::active(Mutant::MarkOnArrival) {
+                true => host.marked(token),
+                false => token_of_fetch.expect("a registered host is asked for each payload"),
+            };
+        }
         let command = match request {
             HostRequest::Read(extent) => Command::Read(extent, token),
             HostRequest::Write(piece) => Command::Write(piece, token),
+            HostRequest::Trim(ranges) => {
+                assert!(!ranges.is_empty(), "a trim has no range");
+                Command::Trim(ranges, token)
+            }
+            HostRequest::Reserve(change) => {
+                let host_id = self.host.as_ref().expect("only a registered host reserves").host_id;
+                FenceChange::Reserve { token, host_id, change }.into()
+            }
+            HostRequest::Reservations => Command::Reservations(token),
             HostRequest::Flush => Command::Flush(token),
             HostRequest::Map(extent) => Command::Map(extent, token),
             HostRequest::MapWritten(extent, bitmaps) => Command::MapWritten(extent, token, bitmaps),
@@ -419,6 +486,12 @@ impl Connection {
 
     /// The router holds a write until it has what it needs.
     pub(super) fn hold(&mut self, now: Instant, shared: &mut Shared, tag: Tag, need: Need) {
+        if let (Need::Check, Some(host)) = (need, &self.host) {
+            return match host.is_in_use(now) {
+                true => shared.resume(tag, None),
+                false => shared.fail(tag, Failure::Bounced),
+            };
+        }
         match (need, &mut self.grantee) {
             (Need::Stamp(stamp), grantee) => {
                 grantee.iter_mut().for_each(|it| it.revise(Seat::Shared));
@@ -449,6 +522,11 @@ impl Connection {
         is_there: bool,
         checks: usize,
     ) {
+        if self.host.as_mut().is_some_and(|it| it.ends_roll_call(check)) && is_there {
+            let (token, reach) = (self.token(), self.reach(shared));
+            let answer = FenceChange::Present { token, guest: None, reach }.into();
+            shared.call(Call::default(), self.link.address, answer, Duration::ZERO);
+        }
         self.checks.note_used(now, checks);
         self.checks.see(now, shared, check, is_there);
         if self.stamps.see(now, shared, check, is_there)
@@ -481,6 +559,7 @@ impl Connection {
         let is_held_back = self.has_written
             && matches!(self.next, Some(Next { stage: Stage::Queued, .. }))
             && self.standing == Ok(true)
+            && self.host.is_none()
             && (self.grantee.is_some() || shared.admission.is_limited(self.link.address.volume));
         let next_since = self.next.as_ref().map(|it| it.demand.since);
         let is_running = self.requests > 0 || !self.fetching.is_empty();
@@ -490,8 +569,14 @@ impl Connection {
 
     /// Asks for the seat, if that is due.
     fn seat(&mut self, now: Instant, shared: &mut Shared) -> Seat {
-        let Some(grantee) = &mut self.grantee else { return Seat::Shared };
-        grantee.ask_for_seat(now, shared, self.link, self.stamps.token(), self.service);
+        match self.grantee.as_ref().map_or(Seat::Shared, |it| it.seat) {
+            Seat::Unasked | Seat::Waiting(_) => {}
+            seat => return seat,
+        }
+        let reach = self.reach(shared);
+        let grantee =
+            self.grantee.as_mut().expect("an anonymous connection has no seat to ask for");
+        grantee.ask_for_seat(now, shared, self.link, self.stamps.token(), reach);
         grantee.seat
     }
 
@@ -556,6 +641,12 @@ impl Connection {
         }
         if !writes {
             return true;
+        }
+        if let Some(host) = &mut self.host {
+            if !host.prepare_mark(shared, self.link) {
+                return false;
+            }
+            self.stamps.adopt_newest(shared, self.link);
         }
         let is_ready = match self.seat(now, shared) {
             Seat::Shared if !self.enter_window(shared) => Ok(false),

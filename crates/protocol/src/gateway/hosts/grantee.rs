@@ -6,13 +6,13 @@
 
 use super::backlog::Wait;
 use super::calls::Question;
-use super::presence::{ASK_AGAIN_AFTER, Patience, Service};
+use super::presence::{ASK_AGAIN_AFTER, Patience};
 use super::shared::{Link, Shared};
 use crate::gateway::interface::{Accepted, HostEffect};
 use crate::gateway::router::Command;
 use crate::types::fence::{
-    Applicant, FenceChange, FencingToken, Grant, Newcomer, ProcessRecord, Profile, QUIET, Role,
-    SeatRequest,
+    Applicant, FenceChange, FencingToken, Grant, Newcomer, ProcessRecord, Profile, QUIET, Reach,
+    Role, SeatRequest,
 };
 use crate::types::outcome::{Failure, Outcome};
 use crate::types::position::Index;
@@ -190,7 +190,7 @@ impl Grantee {
         shared: &mut Shared,
         link: Link,
         token: FencingToken,
-        service: Service,
+        reach: Reach,
     ) {
         if self.seat != Seat::Unasked && !matches!(self.seat, Seat::Waiting(at) if now >= at) {
             return;
@@ -201,18 +201,21 @@ impl Grantee {
             return shared.ask(link, Question::Seat, self.wait.question(now, token));
         }
         let request = SeatRequest {
-            newcomer: self.newcomer(),
+            newcomer: self.newcomer(token),
             was_quiet: has_waited,
             waited_since: self.patience.spent_since(now),
-            reach: Some(service.reach(shared, link, token.path())),
+            reach: Some(reach),
         };
         (self.seat, self.is_noted) = (Seat::Asking, true);
         shared.ask(link, Question::Seat, shared.command(FenceChange::Occupy { token, request }));
     }
 
-    fn newcomer(&self) -> Option<Newcomer> {
-        let record = self.record.filter(|it| it.role != Role::Claimed)?;
+    fn newcomer(&self, token: FencingToken) -> Option<Newcomer> {
         let Applicant { host, seat, .. } = self.applicant.clone();
+        if token.is_of_host() {
+            return Some(Newcomer { seat: host.clone(), host, locks: true, ..Newcomer::default() });
+        }
+        let record = self.record.filter(|it| it.role != Role::Claimed)?;
         Some(Newcomer {
             host,
             seat,

@@ -4,6 +4,7 @@ use super::calls::{Call, Question};
 use super::connection::Connection;
 use super::grantee::Grantee;
 use super::presence::Patience;
+use super::registered::HostPath;
 use super::shared::{Link, Shared};
 use super::stamps::Stamps;
 use crate::gateway::Tag;
@@ -77,7 +78,10 @@ impl Greeting {
         let certified_host = host.as_deref().filter(|_| is_certified).map(NameHash::of);
         let needs_log = matches!(
             identity,
-            Identity::Claim { .. } | Identity::Ended { .. } | Identity::Idle { .. }
+            Identity::Claim { .. }
+                | Identity::Ended { .. }
+                | Identity::Idle { .. }
+                | Identity::Host { .. }
         );
         Greeting {
             link: Link { id, address, certified_host },
@@ -167,6 +171,7 @@ impl Greeting {
                     Command::Describe
                 }
             },
+            Identity::Host { attached, .. } => FenceChange::Connect { applicant, attached }.into(),
             Identity::Token { grant, .. } => {
                 FenceChange::Show { applicant, grant: grant.id }.into()
             }
@@ -236,9 +241,14 @@ impl Greeting {
         let Greeting { link, applicant, identity, joined, fallback, .. } = self;
         *shared.newest_stamp(link) = stamp;
         let voucher = if let Fallback::Used(it) = fallback { it } else { None };
-        let accepted =
-            Accepted { size, grant: Some(grant).filter(|_| identity != Identity::Anonymous) };
-        let (token, grantee) = if identity == Identity::Anonymous {
+        let is_told_grant = !matches!(identity, Identity::Anonymous | Identity::Host { .. });
+        let accepted = Accepted { size, grant: is_told_grant.then_some(grant) };
+        let (token, grantee) = if let Identity::Host { attached, host_id } = identity {
+            connection.host = Some(Box::new(HostPath::new(attached, host_id, now)));
+            let authority = Authority::Host { path: now, mark: now };
+            let token = FencingToken { authority, ..applicant.token(grant.id, now, stamp) };
+            (token, Some(Grantee::returned(applicant, None, false)))
+        } else if identity == Identity::Anonymous {
             let is_certified = link.certified_host.is_some();
             let token = FencingToken {
                 attachment: applicant.attachment,

@@ -18,6 +18,7 @@ use crate::types::fence::{FenceChange, Fenced, Grant, GrantId, ProcessRecord};
 use crate::types::outcome::{Description, Failure, Outcome};
 use crate::types::position::Index;
 use crate::types::time::Instant;
+use crate::types::version::Version;
 
 /// How long an anonymous handshake waits for the shard before it asks the manager too. One with a grant
 /// waits until the shard has failed it, since a grant that is issued late has fewer rights.
@@ -35,6 +36,11 @@ impl Hosts {
         // Its volume has been deleted, and the name has passed to another.
         if grant.is_some_and(|it| it.volume != link.address.volume) {
             return self.shared.effects.push((id, HostEffect::Greet(Err(Failure::OutOfRange))));
+        }
+        if matches!(greeting.identity, Identity::Host { .. })
+            && self.shared.in_force < Version::TAGGED
+        {
+            return self.shared.effects.push((id, HostEffect::Greet(Err(Failure::Unavailable))));
         }
         if greeting.identity == Identity::Anonymous {
             self.shared.wake_at(now + ANONYMOUS_WAIT, link);

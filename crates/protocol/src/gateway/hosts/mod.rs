@@ -5,6 +5,7 @@
 //! - `grantee` records a process's grant, and takes the seat before the first write.
 //! - `presence` waits for a seat's occupant to leave, and answers for the occupants that are here.
 //! - `backlog` sees to it that a write which waits here does not change who wins a seat.
+//! - `registered` gives the writes of a registered host their marks.
 //! - `stamps` keeps out the late writes of hosts that have no seat.
 //! - `repeats` sees to it that the log would recognise a write which its host sends again.
 //! - `checks` finds out whether the host of a write that was held up still waits.
@@ -19,6 +20,7 @@ mod greeting;
 mod handshakes;
 mod paths;
 mod presence;
+mod registered;
 mod repeats;
 mod running;
 mod shared;
@@ -270,7 +272,15 @@ impl Hosts {
         }
         let peer_wait = result.is_ok().then_some(peer_wait);
         let finished = self.shared.running.finish(now, &mut self.shared.admission, tag, peer_wait);
-        let result = result.map_err(|failure| finished.refusal.unwrap_or(failure));
+        let result = result.map_err(|failure| {
+            if let Some(connection) = self.connections.get_mut(&finished.connection) {
+                connection.note_failure(&mut self.shared, failure);
+            }
+            finished.refusal.unwrap_or(match failure {
+                Failure::Late(_) | Failure::OldStamp(_) | Failure::NotSeated => Failure::Bounced,
+                other => other,
+            })
+        });
         let is_unserved = matches!(result, Err(Failure::Unavailable)) && finished.was_awaited;
         let (id, mut is_round_due) = (finished.connection, false);
         self.update(now, id, |it, shared| {
@@ -301,6 +311,12 @@ impl Hosts {
         others.find_map(|it| newcomer.date_if_outrun_by(now, &self.connections[it]))
     }
 
+    pub(super) fn note_commit(&mut self, tag: Tag, at: Index) {
+        let id = self.shared.running.connection_of(tag);
+        let host = id.and_then(|id| self.connections.get_mut(&id)?.host.as_deref_mut());
+        host.into_iter().for_each(|it| it.hear(at));
+    }
+
     /// The router holds a write until it has what it needs.
     pub(super) fn hold(&mut self, now: Instant, tag: Tag, need: Need) {
         let id = self.shared.running.await_host(now, tag);
@@ -317,8 +333,8 @@ impl Hosts {
 
     pub(super) fn check_cover(&mut self, tag: Tag, cover: Box<Cover>) {
         match self.shared.running.connection_of(tag).and_then(|id| self.connections.get_mut(&id)) {
-            Some(connection) => connection.check_cover(&mut self.shared, cover),
-            None => self.shared.to_router.push(RouterInput::CoverChecked(cover, false)),
+            Some(it) if it.host.is_none() => it.check_cover(&mut self.shared, cover),
+            _ => self.shared.to_router.push(RouterInput::CoverChecked(cover, false)),
         }
     }
 

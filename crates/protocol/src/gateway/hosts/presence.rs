@@ -89,6 +89,11 @@ pub(super) struct StandIn {
 impl Hosts {
     /// Tells the log that the client with this grant is still here, if it is.
     pub(in crate::gateway) fn answer_roll_call(&mut self, grant: Grant) {
+        let shared = &mut self.shared;
+        let open = shared.volumes.get(&grant.volume).into_iter().flat_map(|it| &it.connections);
+        if let Some(id) = open.copied().find(|it| self.connections[it].is_host_path(grant.id)) {
+            return self.connections[&id].begin_roll_call(shared);
+        }
         let shared = &self.shared;
         let open = shared.volumes.get(&grant.volume).into_iter().flat_map(|it| &it.connections);
         let connected = open.filter_map(|it| self.connections[it].presence(shared, grant.id));

@@ -106,6 +106,11 @@ impl Stamps {
         self.token.stamp = WriterStamp(shared.rng.next_u32());
     }
 
+    /// For a host that is asked for each write's data only after this.
+    pub(super) fn adopt_newest(&mut self, shared: &mut Shared, link: Link) {
+        self.token.stamp = *shared.newest_stamp(link);
+    }
+
     pub(super) fn token(&self) -> FencingToken {
         self.token
     }

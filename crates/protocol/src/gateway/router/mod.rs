@@ -49,6 +49,7 @@ use crate::types::fence::{FenceChange, FencingToken, Grant, WriterStamp};
 use crate::types::ids::{GatewayId, GroupId, Incarnation, NodeId, Peer, ShardIndex, Site};
 use crate::types::layout::Placement;
 use crate::types::outcome::{Failure, Outcome};
+use crate::types::position::Index;
 use crate::types::snapshot::Bitmaps;
 use crate::types::stages::WriteTimes;
 use crate::types::time::{Instant, LEASE, REQUEST_LIFE, with_drift};
@@ -68,6 +69,9 @@ pub enum Command {
     Read(Extent, FencingToken),
     /// Writes data or zeros.
     Write(Piece, FencingToken),
+    /// Writes zeros to each of these, of which there is at least one.
+    Trim(Vec<Extent>, FencingToken),
+    Reservations(FencingToken),
     /// Asks which ranges of the extent hold data.
     Map(Extent, FencingToken),
     MapWritten(Extent, FencingToken, Box<Bitmaps>),
@@ -95,11 +99,25 @@ impl Command {
             Command::Map(extent, _) | Command::MapWritten(extent, ..) => {
                 outcome.validate_map(*extent)
             }
-            Command::Write(..) | Command::Flush(_) => outcome.validate_written(),
+            Command::Write(..) | Command::Trim(..) | Command::Flush(_) => {
+                outcome.validate_written()
+            }
+            Command::Reservations(_) => {
+                require(matches!(outcome, Outcome::Reservations(_)), "it is not a report")
+            }
             Command::Change(change) if !change.is_described() => outcome.validate_written(),
             Command::Describe | Command::Date | Command::Change(_) => {
                 require(matches!(outcome, Outcome::Described(_)), "it is not a description")
             }
+        }
+    }
+
+    /// Whether it is a registered host's, and has a mark.
+    fn is_marked(&self) -> bool {
+        match self {
+            Command::Write(_, token) => token.is_of_host(),
+            Command::Change(change) => change.is_reservation(),
+            _ => false,
         }
     }
 
@@ -164,6 +182,8 @@ pub enum RouterOutput {
     /// Save these changes, for [`Saved::points`]. Writes wait for the answer, which is
     /// [`RouterInput::PointsSaved`]. So it must come well within a [`LEASE`], whatever the disk does.
     SavePoints(PointChanges),
+    /// A part of this request of a registered host has committed at this index.
+    Committed(Tag, Index),
     /// A member asks whether the client with this grant is still there.
     RollCall(Grant),
     /// The last path to a replica of the shard that serves or soon will has broken, or the first has opened.

@@ -19,11 +19,12 @@ use super::timelines::Timelines;
 use super::{Command, RouterOutput, ShardId, Tag};
 use crate::connections::Connections;
 use crate::log::{FenceUpdate, Write};
+use crate::mutants::{self, Mutant};
 use crate::types::class::Class;
 use crate::types::config::{LogPoint, Timeline};
 use crate::types::deadlines::{DEADLINE, OUTAGE_MAX, SEND_DEADLINE};
 use crate::types::extent::Content;
-use crate::types::fence::FenceChange;
+use crate::types::fence::{Authority, FenceChange};
 use crate::types::ids::{
     GatewayId, GroupId, Incarnation, NodeId, Peer, ShardIndex, Site, VolumeId,
 };
@@ -158,6 +159,8 @@ impl Pending {
             Command::Write(piece, _) => piece.payload(),
             Command::Map(..)
             | Command::MapWritten(..)
+            | Command::Trim(..)
+            | Command::Reservations(_)
             | Command::Describe
             | Command::Date
             | Command::Flush(_)
@@ -679,6 +682,8 @@ impl Shard {
                 Request::LocalRead(volume, extent, token, now)
             }
             Command::Read(extent, token) => Request::Read(volume, extent, token),
+            Command::Trim(..) => unreachable!("it has been split into writes"),
+            Command::Reservations(token) => Request::Reservations(volume, token),
             Command::Describe => Request::Describe(volume),
             Command::Date => Request::Date(volume),
             Command::Flush(token) => Request::Flush(volume, token),
@@ -768,6 +773,9 @@ impl Shard {
                 self.pending.remove(&id);
             }
             Reply::Committed(point) => {
+                if pending.part.command.is_marked() {
+                    context.news.push(RouterOutput::Committed(pending.part.tag, point.index));
+                }
                 self.stalls.note_commit(now);
                 self.forget_commits_of(&context.removed);
                 self.note_commit(context, point, from);
@@ -784,6 +792,19 @@ impl Shard {
             // The log refuses every duplicate of this write too, so there is no need to wait for
             // them to expire.
             Reply::Failed(failure @ (Failure::Fenced(_) | Failure::InDoubt)) => {
+                pending.live_until = now;
+                self.fail(now, jobs, id, failure);
+            }
+            Reply::Failed(Failure::Late(newer)) if mutants::active(Mutant::RenewMark) => {
+                if let Command::Write(_, token) = &mut pending.part.command {
+                    token.authority = Authority::Host { path: token.path(), mark: newer };
+                }
+                self.unsent[pending.class()].insert(id);
+            }
+            // The same goes for these, since neither a mark nor its stamp is ever renewed.
+            Reply::Failed(
+                failure @ (Failure::Late(_) | Failure::OldStamp(_) | Failure::BadReservation),
+            ) if pending.part.command.is_marked() => {
                 pending.live_until = now;
                 self.fail(now, jobs, id, failure);
             }

@@ -55,7 +55,7 @@ impl Fences {
         token: FencingToken,
         step: BacklogStep,
     ) -> Result<(), Failure> {
-        let (seat, grant) = match token.authority {
+        let (seat, grant) = match self.for_seats(token)?.authority {
             Authority::Granted { seat, grant, .. } => (seat, Some(grant)),
             _ => (SeatId::NONE, None),
         };

@@ -6,6 +6,7 @@
 //!
 //! - A detachment, a rollback and a new era end a token altogether.
 //! - The `table` has each `seat`, with an `occupant` for each grant. `owners` says who gets one.
+//! - `hosts` has the registered hosts, `marks` the rule for their paths, and `reservations` what they reserve.
 //! - `splits` keeps out a shared volume's members that were cut off.
 //! - `format_19` has the rules for seats until the log is raised to version 20.
 //! - `stamp` and `resends` guard the writers that no seat keeps apart.
@@ -14,13 +15,16 @@
 
 mod backlogs;
 mod format_19;
+mod hosts;
 #[cfg(test)]
 mod lives;
+mod marks;
 #[cfg(test)]
 mod model;
 mod occupant;
 mod owners;
 mod resends;
+mod reservations;
 mod seat;
 mod splits;
 mod stamp;
@@ -206,6 +210,7 @@ impl Fences {
             .filter(|_| !self.is_shared() && self.policy.release == before.release);
         let detached = self.policy.revoked.detached_since(&before.revoked);
         self.detached.extend(detached.map(|name| (name, now)));
+        self.forget_hosts_detached(now);
         if self.policy.presence != before.presence {
             self.end_all(now);
         }
@@ -238,7 +243,13 @@ impl Fences {
         }
     }
 
-    /// The verdict on a read, and the first on every other request.
+    pub(crate) fn check_reader(&self, now: Now, token: FencingToken) -> Result<(), Failure> {
+        self.check_access(now, token)?;
+        self.for_seats(token)?;
+        self.check_reservation(token, false)
+    }
+
+    /// The first verdict on every request.
     pub(crate) fn check_access(&self, now: Now, token: FencingToken) -> Result<(), Failure> {
         self.check_attachment(now, token)?;
         let has_ended = token.authority.since() < self.ended;
@@ -249,8 +260,11 @@ impl Fences {
     pub(super) fn check_attachment(&self, now: Now, token: FencingToken) -> Result<(), Failure> {
         let FencingToken { attachment, host, era, authority, stamp: _ } = token;
         // A log that has not reached a grant or its path has gone back, promoted or not.
-        let is_ahead = matches!(authority, Authority::Granted { grant, path, .. }
-            if grant.max(path) > now.index);
+        let is_ahead = match authority {
+            Authority::Granted { grant, path, .. } => grant.max(path) > now.index,
+            Authority::Host { path, .. } => path > now.index,
+            _ => false,
+        };
         if is_ahead || era != now.era && !mutants::active(Mutant::OutlivePromotion) {
             return Err(Fenced::Promoted.into());
         }
@@ -279,14 +293,16 @@ impl Fences {
         gateway: GatewayId,
         token: FencingToken,
     ) -> Result<bool, Failure> {
-        let verdict = self.check_access(now, token).and_then(|()| match token.authority {
+        let access = self.check_access(now, token);
+        let token = self.for_seats(token).map_err(|it| access.err().unwrap_or(it))?;
+        let verdict = access.and_then(|()| match token.authority {
             Authority::Anonymous { since, is_certified } => {
                 Ok(self.check_anonymous(gateway, token.host, since, is_certified).map(|()| true)?)
             }
             Authority::Granted { seat: SeatId::NONE, grant, path } => {
                 Ok(self.seats().is_held_by(SeatId::NONE, grant, path)? || self.is_shared())
             }
-            Authority::Format12(_) => Err(Fenced::Replaced.into()),
+            Authority::Format12(_) | Authority::Host { .. } => Err(Fenced::Replaced.into()),
             Authority::Granted { seat, grant, .. } if !self.has_seat_for(seat, grant) => {
                 Err(Fenced::NoSeats.into())
             }
@@ -299,18 +315,19 @@ impl Fences {
 
     /// Fails if a host has been replaced, or has been refused as a writer. One that only reads beside
     /// the holder is not fenced.
-    pub(crate) fn check_unfenced(&self, authority: Authority) -> Result<(), Fenced> {
+    pub(crate) fn check_unfenced(&self, token: FencingToken) -> Result<(), Failure> {
+        let authority = self.for_seats(token)?.authority;
         let Authority::Granted { seat, grant, path } = authority else {
             return (authority.since() >= self.anonymous_floor)
                 .then_some(())
-                .ok_or(Fenced::Replaced);
+                .ok_or(Fenced::Replaced.into());
         };
         let is_seated = self.seats().is_held_by(seat, grant, path)?;
         match self.refused.filter(|(since, _)| *since == grant && !is_seated).map(|it| it.1.reason)
         {
             // Those were an anonymous client's, which had connected just after the grant was issued.
             None | Some(Fenced::NeedsGrant | Fenced::NeedsCertificate | Fenced::Detached) => Ok(()),
-            Some(reason) => Err(reason),
+            Some(reason) => Err(reason.into()),
         }
     }
 
@@ -369,10 +386,14 @@ impl Fences {
         }
     }
 
-    /// The further checks on a write that is no repeat, unless a seat keeps all others off the volume.
-    pub(crate) fn check_new_write(&self, write: &Write) -> Result<(), Failure> {
+    /// The further checks on a write that is no repeat. It needs no stamp if a seat keeps all others off the volume.
+    pub(crate) fn check_new_write(&mut self, now: Index, write: &Write) -> Result<(), Failure> {
         let FencingToken { authority, stamp, .. } = write.token;
-        if !self.is_shared() && matches!(authority, Authority::Granted { .. }) {
+        self.check_reservation(write.token, true)?;
+        self.check_mark(now, write)?;
+        if !self.is_shared()
+            && matches!(authority, Authority::Granted { .. } | Authority::Host { .. })
+        {
             Ok(())
         } else if stamp != self.stamp() && !mutants::active(Mutant::IgnoreStamp) {
             Err(Failure::OldStamp(self.stamp()))
@@ -383,7 +404,9 @@ impl Fences {
 
     /// Takes in a write that has been applied.
     pub(crate) fn note_write(&mut self, now: Index, write: &Write) {
-        self.seats_mut().note_write(now, write.token.authority);
+        let authority = self.for_seats(write.token).unwrap_or(write.token).authority;
+        self.seats_mut().note_write(now, authority);
+        self.note_path(now, write);
     }
 
     /// Applies a change that `gateway` has asked for, by the rules of the log's `version`.
@@ -418,6 +441,12 @@ impl Fences {
             }
             FenceChange::Backlog { token, step } => self.step_backlog(now, gateway, token, step),
             FenceChange::Replies { token, step } => self.step_replies(now, version, token, step),
+            FenceChange::Connect { ref applicant, attached } => {
+                self.connect_host(now, gateway, applicant, attached)
+            }
+            FenceChange::Reserve { token, host_id, change } => {
+                self.reserve(now, gateway, (token, host_id), change)
+            }
             _ if self.table.is_some() => self.change_seats(now, gateway, change),
             _ => self.change_seats_of_19(now, version, gateway, change),
         }

@@ -126,7 +126,8 @@ impl Occupant {
         path: Index,
         may_be_a_tool: bool,
     ) -> Result<(), Fenced> {
-        let is_anothers = self.tenant.client.as_ref().is_some_and(|bound| *bound != client);
+        let is_anothers = self.tenant.client.as_ref().is_some_and(|bound| *bound != client)
+            || matches!(self.tenant.owner, Owner::Host(_));
         if is_anothers && !mutants::active(Mutant::ShareGrant) {
             return Err(Fenced::Bound);
         }

@@ -14,7 +14,7 @@ use crate::types::outcome::Failure;
 use crate::types::position::Index;
 
 impl Fences {
-    fn table(&mut self) -> &mut Table {
+    pub(super) fn table(&mut self) -> &mut Table {
         self.table.as_mut().expect("the log has been raised to version 20")
     }
 
@@ -48,7 +48,9 @@ impl Fences {
             FenceChange::Occupy { token, ref request } => {
                 self.check_inherited(token, request.newcomer.as_ref())?;
                 let is_seated = self.check_writer(now, gateway, token)?;
-                self.take(now.index, gateway, token, request, is_seated)
+                let host = token.host.filter(|_| token.is_of_host()).map(Owner::Host);
+                let token = self.for_seats(token)?;
+                self.take(now.index, gateway, (token, host), request, is_seated)
                     .inspect_err(|failure| self.note_refusal(gateway, token, *failure))?;
                 if self.is_shared() { Err(Failure::Shared) } else { Ok(()) }
             }
@@ -77,7 +79,8 @@ impl Fences {
     }
 
     fn seat_of(&mut self, now: Now, token: FencingToken) -> Option<(&mut Seat, Index)> {
-        let Authority::Granted { seat, grant, .. } = token.authority else { return None };
+        let authority = self.for_seats(token).ok()?.authority;
+        let Authority::Granted { seat, grant, .. } = authority else { return None };
         self.check_access(now, token).ok()?;
         Some((self.table().listed(seat)?, grant))
     }
@@ -281,12 +284,13 @@ impl Fences {
         Ok(())
     }
 
-    /// Gives its seat to a grant that is newer than the holder, or to a newer path of the holder.
+    /// Gives its seat to a grant that is newer than the holder, or to a newer path of the holder. The grant may be
+    /// that of a registered `host`.
     fn take(
         &mut self,
         now: Index,
         gateway: GatewayId,
-        token: FencingToken,
+        (token, host): (FencingToken, Option<Owner>),
         request: &SeatRequest,
         is_seated: bool,
     ) -> Result<(), Failure> {
@@ -310,6 +314,9 @@ impl Fences {
                 (seat.call_heir(grant, path, patience)?, None)
             }
             Some(who) => {
+                let who =
+                    &Newcomer { first_use: host.map_or(who.first_use, |_| grant), ..who.clone() };
+                let owner = host.unwrap_or(Owner::of(who.guest));
                 self.check_arrival(gateway, id, who)?;
                 let seat = self.table().get(id);
                 seat.check_newcomer(grant, who, patience, request.was_quiet)?;
@@ -318,14 +325,14 @@ impl Fences {
                 let cleared = listed.map_or(who.born.unwrap_or(grant), |it| it.cleared);
                 let (grant, host) = (GrantId { era: token.era, number: grant }, who.host.clone());
                 let locks = who.locks || seat.awaits_locking_guest();
-                let holder = Occupant::new(grant, Owner::of(who.guest), locks, Errand::Seated);
+                let holder = Occupant::new(grant, owner, locks, Errand::Seated);
                 let mut holder = Occupant { cleared, is_plugged: who.guest.is_some(), ..holder };
                 admit(&mut holder)?;
-                (holder.connected_from(Client { gateway, host }), who.seat.as_deref())
+                (holder.connected_from(Client { gateway, host }), who.seat.clone())
             }
         };
         holder.move_to(path);
-        self.give(now, id, name, holder)
+        self.give(now, id, name.as_deref(), holder)
     }
 
     /// A process may be older than its grant, and must then not pass for newer than those that have replaced it.

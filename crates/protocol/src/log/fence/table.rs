@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::hosts::Host;
 use super::occupant::Occupant;
+use super::reservations::PersistentReservations;
 use super::seat::{LINE_MAX, LastWrite, Seat};
 use super::splits::Splits;
 use crate::mutants::{self, Mutant};
@@ -57,6 +59,8 @@ pub(in crate::log) enum Called {
     Members,
     /// Those whose answers may say which guests they are.
     NamelessLocks,
+    /// The hosts whose writes this entry has aborted. Their gateways need newer marks.
+    Aborted(Index),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -71,6 +75,8 @@ pub(super) struct Table {
     pub(super) heirloom: Option<(SeatId, Index)>,
     /// A copy of the log's.
     pub(super) splits: Splits,
+    pub(super) hosts: Vec<Host>,
+    pub(super) reservations: PersistentReservations,
 }
 
 impl Table {
@@ -119,7 +125,7 @@ impl Table {
         std::iter::once(&self.plain).chain(self.named.iter().map(|(_, seat)| seat))
     }
 
-    fn all_mut(&mut self) -> impl Iterator<Item = &mut Seat> {
+    pub(super) fn all_mut(&mut self) -> impl Iterator<Item = &mut Seat> {
         std::iter::once(&mut self.plain).chain(self.named.iter_mut().map(|(_, seat)| seat))
     }
 
@@ -189,6 +195,7 @@ impl Table {
     /// The grants that a roll call is for, and their gateways.
     pub(super) fn connected(&self, called: Called) -> Vec<(GatewayId, GrantId)> {
         let occupants = match called {
+            Called::Aborted(at) => return self.calls_for_aborted(at),
             Called::Seat(id) => Vec::from_iter(self.get(id).occupants()),
             Called::Members => self.named.iter().flat_map(|it| it.1.occupants()).collect(),
             Called::NamelessLocks => {
@@ -196,8 +203,16 @@ impl Table {
                 all.filter(|it| it.locks && it.tenant.owner == Owner::Process).collect()
             }
         };
-        let connected = occupants.into_iter().map(|it| &it.tenant).filter(|it| it.is_connected);
-        connected.filter_map(|it| Some((it.client.as_ref()?.gateway, it.grant))).collect()
+        let mut calls = Vec::new();
+        for tenant in occupants.into_iter().map(|it| &it.tenant).filter(|it| it.is_connected) {
+            match tenant.owner {
+                // Its lock needs no answer.
+                Owner::Host(_) if matches!(called, Called::Seat(_)) => {}
+                Owner::Host(name) => calls.extend(self.calls_for(name)),
+                _ => calls.extend(tenant.client.as_ref().map(|it| (it.gateway, tenant.grant))),
+            }
+        }
+        calls
     }
 }
 
@@ -258,6 +273,10 @@ impl SeatRules for Table {
             seat.fence_older_than(newest.map_or(now, Index::next));
             seat.given_up = Some(now);
         }
+        if !self.all().flat_map(Seat::occupants).any(|it| matches!(it.tenant.owner, Owner::Host(_)))
+        {
+            self.reservations.clear();
+        }
         // A release can name nobody in a seat that is empty.
         if self.all().all(Seat::is_empty) {
             self.all_mut().for_each(|seat| seat.given_up = Some(now));
@@ -295,7 +314,8 @@ impl SeatRules for Table {
 
 impl Validate for Table {
     fn validate(&self) -> Validity {
-        at_most(self.named.len(), SEATS_MAX)?;
+        at_most(self.named.len().max(self.hosts.len()), SEATS_MAX)?;
+        self.hosts.iter().try_for_each(Host::validate).and(self.reservations.validate())?;
         self.all().chain([&self.unlisted]).try_for_each(|seat| {
             seat_name(&seat.name).and(at_most(seat.line.len(), LINE_MAX))?;
             seat.occupants()

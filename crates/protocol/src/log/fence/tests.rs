@@ -1,9 +1,12 @@
 //! A log with one volume, and the rules that the model does not reach.
 
 mod detachments;
+mod hosts;
 mod owners;
+mod paths;
 mod process;
 mod remainders;
+mod reservations;
 mod sharing;
 mod splits;
 mod stamps;

@@ -9,6 +9,7 @@ use crate::node::durable_state::DurableReplica;
 use crate::node::shared::{Cx, Shared};
 use crate::node::view::OpenView;
 use crate::types::config::{Config, ExposedShard};
+use crate::types::fence::FenceChange;
 use crate::types::ids::{GatewayId, Peer, ShardIndex, Site};
 use crate::types::layout::{Placement, WhenStale};
 use crate::types::status::{ReplicaState, ReplicaStatus, ScrubStatus, Wait};
@@ -301,6 +302,12 @@ fn is_barred(durable: &DurableReplica, site: Site) -> bool {
 fn absence_of(durable: &DurableReplica, site: Site) -> Option<Absence> {
     let config = durable.acceptor.membership().filter(|config| !config.has_site(site))?;
     (!is_held(durable, site)).then_some(Absence(config.losses[site.index()]))
+}
+
+/// Whether it opens a path for a host whose own site is held. The host's older paths have never been away for long.
+pub(in crate::node) fn is_of_held_host(cx: &Cx, change: &FenceChange) -> bool {
+    matches!(change, FenceChange::Connect { attached, .. } if is_held(cx.durable, attached.site))
+        && !mutants::active(Mutant::IgnoreHostsSite)
 }
 
 fn is_held(durable: &DurableReplica, site: Site) -> bool {

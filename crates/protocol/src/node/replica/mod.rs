@@ -18,6 +18,7 @@ mod space;
 mod trust;
 mod watermark;
 
+pub(super) use self::access::is_of_held_host;
 use self::laps::Laps;
 use self::omission::Omission;
 use self::recording::Recording;

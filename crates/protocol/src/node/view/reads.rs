@@ -30,6 +30,7 @@ pub(super) enum Wanted {
     Map(Extent, FencingToken, Option<Box<Bitmaps>>),
     Description { follows_writes: bool },
     Flush(FencingToken),
+    Reservations(FencingToken),
 }
 
 /// A gateway's request that changes nothing.
@@ -114,7 +115,9 @@ impl Reads {
                 Wanted::Data(extent, _) | Wanted::Map(extent, ..) => {
                     cx.durable.log.barrier(read.volume, &[extent])
                 }
-                Wanted::Flush(_) => cx.durable.log.barrier_of_description(read.volume, false),
+                Wanted::Flush(_) | Wanted::Reservations(_) => {
+                    cx.durable.log.barrier_of_description(read.volume, false)
+                }
                 Wanted::Description { follows_writes } => {
                     cx.durable.log.barrier_of_description(read.volume, follows_writes)
                 }
@@ -139,7 +142,7 @@ impl OpenView {
             }
             Wanted::Data(extent, _) => extent.len,
             Wanted::Map(..) => PART_MAX,
-            Wanted::Description { .. } | Wanted::Flush(_) => 0,
+            Wanted::Description { .. } | Wanted::Flush(_) | Wanted::Reservations(_) => 0,
         };
         let read = ClientQuery { caller, volume, wanted, check: None };
         if is_checked || mutants::active(Mutant::ReadOnLease) {
@@ -208,6 +211,10 @@ impl ClientQuery {
             Wanted::Flush(token) => {
                 log.check_flush(volume, token).map_err(Reply::Failed)?;
                 Err(Reply::Done(Outcome::Written))
+            }
+            Wanted::Reservations(token) => {
+                let report = log.report_reservations(volume, token).map_err(Reply::Failed)?;
+                Err(Reply::Done(Outcome::Reservations(Box::new(report))))
             }
             Wanted::Description { .. } => {
                 Err(log.describe(volume).map(Outcome::Described).map_or(out_of_range, Reply::Done))

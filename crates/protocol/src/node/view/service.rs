@@ -16,7 +16,7 @@ use crate::connections::queueing::Queueing;
 use crate::log::Entry;
 use crate::log::history::Verdict;
 use crate::mutants::{self, Mutant};
-use crate::node::replica::Purpose;
+use crate::node::replica::{Purpose, is_of_held_host};
 use crate::node::shared::{Caller, Cx, Sender};
 use crate::types::class::{BULK_PART, Class};
 use crate::types::config::LogPoint;
@@ -308,6 +308,7 @@ impl OpenView {
             | Request::MapWritten(..)
             | Request::Describe(_)
             | Request::Flush(..)
+            | Request::Reservations(..)
             | Request::Date(_) => false,
         };
         match needs_check {
@@ -339,6 +340,10 @@ impl OpenView {
         request: Request,
         is_checked: bool,
     ) {
+        if matches!(&request, Request::Change { update, .. } if is_of_held_host(cx, &update.change))
+        {
+            return cx.reply(caller, Reply::Failed(Failure::SiteHeld));
+        }
         let new_writes = &mut self.service.new_writes;
         let mut enqueue = |volume, entry: Entry, expires, mark, setbacks| {
             if entry.validate().is_err() {
@@ -385,6 +390,9 @@ impl OpenView {
             // It returns no data and lets no write land, so the leases do without a check.
             Request::Flush(volume, token) => {
                 self.accept_read(cx, caller, volume, Wanted::Flush(token), true)
+            }
+            Request::Reservations(volume, token) => {
+                self.accept_read(cx, caller, volume, Wanted::Reservations(token), is_checked)
             }
             Request::Describe(volume) | Request::Date(volume) => {
                 let follows_writes = matches!(request, Request::Date(_));

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Attachment, Authority, ClaimTerms, ConnectionNonce, Ending, FencingToken, GrantId, GuestId,
-    NameHash, SeatId, Source, StampHold, Taker, WriterStamp,
+    HostAttachment, NameHash, ReservationChange, SeatId, Source, StampHold, Taker, WriterStamp,
 };
 use crate::types::ids::Site;
 use crate::types::position::Index;
@@ -97,6 +97,10 @@ pub enum FenceChange {
     Present { token: FencingToken, guest: Option<GuestId>, reach: Reach },
     /// The grant's guest has ended without having migrated, so its destinations must never write.
     EndHandovers { token: FencingToken, ending: Ending },
+    /// Opens a path of a registered host, which disturbs no other. The attachment's first gets it its grant.
+    Connect { applicant: Applicant, attached: HostAttachment },
+    /// Changes the persistent reservations for a registered host.
+    Reserve { token: FencingToken, host_id: [u8; 16], change: ReservationChange },
 }
 
 /// See `gateway/hosts/repeats.rs`.
@@ -178,6 +182,10 @@ impl FenceChange {
         }
     }
 
+    pub(crate) fn is_reservation(&self) -> bool {
+        matches!(self, FenceChange::Reserve { .. })
+    }
+
     /// The seat that it contends for.
     pub(crate) fn seat(&self) -> SeatId {
         match self {
@@ -198,12 +206,14 @@ impl FenceChange {
             | FenceChange::DatedClaim { applicant, .. }
             | FenceChange::Migration { applicant, .. }
             | FenceChange::Join { applicant, .. }
+            | FenceChange::Connect { applicant, .. }
             | FenceChange::Acquire { applicant, .. }
             | FenceChange::Reopen { applicant, .. }
             | FenceChange::Show { applicant, .. } => Some(applicant),
             FenceChange::Take { .. }
             | FenceChange::Occupy { .. }
             | FenceChange::Present { .. }
+            | FenceChange::Reserve { .. }
             | FenceChange::EndHandovers { .. }
             | FenceChange::Leave { .. }
             | FenceChange::StartWriting { .. }

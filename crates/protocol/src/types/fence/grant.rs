@@ -25,7 +25,11 @@ impl SeatId {
     pub const NONE: SeatId = SeatId(0);
 
     pub fn of(name: Option<&str>) -> SeatId {
-        name.map_or(SeatId::NONE, |name| SeatId(NameHash::of(name).0.max(1)))
+        name.map_or(SeatId::NONE, |name| SeatId::of_hash(NameHash::of(name)))
+    }
+
+    pub(crate) fn of_hash(name: NameHash) -> SeatId {
+        SeatId(name.0.max(1))
     }
 }
 

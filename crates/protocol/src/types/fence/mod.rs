@@ -1,6 +1,7 @@
 //! What is said about who may write. The rules are in [`crate::log::fence`].
 //!
 //! - `grant` names a writer, and `change` is what a gateway asks of the log on its behalf.
+//! - `host` is a registered host's attachment, and its persistent reservations.
 //! - `owner` says whose a grant is, and what a claim asks for.
 //! - `policy` is the part that the manager also keeps: revoked attachments and the access mode.
 //! - `stamp` is the check on hosts that have gone without being fenced.
@@ -9,6 +10,7 @@
 mod change;
 mod format_19;
 mod grant;
+mod host;
 mod owner;
 mod policy;
 mod stamp;
@@ -25,6 +27,9 @@ pub(crate) use self::grant::KEPT_WRITES_MAX;
 pub use self::grant::{
     BadGrant, Grant, GrantId, ProcessRecord, Role, SEAT_NAME_MAX, SEATS_MAX, SeatId,
 };
+pub use self::host::{
+    HostAttachment, Registrant, ReservationChange, ReservationKind, ReservationReport,
+};
 pub use self::owner::{ClaimKind, ClaimTerms, Ending, GuestId, Memory, Owner, Profile};
 pub use self::policy::{
     Access, AccessEpoch, AccessSetting, Attachment, AttachmentEpoch, BarsVersion, Detachment,
@@ -36,7 +41,7 @@ use crate::types::ids::GatewayId;
 pub use crate::types::position::Era;
 use crate::types::position::Index;
 
-/// Says on what authority a request is made. All but the stamp is fixed when the host connects.
+/// Says on what authority a request is made. All but the stamp and a mark is fixed when the host connects.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FencingToken {
     pub attachment: Attachment,
@@ -49,6 +54,10 @@ pub struct FencingToken {
 }
 
 impl FencingToken {
+    pub(crate) fn is_of_host(self) -> bool {
+        matches!(self.authority, Authority::Host { .. })
+    }
+
     /// The entry that opened its path, or that its anonymous handshake followed.
     pub(crate) fn path(self) -> Index {
         if let Authority::Granted { path, .. } = self.authority {
@@ -68,6 +77,9 @@ pub enum Authority {
     Granted { seat: SeatId, grant: Index, path: Index },
     /// As release 0.3 did. Only a write that it had logged has this.
     Format12(Connection),
+    /// As the registered host that the token names, by the entry that opened its path. A write's `mark` had been
+    /// committed before the host sent its data.
+    Host { path: Index, mark: Index },
 }
 
 /// How release 0.3 knew a connection: by the epoch of its shared volume, or by its session.
@@ -83,6 +95,7 @@ impl Authority {
         match self {
             Authority::Anonymous { since, .. } | Authority::Granted { grant: since, .. } => since,
             Authority::Format12(_) => Index(0),
+            Authority::Host { path, .. } => path,
         }
     }
 }
@@ -110,6 +123,8 @@ pub enum Fenced {
     Ended,
     Stale,
     CutOff,
+    /// Unlike the others, it passes.
+    Reserved,
 }
 
 impl Fenced {
@@ -155,6 +170,7 @@ impl Fenced {
                 "this member's site lost a split, and another member has written the volume since; restart \
                  it, or run `twinsite volume resume` if its cluster has not taken it for dead"
             }
+            Fenced::Reserved => "a host's persistent reservation keeps this client out",
             Fenced::NoSeats => "only a shared volume has seats",
             Fenced::Locked => {
                 "another writer holds the volume, and is still connected or has locked it; stop that one, or \

@@ -29,7 +29,9 @@ pub(super) fn bitmaps(client: &nbd::Client) -> Option<Box<Bitmaps>> {
 
 pub(super) fn answer(result: Result<Outcome, Failure>) -> Result<nbd::Answer, nbd::Failure> {
     Ok(match result.map_err(failure)? {
-        Outcome::Described(_) => unreachable!("no request of a host asks for that"),
+        Outcome::Described(_) | Outcome::Reservations(_) => {
+            unreachable!("no request of NBD asks for that")
+        }
         Outcome::Written => nbd::Answer::Written,
         Outcome::Read(pieces) => {
             nbd::Answer::Read(pieces.into_iter().map(chunk).collect::<Result<_, _>>()?)
@@ -80,6 +82,11 @@ pub(super) fn reason(failure: Failure) -> &'static str {
         Failure::InDoubt => {
             "this write may have been applied before its connection broke, and another writer has \
              overwritten it since"
+        }
+        Failure::Late(_) | Failure::Bounced => "the host must send this again",
+        Failure::SiteHeld => "the host's site is held until `twinsite group resume`",
+        Failure::BadReservation => {
+            "the change of reservations names a key or a kind that it must not"
         }
         Failure::Unrecorded => "the gateway cannot record this process's grant; see its log",
         Failure::Outgrown => {

@@ -223,7 +223,7 @@ impl Clients {
 }
 
 /// The hot sectors straddle the end of the first block.
-fn draw_hot_extent(rng: &mut Rng) -> Extent {
+pub(super) fn draw_hot_extent(rng: &mut Rng) -> Extent {
     let first = rng.within(BLOCK / SECTOR - 2..=BLOCK / SECTOR);
     Extent { offset: first * SECTOR, len: rng.within(1..=3) * SECTOR }
 }

@@ -279,7 +279,7 @@ fn connect(world: &mut World, evidence: &mut Evidence, guest: usize) -> Option<C
             it.started == NEVER
         }
         Identity::Process { .. } | Identity::Token { .. } => true,
-        Identity::Ended { .. } | Identity::Idle { .. } => false,
+        Identity::Ended { .. } | Identity::Idle { .. } | Identity::Host { .. } => false,
     };
     (may_connect && world.is_up(Peer::Gateway(it.gateway)))
         .then(|| sockets::connect(world, evidence, guest))

@@ -3,6 +3,7 @@
 mod clients;
 mod failovers;
 mod hosts;
+mod initiators;
 mod manager;
 mod mover;
 mod restores;
@@ -12,5 +13,6 @@ pub(crate) mod sockets;
 pub(crate) use self::clients::Clients;
 pub(crate) use self::failovers::Failovers;
 pub(crate) use self::hosts::Hosts;
+pub(crate) use self::initiators::Initiators;
 pub(crate) use self::manager::Manager;
 pub(crate) use self::mover::draw_first_placements;

@@ -35,10 +35,11 @@ pub(super) fn connect(world: &mut World, evidence: &mut Evidence, guest: usize) 
     });
     let it = evidence.connections.guest_mut(id);
     it.started = it.started.min(requested);
+    let host = it.registered().map(|(name, _)| format!("host-{name}"));
     let handshake = Handshake {
         address: evidence.history.volume(it.volume).address,
-        host: None,
-        is_certified: false,
+        is_certified: host.is_some(),
+        host,
         attachment: it.attachment,
         identity: it.identity.clone(),
     };

@@ -339,7 +339,9 @@ pub(crate) fn on_refusal(evidence: &Evidence, request: &Request, fenced: Fenced)
             && (it.granted_late.unwrap_or(it.accepted) > guest.started
                 || guest.granted_late.is_some() && !guest.was_vouched_after(it))
     };
+    let has_split = evidence.membership(request.address.group).newest().losses != [0; 2];
     let possible = match fenced {
+        Fenced::CutOff if guest.registered().is_some() => has_split,
         Fenced::Detached => {
             guest.attachment.epoch().is_some_and(|it| connections.revoked.contains(it))
         }
@@ -384,9 +386,13 @@ pub(crate) fn on_refusal(evidence: &Evidence, request: &Request, fenced: Fenced)
         Fenced::CutOff => {
             connections.seat.is_some()
                 && rival_writes().any(|it| !it.acknowledged_before(guest.started))
-                && evidence.membership(request.address.group).newest().losses != [0; 2]
+                && has_split
         }
-        Fenced::Bound | Fenced::NeedsCertificate | Fenced::NoSeats | Fenced::Stale => false,
+        Fenced::Bound
+        | Fenced::NeedsCertificate
+        | Fenced::NoSeats
+        | Fenced::Stale
+        | Fenced::Reserved => false,
     };
     require!(possible, "P10 a host was fenced for no reason", "{request}: {fenced:?}");
     Ok(())

@@ -70,8 +70,10 @@ pub(crate) fn on_success(evidence: &mut Evidence, request: &Request) -> Verdict 
         let began = it.began.filter(|at| *at < request.issued && it.volumes.contains(&volume));
         let Some(began) = began else { continue };
         let ordered = evidence.snapshots.ordered[order].at;
+        let host_of = |it: &Request| evidence.connections.guest(it.connection).registered();
         let earlier = evidence.history.requests.iter().find(|other| {
-            other.connection == request.connection
+            (other.connection == request.connection
+                || host_of(other).is_some_and(|it| Some(it) == host_of(request)))
                 && matches!(other.answer, Some((at, Ok(()))) if at < ordered)
         });
         unless(

@@ -136,7 +136,11 @@ pub(crate) fn on_failure(evidence: &Evidence, request: &Request, failure: Failur
         // Only a host that has gone fails its check.
         Failure::OldStamp(_) => evidence.connections.get(request.connection).ended < NEVER,
         Failure::InDoubt => super::p10_fences::may_repeat(evidence, request),
+        Failure::Bounced => evidence.connections.guest(request.connection).registered().is_some(),
         Failure::Held
+        | Failure::Late(_)
+        | Failure::SiteHeld
+        | Failure::BadReservation
         | Failure::Occupied(_)
         | Failure::Shared
         | Failure::NotSeated

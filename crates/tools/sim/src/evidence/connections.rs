@@ -184,6 +184,12 @@ impl Guest {
         self.identity == Identity::Anonymous
     }
 
+    /// Which registered host it is a path of, and the serial of that one's attachment.
+    pub(crate) fn registered(&self) -> Option<(u8, AttachmentEpoch)> {
+        let Identity::Host { attached, host_id } = self.identity else { return None };
+        Some((host_id[0], attached.serial))
+    }
+
     /// Whether the manager had heard of `other`, or of a newer holder, when it vouched for this guest.
     pub(crate) fn was_vouched_after(&self, other: &Guest) -> bool {
         let Identity::Process { record, .. } = self.identity else { return false };

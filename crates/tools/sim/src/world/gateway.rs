@@ -116,9 +116,9 @@ impl World {
                 run.connections.insert(*connection, run.owners.lane_of((group, shard), placements));
                 *connection
             }
-            Input::Gateway(GatewayInput::Host(connection, _)) | Input::Request(connection, ..) => {
-                *connection
-            }
+            Input::Gateway(GatewayInput::Host(connection, _))
+            | Input::Request(connection, ..)
+            | Input::Payload(connection, _) => *connection,
             _ => unreachable!("no actor tells a gateway that"),
         };
         self.deliver(self.lane_with(id, connection), Event::Local(input));

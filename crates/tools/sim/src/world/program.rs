@@ -21,6 +21,8 @@ pub(crate) enum Input {
     Gateway(GatewayInput),
     /// A host's request arrives in a gateway's socket.
     Request(ConnectionId, Tag, HostRequest),
+    /// So does the payload that a registered host has been asked for.
+    Payload(ConnectionId, Tag),
 }
 
 pub(super) enum Output {
@@ -47,6 +49,9 @@ impl Program {
             }
             (Program::Gateway(gateway), Event::Local(Input::Request(id, tag, request))) => {
                 gateway.handle(now, Event::Local(ServerInput::Request(id, tag, request)));
+            }
+            (Program::Gateway(gateway), Event::Local(Input::Payload(id, tag))) => {
+                gateway.handle(now, Event::Local(ServerInput::Payload(id, tag)));
             }
             (Program::Node(node), event) => node.handle(now, common(event)),
             (Program::Witness(witness), event) => witness.handle(now, common(event)),

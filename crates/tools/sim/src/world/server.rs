@@ -1,11 +1,11 @@
 //! A gateway with a stand-in for its NBD server, which holds what each host has sent until the state
-//! machine admits it.
+//! machine admits it. A registered host is then asked for a write's payload, by a [`HostEffect::Admitted`].
 
 use std::collections::{BTreeMap, VecDeque};
 
 use twinsite_protocol::gateway::{
     ConnectionId, Demand, Gateway, GatewayInput, GatewayOutput, HostEffect, HostEvent, HostRequest,
-    Tag,
+    Identity, Tag,
 };
 use twinsite_protocol::machine::Rejection;
 use twinsite_protocol::types::ids::Peer;
@@ -17,12 +17,13 @@ pub(super) enum ServerInput {
     Gateway(GatewayInput),
     /// It is answered even if its connection ends first, once it can no longer take effect.
     Request(ConnectionId, Tag, HostRequest),
+    Payload(ConnectionId, Tag),
 }
 
 pub(super) struct Server {
     pub(super) gateway: Gateway,
     sockets: BTreeMap<ConnectionId, Socket>,
-    /// The answers to requests that the state machine never had.
+    /// The answers to requests that the state machine never had, and the requests for payloads.
     refusals: Vec<GatewayOutput>,
 }
 
@@ -34,6 +35,8 @@ struct Socket {
     has_announced: bool,
     /// How many checks the host has passed since its last reply.
     checks: usize,
+    /// The writes whose payloads have been asked for. Only a registered host has the list.
+    fetching: Option<Vec<(Tag, HostRequest, Demand)>>,
 }
 
 impl Server {
@@ -48,7 +51,10 @@ impl Server {
 
     fn take_event(&mut self, now: Instant, id: ConnectionId, mut event: HostEvent) {
         match (&mut event, self.sockets.get_mut(&id)) {
-            (HostEvent::Connected(_), _) => _ = self.sockets.insert(id, Socket::default()),
+            (HostEvent::Connected(handshake), _) => {
+                let fetching = matches!(handshake.identity, Identity::Host { .. }).then(Vec::new);
+                self.sockets.insert(id, Socket { fetching, ..Socket::default() });
+            }
             (_, None) => return,
             (HostEvent::Gone { answered }, _) => {
                 return self.close(now, id, *answered, Failure::Unavailable);
@@ -64,7 +70,12 @@ impl Server {
 
     fn close(&mut self, now: Instant, id: ConnectionId, answered: bool, failure: Failure) {
         if let Some(socket) = self.sockets.remove(&id) {
-            socket.unread.into_iter().for_each(|(tag, ..)| self.refuse(id, tag, failure));
+            socket
+                .fetching
+                .into_iter()
+                .flatten()
+                .chain(socket.unread)
+                .for_each(|(tag, ..)| self.refuse(id, tag, failure));
             tell(&mut self.gateway, now, id, HostEvent::Gone { answered });
         }
     }
@@ -78,7 +89,14 @@ impl Server {
                     HostEvent::Announced { demand, checks: socket.checks }
                 } else if self.gateway.is_admitted(id) {
                     let (tag, request, _) = socket.unread.pop_front().expect("it was announced");
-                    HostEvent::Sent(tag, request, now.since(demand.since))
+                    match socket.fetching.as_mut().filter(|_| demand.writes) {
+                        None => HostEvent::Sent(tag, request, now.since(demand.since)),
+                        Some(fetching) => {
+                            fetching.push((tag, request, demand));
+                            self.refusals.push(GatewayOutput::Host(id, HostEffect::Admitted));
+                            HostEvent::Fetching(tag)
+                        }
+                    }
                 } else {
                     break;
                 };
@@ -92,6 +110,13 @@ impl Server {
     fn shed_overdue(&mut self, now: Instant) {
         let mut overdue = Vec::new();
         for (&id, socket) in &mut self.sockets {
+            let is_overdue = |it: &mut (_, _, Demand)| self.gateway.is_overdue(now, id, it.2);
+            let unfetched =
+                socket.fetching.as_mut().map(|it| Vec::from_iter(it.extract_if(.., is_overdue)));
+            for (tag, ..) in unfetched.unwrap_or_default() {
+                overdue.push((id, tag));
+                tell(&mut self.gateway, now, id, HostEvent::Unfetched(tag));
+            }
             while let Some((tag, ..)) =
                 socket.unread.pop_front_if(|it| self.gateway.is_overdue(now, id, it.2))
             {
@@ -122,6 +147,19 @@ impl Machine for Server {
                     None => self.refuse(id, tag, Failure::Unavailable),
                 }
             }
+            Event::Local(ServerInput::Payload(id, tag)) => {
+                let fetching = self.sockets.get_mut(&id).and_then(|it| it.fetching.as_mut());
+                if let Some((_, request, demand)) =
+                    fetching.and_then(|it| it.extract_if(.., |it| it.0 == tag).next())
+                {
+                    tell(
+                        &mut self.gateway,
+                        now,
+                        id,
+                        HostEvent::Sent(tag, request, now.since(demand.since)),
+                    );
+                }
+            }
             Event::Local(ServerInput::Gateway(GatewayInput::Host(id, event))) => {
                 self.take_event(now, id, event);
             }
@@ -149,6 +187,9 @@ impl Machine for Server {
                 }
             }
             if !self.read_sockets(now) && self.sockets.len() == sockets {
+                effects.retain(|it| {
+                    !matches!(it, Effect::Local(GatewayOutput::Host(_, HostEffect::Admitted)))
+                });
                 return effects.extend(self.refusals.drain(..).map(Effect::Local));
             }
         }

@@ -7,6 +7,7 @@ mod flushes;
 mod grants;
 mod outages;
 mod presence;
+mod registered;
 mod repeats;
 
 use std::collections::BTreeMap;
@@ -31,6 +32,9 @@ struct Socket {
     greeting: Option<Result<Accepted, Failure>>,
     record: Option<ProcessRecord>,
     announced: Option<(Tag, HostRequest)>,
+    /// A registered host's request waits here until the test sends it.
+    is_of_host: bool,
+    fetched: Option<(Tag, HostRequest)>,
     /// The check that the host has yet to answer, and how many it has been asked for.
     check: Option<CheckId>,
     checks: usize,
@@ -133,6 +137,11 @@ impl Fixture {
             Command::Read(_, token) | Command::Map(_, token) | Command::MapWritten(_, token, _) => {
                 self.log.check_read(volume, token).map(|()| Outcome::Read(Vec::new()))
             }
+            Command::Trim(..) => unreachable!("no test sends one"),
+            Command::Reservations(token) => self
+                .log
+                .report_reservations(volume, token)
+                .map(|it| Outcome::Reservations(it.into())),
             Command::Flush(token) => self.log.check_flush(volume, token).map(|()| Outcome::Written),
             Command::Write(piece, token) => {
                 let (piece, first, place) = (piece.into(), true, None);
@@ -203,6 +212,10 @@ impl Fixture {
             HostEffect::AskManager => self.tell(id, HostEvent::Vouched(self.voucher)),
             HostEffect::Admitted => {
                 let (tag, request) = socket.announced.take().unwrap();
+                if socket.is_of_host {
+                    socket.fetched = Some((tag, request));
+                    return self.tell(id, HostEvent::Fetching(tag));
+                }
                 self.tell(id, HostEvent::Sent(tag, request, Duration::ZERO));
             }
             HostEffect::Check(it, _) => {
@@ -231,8 +244,12 @@ impl Fixture {
 
     fn connect_to(&mut self, address: VolumeAddress, identity: Identity) -> ConnectionId {
         let id = ConnectionId(self.sockets.len() as u64);
-        self.sockets.push(Socket::default());
-        let (host, is_certified, attachment) = Default::default();
+        let host = match identity {
+            Identity::Host { host_id, .. } => Some(format!("host-{}", host_id[0])),
+            _ => None,
+        };
+        self.sockets.push(Socket { is_of_host: host.is_some(), ..Socket::default() });
+        let (is_certified, attachment) = Default::default();
         let handshake = Handshake { address, host, is_certified, attachment, identity };
         self.tell(id, HostEvent::Connected(handshake.into()));
         id

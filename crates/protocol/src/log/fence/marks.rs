@@ -1,0 +1,86 @@
+//! Keeps a write that was held up on one of a host's paths from landing on what the host has written since.
+//!
+//! A gateway fixes a write's **mark**, a committed index, before it asks for the data. So the host still used
+//! that path after the mark, and its retry and all its later writes lie above it. A write is **late** if another
+//! path has written any of its sectors above its mark.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+
+use crate::mutants::{self, Mutant};
+use crate::types::extent::Extent;
+use crate::types::position::Index;
+use crate::types::validate::{Validate, Validity, at_most, in_range};
+
+/// How many parts of a host's last writes are listed. A write with more since its mark is taken for late.
+const LISTED_MAX: usize = if cfg!(test) { 2 } else { 512 };
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Use {
+    pub(super) path: Index,
+    pub(super) at: Index,
+}
+
+/// The last use of any path, and the last of any other.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct LastUses([Use; 2]);
+
+impl LastUses {
+    pub(super) fn note(&mut self, new: Use) {
+        let [last, other] = self.0;
+        self.0 = [new, if last.path == new.path { other } else { last }];
+    }
+
+    /// Whether a path other than this one has been used above `mark`.
+    pub(super) fn overtake(&self, path: Index, mark: Index) -> bool {
+        self.0.iter().any(|it| it.path != path && it.at > mark)
+    }
+}
+
+/// One host's writes to one volume.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct PathWrites {
+    /// The oldest comes first. It is empty while the host keeps to one path.
+    listed: VecDeque<(Use, Extent)>,
+    /// Those that are not listed count as writes of every sector.
+    forgotten: LastUses,
+    /// How many more writes are listed, unless another path is used meanwhile.
+    to_list: usize,
+}
+
+impl PathWrites {
+    /// A write that is late stays so. From then on the writes are listed, so that its retry need not be.
+    pub(super) fn refuse(&mut self, path: Index, mark: Index, extent: Extent) -> bool {
+        let mut since = self.listed.iter().rev().take_while(|(it, _)| it.at > mark);
+        let is_late = since.any(|(it, theirs)| it.path != path && theirs.overlaps(extent))
+            || self.forgotten.overtake(path, mark) && !mutants::active(Mutant::ForgetWithoutFloor);
+        if is_late {
+            self.to_list = LISTED_MAX;
+        }
+        is_late && !mutants::active(Mutant::IgnoreMark)
+    }
+
+    pub(super) fn note(&mut self, write: Use, extent: Extent) {
+        let last = self.listed.back().map_or(self.forgotten.0[0], |it| it.0);
+        if last.path != write.path && last != Use::default() {
+            self.to_list = LISTED_MAX;
+        }
+        if self.to_list == 0 {
+            std::mem::take(&mut self.listed).into_iter().for_each(|it| self.forgotten.note(it.0));
+            return self.forgotten.note(write);
+        }
+        if self.listed.len() == LISTED_MAX {
+            self.listed.pop_front().into_iter().for_each(|it| self.forgotten.note(it.0));
+        }
+        self.to_list -= 1;
+        self.listed.push_back((write, extent));
+    }
+}
+
+impl Validate for PathWrites {
+    fn validate(&self) -> Validity {
+        at_most(self.listed.len().max(self.to_list), LISTED_MAX)?;
+        in_range(self.listed.iter().map(|it| it.1))
+    }
+}

@@ -1,0 +1,207 @@
+//! Which registered hosts may write, beside each other and beside processes.
+
+use super::*;
+use crate::types::fence::{
+    ClaimKind, GuestId, HostAttachment, Newcomer, Presence, Reach, SeatRequest, SiteRoll,
+};
+use crate::types::ids::Site;
+
+/// A registered host under one attachment.
+#[derive(Clone, Copy)]
+pub(super) struct Attached {
+    name: &'static str,
+    attached: HostAttachment,
+    heard: Detachment,
+}
+
+/// One of its paths.
+#[derive(Clone, Copy)]
+pub(super) struct Path {
+    name: &'static str,
+    token: FencingToken,
+    reach: Reach,
+}
+
+impl Attached {
+    pub(super) fn now(shard: &Shard, name: &'static str) -> Attached {
+        let (serial, era) = (AttachmentEpoch(shard.now().0), shard.log.end().view.era);
+        let heard = shard.policy().revoked.last_detachment(NameHash::of(name));
+        Attached { name, attached: HostAttachment { site: Site::A, serial, era }, heard }
+    }
+
+    pub(super) fn connect(self, shard: &mut Shard) -> Result<Path, Failure> {
+        let Attached { name, attached, heard } = self;
+        let attachment = Attachment::Host(attached.serial, heard);
+        let applicant = Applicant { attachment, host: Some(name.into()), seat: None };
+        let opened =
+            shard.change(FenceChange::Connect { applicant: applicant.clone(), attached })?;
+        let authority = Authority::Host { path: opened.number, mark: opened.number };
+        let token = applicant.token(opened, opened.number, WriterStamp::default());
+        let reach = Reach { site: attached.site, served_since: Some(opened.number) };
+        Ok(Path { name, token: FencingToken { authority, ..token }, reach })
+    }
+}
+
+impl Path {
+    pub(super) fn first(shard: &mut Shard, name: &'static str) -> Path {
+        Attached::now(shard, name).connect(shard).unwrap()
+    }
+
+    /// The token of a write whose data is asked for now.
+    pub(super) fn marked(self, shard: &Shard) -> FencingToken {
+        let authority = Authority::Host { path: self.token.path(), mark: shard.now() };
+        FencingToken { authority, ..self.token }
+    }
+
+    /// It has waited in full, and no gateway has answered meanwhile.
+    pub(super) fn take_seat(self, shard: &mut Shard) -> Result<(), Failure> {
+        let host = Some(self.name.to_owned());
+        let newcomer = Newcomer { seat: host.clone(), host, locks: true, ..Default::default() };
+        let (newcomer, waited_since, reach) = (Some(newcomer), Some(shard.now()), Some(self.reach));
+        let request = SeatRequest { newcomer, was_quiet: true, waited_since, reach };
+        match shard.change(FenceChange::Occupy { token: self.token, request }) {
+            Ok(_) | Err(Failure::Shared) => Ok(()),
+            Err(failure) => Err(failure),
+        }
+    }
+
+    pub(super) fn write(self, shard: &mut Shard) -> Result<(), Failure> {
+        self.take_seat(shard).and_then(|()| shard.write(self.marked(shard), 0, 1))
+    }
+
+    pub(super) fn read(self, shard: &Shard) -> Result<(), Failure> {
+        shard.log.check_read(VOLUME, self.token)
+    }
+}
+
+fn refused(reason: Fenced) -> Result<(), Failure> {
+    Err(reason.into())
+}
+
+fn detach(shard: &mut Shard, name: &str) {
+    let mut policy = shard.policy();
+    policy.revoked.add_detachment(NameHash::of(name));
+    shard.follow(policy);
+}
+
+#[test]
+fn a_host_keeps_a_volume_that_is_not_shared_until_it_is_detached() {
+    let mut shard = Shard::new(Access::Auto);
+    let one = Attached::now(&shard, "one");
+    let paths = [(); 2].map(|()| one.connect(&mut shard).unwrap());
+    paths.iter().for_each(|it| it.write(&mut shard).unwrap());
+    let early = Path::first(&mut shard, "two");
+    assert_eq!(early.write(&mut shard), refused(Fenced::Locked));
+    assert_eq!(
+        Process::start(&mut shard, GatewayId(1)).write(&mut shard, None),
+        refused(Fenced::Locked)
+    );
+    let started = Process::claim(&mut shard, GatewayId(1), ClaimKind::Start, GuestId(1), None);
+    assert_eq!(started.map(drop), refused(Fenced::Locked));
+    assert_eq!(shard.write(shard.anonymous(&local()), 0, 1), refused(Fenced::NeedsGrant));
+    let grant = shard.status().seats[0].holder.as_ref().unwrap().grant;
+    let namesake = Applicant { host: Some("one".into()), ..local() };
+    assert_eq!(shard.open(&namesake, grant, false).map(drop), refused(Fenced::Bound));
+    paths[0].write(&mut shard).unwrap();
+
+    let late = paths[1].marked(&shard);
+    detach(&mut shard, "one");
+    assert_eq!(
+        [paths[0].read(&shard), one.connect(&mut shard).map(drop)],
+        [refused(Fenced::Detached); 2]
+    );
+    assert_eq!(early.write(&mut shard), refused(Fenced::Outrun));
+    let mut again = shard.clone();
+    Path::first(&mut again, "one").write(&mut again).unwrap();
+    assert_eq!(again.write(late, 0, 1), refused(Fenced::Detached));
+    Path::first(&mut shard, "two").write(&mut shard).unwrap();
+    assert_eq!(early.write(&mut shard), Err(Failure::Unavailable));
+}
+
+#[test]
+fn a_host_takes_no_volume_from_a_guest_and_loses_its_own_to_a_claim() {
+    let mut shard = Shard::new(Access::Auto);
+    let mut guest =
+        Process::claim(&mut shard, GatewayId(1), ClaimKind::Start, GuestId(1), None).unwrap();
+    let one = Attached::now(&shard, "one");
+    let path = one.connect(&mut shard).unwrap();
+    assert_eq!(path.write(&mut shard), refused(Fenced::Locked));
+    guest.leave(&mut shard);
+    path.write(&mut shard).unwrap();
+    assert_eq!(guest.write(&mut shard, None), refused(Fenced::Replaced));
+
+    shard.claim(&local(), false).unwrap();
+    assert_eq!(one.connect(&mut shard).unwrap().write(&mut shard), refused(Fenced::Replaced));
+}
+
+#[test]
+fn no_host_comes_back_by_itself_after_a_promotion_or_a_rollback() {
+    let end_all: fn(&mut Shard) = |shard| {
+        let presence = Presence { serial: 1, named: Some(NameHash(1)) };
+        shard.follow(FencePolicy { presence, ..shard.policy() });
+    };
+    for access in [Access::Auto, Access::Shared] {
+        // The log that is promoted may never have heard of the host.
+        for (end, is_known, reason) in [
+            (Shard::begin_era as fn(&mut Shard), true, Fenced::Promoted),
+            (Shard::begin_era, false, Fenced::Promoted),
+            (end_all, true, Fenced::Ended),
+        ] {
+            let mut shard = Shard::new(access);
+            let one = Attached::now(&shard, "one");
+            if is_known {
+                one.connect(&mut shard).unwrap().write(&mut shard).unwrap();
+            }
+            end(&mut shard);
+            assert_eq!(one.connect(&mut shard).map(drop), refused(reason));
+            Path::first(&mut shard, "one").write(&mut shard).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_member_outlasts_its_sites_loss_only_by_a_path_that_it_has_kept() {
+    for has_kept_one in [false, true] {
+        let mut shard = Shard::new(Access::Shared);
+        shard.commit(Entry::Sites(SiteRoll { unclean_exits: [0, 0] })).unwrap();
+        let one = Attached::now(&shard, "one");
+        shard.gateway = GatewayId(7);
+        let far = one.connect(&mut shard).unwrap();
+        let called = shard.commit(Entry::Sites(SiteRoll { unclean_exits: [1, 0] })).unwrap();
+        let Some(Applied::RollCall(calls, _)) = called else { panic!("nobody is called") };
+        assert_eq!((calls[0].0, calls[0].1.id.number), (GatewayId(7), far.token.path()));
+        if has_kept_one {
+            let Path { token, reach, .. } = far;
+            shard.change(FenceChange::Present { token, guest: None, reach }).unwrap();
+        }
+        Path::first(&mut shard, "two").write(&mut shard).unwrap();
+        let verdict = one.connect(&mut shard).unwrap().write(&mut shard);
+        assert_eq!(verdict, if has_kept_one { Ok(()) } else { refused(Fenced::CutOff) });
+    }
+}
+
+#[test]
+fn to_attach_a_host_again_disturbs_none_of_its_paths_and_vouches_only_once() {
+    for access in [Access::Auto, Access::Shared] {
+        let mut shard = Shard::new(access);
+        let first = Attached::now(&shard, "one");
+        let old = first.connect(&mut shard).unwrap();
+        old.write(&mut shard).unwrap();
+        let second = Attached::now(&shard, "one");
+        let paths = [second.connect(&mut shard).unwrap(), first.connect(&mut shard).unwrap(), old];
+        assert_eq!(paths.map(|it| it.write(&mut shard)), [Ok(()); 3]);
+
+        let mut policy = shard.policy();
+        policy.add_release(vec![shard.status().seats[0].holder.as_ref().unwrap().grant]);
+        shard.follow(policy);
+        assert_eq!(
+            second.connect(&mut shard).unwrap().write(&mut shard),
+            refused(Fenced::Replaced)
+        );
+        Path::first(&mut shard, "one").write(&mut shard).unwrap();
+        assert_eq!(
+            [old.write(&mut shard), second.connect(&mut shard).map(drop)],
+            [Err(Failure::Unavailable); 2]
+        );
+    }
+}
