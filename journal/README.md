@@ -64,6 +64,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [fencing-writers](fencing-writers.md): how the log refuses the writes of a host that was detached or replaced. Grants have replaced this design.
 - [no-write-without-a-grant](no-write-without-a-grant.md): plain names over TCP are read-only, and a process that is older than the records is refused.
 - [when-a-guest-claims](when-a-guest-claims.md): what libvirt tells its hook, why a guest claims at its first request, and which saved memory is stale.
+- [marks-and-registered-hosts](marks-and-registered-hosts.md): how the log fences late writes on several paths, keeps hosts with old caches out, and holds reservations.
 - [memory-names-its-run](memory-names-its-run.md): the mark that tells saved images and migrations apart, locks that name no guest, and cuts of a site without members.
 - [pairs-of-hosts](pairs-of-hosts.md): owners, restores, members and repeats, each staged against faults and other features.
 - [grants](grants.md): the log knows a writer by a name that outlives its connections.
