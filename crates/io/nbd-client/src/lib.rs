@@ -81,7 +81,9 @@ impl Gateway<'_> {
                 .connect_within(timeout)?
                 .ask(option::GUEST, &serde_json::to_vec(announcement)?)?;
             match (kind, String::from_utf8_lossy(&data)) {
-                (option_reply::SERVER, text) => Ok(serde_json::from_str(&text)?),
+                (option_reply::SERVER, _) => {
+                    Ok(serde_json::from_slice(data.get(4..).unwrap_or_default())?)
+                }
                 // A gateway of 0.4.1 has made the claims at an earlier step.
                 (_, text)
                     if announcement.step == GuestStep::Started
