@@ -36,7 +36,8 @@ So a standby that was attached while another wrote must be attached again. To le
 
 ## Splits
 A host's own site counts, and not its gateway's. A roll call after a site's loss goes to the host's newest path at each gateway, which answers once the host sends anything more, so an idle host shows by a keep-alive that it has kept a path.
-For that a host gets its seat on a shared volume when it connects, and not at its first write. Under `--resume manual` the node refuses new paths of a held site's hosts.
+For that a host gets its seat on a shared volume when it connects, and not at its first write. A path that has lapsed waits 5 s for such an answer before the host counts as cut off.
+Under `--resume manual` the node refuses new paths of a held site's hosts.
 
 ## Reservations
 They are changes of fences, and need the seat as a write does. A conflict is stored as the request's verdict, since it passes, and a gateway's duplicate could otherwise land after its error.

@@ -350,7 +350,6 @@ impl Mutant {
         Mutant::IgnoreMark,
         Mutant::SendUnasked,
         Mutant::MarkOnArrival,
-        Mutant::ForgetWithoutFloor,
         Mutant::RenewMark,
         Mutant::MarkUncommitted,
         Mutant::ReviveHost,

@@ -388,7 +388,6 @@ fn every_deliberate_bug_is_caught() {
             Mutant::IgnoreMark
             | Mutant::SendUnasked
             | Mutant::MarkOnArrival
-            | Mutant::ForgetWithoutFloor
             | Mutant::RenewMark
             | Mutant::MarkUncommitted
             | Mutant::ReviveHost

@@ -299,7 +299,14 @@ impl Fences {
         let id = self.table().resolve(id);
         let admit = |member: &mut Occupant| match id {
             SeatId::NONE => Ok(()),
-            _ => splits.admit(now, member, request.reach, last),
+            // Another of its paths may yet answer the roll call.
+            _ if host.is_some()
+                && request.waited_since.is_none()
+                && splits.has_missed(member, request.reach, last) =>
+            {
+                Err(Failure::Occupied(now))
+            }
+            _ => Ok(splits.admit(now, member, request.reach, last)?),
         };
         let patience = Patience { now, spent_since: request.waited_since };
         if let Some(seat) = self.table().listed(id) {

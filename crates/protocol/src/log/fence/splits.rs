@@ -85,6 +85,19 @@ impl Splits {
         }
     }
 
+    /// Whether it has been out since before the volume's `last` write.
+    pub(super) fn has_missed(
+        &self,
+        member: &Occupant,
+        reach: Option<Reach>,
+        last: Option<LastWrite>,
+    ) -> bool {
+        let last = last.filter(|it| it.grant != Some(member.number()));
+        let out_since = reach.and_then(|it| self.out_since(member, it));
+        last.zip(out_since).is_some_and(|(it, since)| it.index > since)
+            && !mutants::active(Mutant::IgnoreSplit)
+    }
+
     /// Clears a member that is about to write, unless the volume's `last` write shuts it out.
     pub(super) fn admit(
         &self,
@@ -93,11 +106,8 @@ impl Splits {
         reach: Option<Reach>,
         last: Option<LastWrite>,
     ) -> Result<(), Fenced> {
-        let last = last.filter(|it| it.grant != Some(member.number()));
-        let out_since = reach.and_then(|it| self.out_since(member, it));
+        member.tenant.is_cut_off |= self.has_missed(member, reach, last);
         member.site = reach.map(|it| it.site);
-        member.tenant.is_cut_off |= last.zip(out_since).is_some_and(|(it, since)| it.index > since)
-            && !mutants::active(Mutant::IgnoreSplit);
         if member.tenant.is_cut_off {
             return Err(Fenced::CutOff);
         }

@@ -3,7 +3,7 @@
 use super::grants::{DONE, refused};
 use super::*;
 use crate::types::fence::ReservationChange::{self, *};
-use crate::types::fence::{Fenced, HostAttachment, ReservationKind, SiteRoll};
+use crate::types::fence::{Fenced, HostAttachment, PATIENCE, QUIET, ReservationKind, SiteRoll};
 
 const BOUNCED: Option<Result<(), Failure>> = Some(Err(Failure::Bounced));
 
@@ -84,14 +84,19 @@ fn an_idle_host_answers_a_roll_call_only_by_what_it_sends_afterwards() {
         let far = fixture.open_path(1, Site::B);
         fixture.apply(roll(1)).unwrap();
         fixture.settle();
-        if is_heard {
-            fixture.answer_check(far, true, 0);
-        }
-        fixture.tell(far, HostEvent::Gone { answered: false });
         let other = fixture.open_path(2, Site::A);
         assert_eq!(fixture.put(other), DONE);
         let new = fixture.open_path(1, Site::B);
-        assert_eq!(fixture.put(new), if is_heard { DONE } else { refused(Fenced::CutOff) });
+        fixture.start_write(new);
+        fixture.wait(QUIET);
+        if is_heard {
+            fixture.answer_check(far, true, 0);
+        }
+        fixture.wait(PATIENCE);
+        assert_eq!(
+            fixture.send_payload(new),
+            if is_heard { DONE } else { refused(Fenced::CutOff) }
+        );
     }
 }
 
