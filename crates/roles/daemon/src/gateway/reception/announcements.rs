@@ -76,7 +76,7 @@ impl Reception {
 
     /// The grants that have been claimed for a guest. A log of version 19 may not list them as they are.
     fn mark_of(&self, process: Process) -> Vec<String> {
-        let records = self.records().of(process).into_iter().map(|(_, record)| record);
+        let records = self.records().of(process).into_values();
         let has_owners = self.in_force.get() >= Version::TAGGED;
         let claimed = records.filter(|it| it.role == Role::Claimed && has_owners);
         claimed.map(|it| it.grant.to_string()).collect()
