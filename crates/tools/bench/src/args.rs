@@ -98,11 +98,17 @@ pub(crate) struct FloorArgs {
     /// The number of threads. Each has its own file and its share of the connections.
     #[arg(long, value_name = "N")]
     pub(crate) threads: Option<NonZero<usize>>,
+    /// Stop when the standard input ends.
+    #[arg(long, hide = true)]
+    pub(crate) until_input_ends: bool,
 }
 
 #[derive(Args, Debug)]
 #[command(next_help_heading = "The run")]
 pub(crate) struct RunArgs {
+    /// Open a lost connection again and repeat its requests, for up to 10 s, as QEMU does.
+    #[arg(long)]
+    pub(crate) reconnect: bool,
     /// A profile's writes a second, or else requests a second, from all sites together. They are
     /// sent on schedule whatever the replies do. Several rates are measured one after another.
     /// [default: that of the profile at its scale, or else 10000]

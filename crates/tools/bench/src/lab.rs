@@ -9,10 +9,11 @@ use anyhow::{Context, ensure};
 use serde::Deserialize;
 use tempfile::{NamedTempFile, TempDir};
 
-use crate::FloorServer;
 use crate::args::{Endpoint, LabArgs, Prefer};
+use crate::floor::process::FloorProcess;
 use crate::profile::Layout;
 use crate::target::Volumes;
+use crate::usage::FLOOR;
 
 #[derive(Deserialize)]
 pub(crate) struct Lab {
@@ -23,7 +24,7 @@ pub(crate) struct Lab {
     floor: BTreeMap<String, FloorRoute>,
 }
 
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
 pub(crate) struct Process {
     #[serde(default)]
     pub(crate) name: String,
@@ -51,7 +52,7 @@ struct FloorRoute {
 
 /// Floor servers on the lab's disk, which stop when this is dropped.
 pub(crate) struct Floors {
-    _servers: Vec<FloorServer>,
+    _servers: Vec<FloorProcess>,
     _dir: TempDir,
 }
 
@@ -122,12 +123,15 @@ impl Lab {
     }
 
     /// Starts the floor servers, and returns the address across the link for each site's clients.
-    pub(crate) fn start_floors(&self) -> anyhow::Result<(Floors, Vec<Endpoint>)> {
+    pub(crate) fn start_floors(&mut self) -> anyhow::Result<(Floors, Vec<Endpoint>)> {
         ensure!(!self.floor.is_empty(), "this lab has no route to a floor: use --no-floor");
         let dir = TempDir::with_prefix_in("bench-floor-", &self.cli.dir)?;
         let (mut servers, mut endpoints) = (Vec::new(), Vec::new());
         for (site, route) in &self.floor {
-            servers.push(FloorServer::start(&route.listen, &dir.path().join(site), None)?);
+            let server = FloorProcess::start(&route.listen, &dir.path().join(site))?;
+            let (name, pid) = (format!("{site}-{FLOOR}"), Some(server.pid()));
+            self.processes.push(Process { name, role: FLOOR.into(), pid, ..Process::default() });
+            servers.push(server);
             endpoints.push(Endpoint { site: site.clone(), address: route.via_link.clone() });
         }
         Ok((Floors { _servers: servers, _dir: dir }, endpoints))

@@ -163,7 +163,12 @@ impl<'a> Run<'a> {
     }
 
     fn context<'b>(&'b self, checker: &'b Checker) -> Context<'b> {
-        Context { volumes: &self.target.volumes, checker, stop: self.stop }
+        Context {
+            volumes: &self.target.volumes,
+            checker,
+            stop: self.stop,
+            reconnects: self.args.run.reconnect,
+        }
     }
 
     /// A name that no other load machine of the run has.

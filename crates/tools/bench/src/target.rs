@@ -39,6 +39,7 @@ pub(crate) struct Volumes {
     pub(crate) journal: Option<u32>,
 }
 
+#[derive(Clone)]
 pub(crate) struct Volume {
     pub(crate) name: String,
     /// How many bytes, from its start, the run may touch.
@@ -53,7 +54,7 @@ impl Target {
         lab: Option<&Path>,
         stop: &AtomicBool,
     ) -> anyhow::Result<Target> {
-        let lab = lab.map(|dir| Lab::read(dir, &args.lab.binary()?)).transpose()?;
+        let mut lab = lab.map(|dir| Lab::read(dir, &args.lab.binary()?)).transpose()?;
         ensure!(lab.is_some() || !args.profile.cut, "--cut needs --lab");
         let mirror = match &lab {
             Some(lab) if args.target.nbd.is_empty() && !args.lab.floor_only => {
@@ -61,7 +62,7 @@ impl Target {
             }
             _ => sites(&args.target.nbd),
         };
-        let (floors, floor) = match &lab {
+        let (floors, floor) = match &mut lab {
             Some(lab) if args.target.floor.is_empty() && !args.lab.no_floor => {
                 let (floors, endpoints) = lab.start_floors()?;
                 (Some(floors), sites(&endpoints))

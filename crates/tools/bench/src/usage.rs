@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::lab::Lab;
 
-/// The roles under which the benchmark's own process appears.
+/// The roles under which the benchmark's own processes appear.
 pub(crate) const GENERATOR: &str = "generator";
 pub(crate) const FLOOR: &str = "floor";
 
@@ -43,15 +43,7 @@ impl Reading {
     /// `own_name` is the name that this process is given.
     pub(crate) fn take(lab: Option<&Lab>, own_name: &str) -> Reading {
         let (time, mut totals) = (Instant::now(), Usage::default());
-        if let Some(mut own) = ProcessUsage::read(std::process::id(), GENERATOR) {
-            let threads: BTreeMap<_, _> =
-                own.threads.extract_if(.., |_, (name, _)| name.starts_with(FLOOR)).collect();
-            if !threads.is_empty() {
-                let cpu = threads.values().map(|(_, cpu)| cpu).sum();
-                let floor = ProcessUsage { role: FLOOR.into(), cpu, threads, memory_max_bytes: 0 };
-                own.cpu -= cpu;
-                totals.processes.insert(FLOOR.to_owned(), floor);
-            }
+        if let Some(own) = ProcessUsage::read(std::process::id(), GENERATOR) {
             totals.processes.insert(own_name.to_owned(), own);
         }
         for process in lab.iter().flat_map(|lab| &lab.processes) {

@@ -6,9 +6,11 @@
 //! A cut closes a `gate`, which holds a flow's bytes and its end until the gate opens again.
 
 mod address;
+mod annex;
 mod command;
 pub mod control;
 mod gate;
+mod ledger;
 mod link;
 mod relay;
 mod settings;

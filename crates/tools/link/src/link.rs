@@ -2,8 +2,9 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::num::NonZeroU16;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use serde::{Deserialize, Serialize};
@@ -11,20 +12,23 @@ use tokio::runtime::{Builder, Runtime};
 
 use crate::address::{address, numbers};
 use crate::gate::Gates;
-use crate::relay::{Direction, Relay};
+use crate::ledger::Ledger;
+use crate::relay::{Direction, Relay, Wire};
 use crate::settings::{Cut, End, Place, Route, Shape};
-use crate::switchboard::{self, Line, Way};
+use crate::switchboard::{self, Duty, Line, Turns, Way};
 
 /// The links between all three sites. Dropping it closes every route and connection.
 pub struct Link {
     port: u16,
-    _switchboard: Runtime,
+    duty: Duty,
+    switchboard: Runtime,
     table: Arc<Mutex<Table>>,
 }
 
 struct Table {
     shape: Shape,
     relay: Arc<Relay>,
+    ledger: Arc<Ledger>,
     callers: HashMap<u16, End>,
     /// By the callers' site and the target's number.
     routes: HashMap<(Place, u16), Route>,
@@ -47,20 +51,40 @@ impl Link {
 
     /// One of the `parts` that share the connections, and that have equal shares of the speed.
     pub fn start_part(shape: Shape, port: u16, parts: NonZeroU16) -> io::Result<Link> {
+        let mut link = Link::new(shape, parts, Ledger::create()?, Duty::First)?;
+        link.answer(switchboard::listen(port)?, || ())?;
+        Ok(link)
+    }
+
+    pub(crate) fn new(
+        shape: Shape,
+        parts: NonZeroU16,
+        ledger: Ledger,
+        duty: Duty,
+    ) -> io::Result<Link> {
         let shape = Shape { bandwidth: shape.bandwidth.divided_by(parts), ..shape };
-        let relay = Arc::new(Relay::start(shape.bandwidth, parts.get().into())?);
-        let (callers, routes, directions, gates) = Default::default();
-        let table =
-            Arc::new(Mutex::new(Table { shape, relay, callers, routes, directions, gates }));
+        let relay = Arc::new(Relay::start(shape.bandwidth, parts.get().into(), duty)?);
+        let (ledger, (callers, routes, directions, gates)) = (Arc::new(ledger), Default::default());
+        let table = Table { shape, relay, ledger, callers, routes, directions, gates };
         let switchboard = Builder::new_multi_thread()
             .worker_threads(1)
             .thread_name("switchboard")
             .enable_all()
             .build()?;
-        let (context, shared) = (switchboard.enter(), table.clone());
-        let port = switchboard::open(port, move |dialled| lock(&shared).line(dialled))?;
-        drop(context);
-        Ok(Link { port, _switchboard: switchboard, table })
+        Ok(Link { port: 0, duty, switchboard, table: Arc::new(Mutex::new(table)) })
+    }
+
+    /// Begins to put callers through. `when_full` is called the first time that files run short.
+    pub(crate) fn answer(
+        &mut self,
+        listener: TcpListener,
+        when_full: impl FnOnce() + Send + 'static,
+    ) -> io::Result<()> {
+        self.port = listener.local_addr()?.port();
+        let (shared, table) = (self.table.clone(), lock(&self.table));
+        let turns = Turns::new(self.duty, table.relay.clone(), table.ledger.clone(), when_full);
+        let _context = self.switchboard.enter();
+        switchboard::open(listener, turns, move |dialled| lock(&shared).line(dialled))
     }
 
     /// Each replaces any that has the same number.
@@ -86,8 +110,7 @@ impl Link {
 
     pub fn stats(&self) -> Stats {
         let table = lock(&self.table);
-        let delivered =
-            |ends| table.directions.get(&ends).map_or(0, |direction| direction.delivered_bytes());
+        let delivered = |ends| table.ledger.account(ends).delivered_bytes.load(Relaxed);
         Stats {
             a_to_b_bytes: delivered((Place::A, Place::B)),
             b_to_a_bytes: delivered((Place::B, Place::A)),
@@ -117,7 +140,8 @@ impl Table {
         let direction = self.directions.entry((from.place, to.place)).or_insert_with(|| {
             let delay = self.shape.round_trip(from.place, to.place) / 2;
             let jitter = self.shape.jitter(from.place, to.place) / 2;
-            Arc::new(Direction::new(delay, jitter, self.shape.bandwidth))
+            let wire = Wire::new(delay, jitter, self.shape.bandwidth);
+            Arc::new(Direction::new(wire, self.ledger.clone(), (from.place, to.place)))
         });
         Way { direction: direction.clone(), gate: self.gates.between(from, to) }
     }

@@ -3,14 +3,18 @@
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use rustix::net::sockopt;
+use rustix::process::{Resource, getrlimit};
+use socket2::{Domain, Socket, Type};
 use tokio::io::Interest;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
 
 use crate::gate::Gate;
+use crate::ledger::Ledger;
 use crate::relay::{Direction, Flow, Relay};
 
 /// When Linux gives up on a handshake that nobody answers.
@@ -18,10 +22,10 @@ const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(127);
 const RETRY: Duration = Duration::from_millis(20);
 
 /// After a cut, everybody calls at once.
-const BACKLOG: u32 = 4096;
+const BACKLOG: i32 = 4096;
 
 /// Left to itself the kernel would hide tens of megabytes in front of the link's queue.
-const RECEIVE_BUFFER_BYTES: u32 = 512 << 10;
+const RECEIVE_BUFFER_BYTES: usize = 512 << 10;
 
 /// All that is needed to put a caller through.
 pub(crate) struct Line {
@@ -38,32 +42,80 @@ pub(crate) struct Way {
 }
 
 impl Way {
-    fn flow(&self, source: std::net::TcpStream, sink: std::net::TcpStream) -> Flow {
+    fn flow(&self, source: Arc<std::net::TcpStream>, sink: Arc<std::net::TcpStream>) -> Flow {
         Flow::new(source, sink, self.gate.clone(), self.direction.clone())
     }
 }
 
-/// Answers at every loopback address, and returns the port. `look_up` is given the address dialled.
-pub(crate) fn open(
-    port: u16,
-    look_up: impl Fn(IpAddr) -> Option<Line> + Send + 'static,
-) -> io::Result<u16> {
-    let everywhere = (Ipv4Addr::UNSPECIFIED, port).into();
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Duty {
+    First,
+    /// See [`crate::annex`].
+    Annex,
+}
+
+/// Says when this process takes callers from the listener, which it may share with another.
+pub(crate) struct Turns {
+    duty: Duty,
+    relay: Arc<Relay>,
+    ledger: Arc<Ledger>,
+    flows_max: usize,
+    when_full: Option<Box<dyn FnOnce() + Send>>,
+}
+
+impl Turns {
+    pub(crate) fn new(
+        duty: Duty,
+        relay: Arc<Relay>,
+        ledger: Arc<Ledger>,
+        when_full: impl FnOnce() + Send + 'static,
+    ) -> Turns {
+        let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |it| it as usize);
+        // The rest are for handshakes, and for sinks that are full.
+        let flows_max = files - files / 5;
+        Turns { duty, relay, ledger, flows_max, when_full: Some(Box::new(when_full)) }
+    }
+
+    fn is_ours(&mut self) -> bool {
+        let is_first_full = &self.ledger.counters().is_first_full;
+        if self.duty == Duty::Annex {
+            return is_first_full.load(Relaxed) != 0;
+        }
+        let is_full = self.relay.open_flows() >= self.flows_max;
+        is_first_full.store(is_full.into(), Relaxed);
+        if let Some(when_full) = self.when_full.take_if(|_| is_full) {
+            when_full();
+        }
+        !is_full
+    }
+}
+
+/// Listens at every loopback address.
+pub(crate) fn listen(port: u16) -> io::Result<std::net::TcpListener> {
+    let everywhere = SocketAddr::from((Ipv4Addr::UNSPECIFIED, port));
     let socket = new_socket(everywhere)?;
-    socket.set_reuseaddr(true)?;
+    socket.set_reuse_address(true)?;
     // Before Linux 5.7 only root may do this. Other machines then connect, and are hung up on.
     let _ = socket.bind_device(Some(b"lo"));
-    socket.bind(everywhere)?;
-    let listener = socket.listen(BACKLOG)?;
-    let port = listener.local_addr()?.port();
-    tokio::spawn(answer(listener, look_up));
-    Ok(port)
+    socket.bind(&everywhere.into())?;
+    socket.listen(BACKLOG)?;
+    Ok(socket.into())
+}
+
+/// `look_up` is given the address dialled.
+pub(crate) fn open(
+    listener: std::net::TcpListener,
+    turns: Turns,
+    look_up: impl Fn(IpAddr) -> Option<Line> + Send + 'static,
+) -> io::Result<()> {
+    tokio::spawn(answer(TcpListener::from_std(listener)?, turns, look_up));
+    Ok(())
 }
 
 /// Accepted sockets inherit these options from their listener.
-fn new_socket(address: SocketAddr) -> io::Result<TcpSocket> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_nodelay(true)?;
+fn new_socket(address: SocketAddr) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+    socket.set_tcp_nodelay(true)?;
     socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
     // Both only sharpen the timing: a default such as BBR would pace what the direction has timed.
     let _ = sockopt::set_tcp_congestion(&socket, "reno");
@@ -71,8 +123,11 @@ fn new_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     Ok(socket)
 }
 
-async fn answer(listener: TcpListener, look_up: impl Fn(IpAddr) -> Option<Line>) {
+async fn answer(listener: TcpListener, mut turns: Turns, look_up: impl Fn(IpAddr) -> Option<Line>) {
     loop {
+        while !turns.is_ours() {
+            sleep(RETRY).await;
+        }
         match listener.accept().await {
             Ok((caller, _)) => {
                 // A caller that cannot be put through is hung up on, which is all it can be told.
@@ -99,9 +154,10 @@ async fn put_through(caller: TcpStream, line: Line) -> io::Result<()> {
             return Ok(());
         }
     }
-    let callee = new_socket(line.target)?.connect(line.target).await?;
-    let (caller, callee) = (caller.into_std()?, callee.into_std()?);
-    let out = line.out.flow(caller.try_clone()?, callee.try_clone()?);
+    let callee =
+        TcpSocket::from_std_stream(new_socket(line.target)?.into()).connect(line.target).await?;
+    let (caller, callee) = (Arc::new(caller.into_std()?), Arc::new(callee.into_std()?));
+    let out = line.out.flow(caller.clone(), callee.clone());
     line.relay.carry([out, line.back.flow(callee, caller)]);
     Ok(())
 }

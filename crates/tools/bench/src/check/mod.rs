@@ -106,6 +106,13 @@ impl Checker {
         OpenWrite { start, versions }
     }
 
+    pub(crate) fn fill_again(&self, write: &OpenWrite, payload: &mut [u8]) {
+        let cells = self.cells(write.start).zip(payload.chunks_mut(self.cell(write.start)));
+        cells
+            .zip(&write.versions)
+            .for_each(|((place, cell), it)| self.pattern.fill(cell, place, *it));
+    }
+
     pub(crate) fn end_write(&self, write: &OpenWrite, acknowledged: bool) {
         let end = if acknowledged { History::write_happened } else { History::write_failed };
         for (place, &version) in self.cells(write.start).zip(&write.versions) {

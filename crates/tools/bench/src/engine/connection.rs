@@ -60,6 +60,8 @@ pub(super) struct Shared<'a> {
 
 pub(super) struct Connection {
     stream: Socket,
+    /// Whether the socket has failed, and another is being opened.
+    pub(super) is_away: bool,
     /// Requests that are due but not yet sent. [`QUEUE_TIME_MAX`] bounds this queue.
     waiting: VecDeque<(Op, Instant)>,
     /// The rest of a request of which the socket took only a part.
@@ -76,6 +78,7 @@ impl Connection {
     pub(super) fn new(stream: Socket) -> Connection {
         Connection {
             stream,
+            is_away: false,
             waiting: VecDeque::new(),
             outgoing: BytesMut::new(),
             awaits_room: false,
@@ -89,6 +92,24 @@ impl Connection {
     pub(super) fn submit(&mut self, op: Op, due: Instant, shared: &mut Shared) -> io::Result<()> {
         self.waiting.push_back((op, due));
         self.send_waiting(shared)
+    }
+
+    /// Goes on with a new socket, and queues the requests in flight again, in their order.
+    pub(super) fn resume(&mut self, stream: Socket, checker: &Checker) {
+        (self.stream, self.is_away, self.awaits_room) = (stream, false, false);
+        (self.outgoing, self.incoming) = Default::default();
+        let mut pending = Vec::from_iter(&self.pending);
+        pending.sort_unstable_by_key(|(cookie, _)| **cookie);
+        for (&cookie, Pending { op, check, .. }) in pending {
+            let ((command, payload), offset) = (command_and_payload(*op), op.place.offset);
+            RequestHeader { flags: 0, command, cookie, offset, len: op.len }
+                .encode(&mut self.outgoing);
+            if let Check::Write(write) = check {
+                let start = self.outgoing.len();
+                self.outgoing.resize(start + payload, 0);
+                checker.fill_again(write, &mut self.outgoing[start..]);
+            }
+        }
     }
 
     /// It must follow each attempt to send.
@@ -126,7 +147,7 @@ impl Connection {
                 });
                 continue;
             }
-            if !self.outgoing.is_empty() || self.pending.len() == IN_FLIGHT_MAX {
+            if self.is_away || !self.outgoing.is_empty() || self.pending.len() == IN_FLIGHT_MAX {
                 break;
             }
             self.waiting.pop_front();
@@ -142,11 +163,7 @@ impl Connection {
 
     /// Returns the bytes of the request, which counts as in flight from now on.
     fn encode<'a>(&mut self, op: Op, due: Instant, shared: &'a mut Shared) -> &'a [u8] {
-        let (command, payload) = match op.class {
-            Class::Write | Class::JournalWrite => (command::WRITE, op.len as usize),
-            Class::Read | Class::JournalRead => (command::READ, 0),
-            Class::Zero => (command::WRITE_ZEROES, 0),
-        };
+        let (command, payload) = command_and_payload(op);
         let len = RequestHeader::SIZE + payload;
         shared.buffer.resize(len.max(shared.buffer.len()), 0);
         let (mut header, payload) = shared.buffer[..len].split_at_mut(RequestHeader::SIZE);
@@ -205,7 +222,10 @@ impl Connection {
         let cookie = header.get_u64();
         let Some(pending) = self.pending.get(&cookie).filter(|_| start == magic::SIMPLE_REPLY)
         else {
-            return Err(io::Error::other("the server sent a reply to no request"));
+            return Err(io::Error::new(
+                ErrorKind::InvalidData,
+                "the server sent a reply to no request",
+            ));
         };
         let has_data = succeeded && matches!(pending.check, Check::Read(_));
         let len = if has_data { pending.op.len as usize } else { 0 };
@@ -239,6 +259,14 @@ impl Connection {
             .encode(&mut self.outgoing);
         // The socket is closed next in any case, so a failure here does not matter.
         let _ = write_some(&mut self.stream, &self.outgoing);
+    }
+}
+
+fn command_and_payload(op: Op) -> (u16, usize) {
+    match op.class {
+        Class::Write | Class::JournalWrite => (command::WRITE, op.len as usize),
+        Class::Read | Class::JournalRead => (command::READ, 0),
+        Class::Zero => (command::WRITE_ZEROES, 0),
     }
 }
 

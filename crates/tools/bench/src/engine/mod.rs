@@ -4,6 +4,7 @@ mod connection;
 mod durations;
 mod handshake;
 mod poller;
+mod redial;
 mod schedule;
 mod stats;
 mod worker;
@@ -41,6 +42,7 @@ pub(crate) struct Context<'a> {
     pub(crate) volumes: &'a Volumes,
     pub(crate) checker: &'a Checker,
     pub(crate) stop: &'a AtomicBool,
+    pub(crate) reconnects: bool,
 }
 
 #[derive(Clone, Copy)]

@@ -3,12 +3,13 @@
 use std::io;
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
 
 use super::connection::{Completion, Connection, Outcome, Shared};
 use super::poller::{Poller, Ready, TICK};
+use super::redial::Redialler;
 use super::schedule::Schedule;
 use super::stats::{Recorder, StatsByClass};
 use super::{Context, Progress, handshake, join};
@@ -19,12 +20,17 @@ const SEND_BATCH: usize = 16;
 
 const BUFFER_BYTES: usize = 256 << 10;
 
-/// The connections of one job, by volume. A connection that fails is not opened again.
+/// How often the thread looks for connections that have been opened again.
+const REDIAL_POLL: Duration = Duration::from_millis(1);
+
+/// The connections of one job, by volume.
 pub(super) struct Sockets<'a> {
     context: Context<'a>,
     poller: Poller,
     connections: FxHashMap<u32, Connection>,
     ready: Vec<Ready>,
+    /// It is present if lost connections are opened again, and has the address of each.
+    redial: Option<(Redialler, FxHashMap<u32, String>)>,
     shared: Shared<'a>,
     next_liveness_check: Instant,
 }
@@ -103,6 +109,9 @@ impl<'a> Sockets<'a> {
             poller,
             connections,
             ready: Vec::new(),
+            redial: context
+                .reconnects
+                .then(|| (Redialler::start(at_once), wanted.iter().cloned().collect())),
             shared: Shared { checker: context.checker, buffer, completions: Vec::new() },
             next_liveness_check: Instant::now(),
         })
@@ -120,29 +129,64 @@ impl<'a> Sockets<'a> {
         self.poller.note_sent();
         let result = connection.submit(op, due, &mut self.shared);
         if let Err(error) = result.and(connection.watch_room(&self.poller, op.place.volume)) {
-            self.fail(op.place.volume, &error);
+            self.lose(op.place.volume, &error);
         }
     }
 
     /// Waits for replies, or until `until`, and takes the replies.
     fn wait(&mut self, until: Option<Instant>) -> io::Result<()> {
-        self.poller.wait(until, &mut self.ready)?;
+        let is_redialling = self.redial.as_ref().is_some_and(|(it, _)| it.is_busy());
+        let soon = is_redialling.then(|| Instant::now() + REDIAL_POLL);
+        self.poller.wait(until.into_iter().chain(soon).min(), &mut self.ready)?;
         let mut ready = std::mem::take(&mut self.ready);
         ready.drain(..).for_each(|ready| self.handle(&ready));
         self.ready = ready;
+        self.resume_connections();
         self.fail_silent_connections();
         Ok(())
     }
 
     fn handle(&mut self, ready: &Ready) {
-        let Some(connection) = self.connections.get_mut(&ready.key) else { return };
+        let Some(connection) = self.connections.get_mut(&ready.key).filter(|it| !it.is_away) else {
+            return;
+        };
         let mut result = if ready.readable { connection.receive(&mut self.shared) } else { Ok(()) };
         if ready.closed {
             result = result.and(Err(io::Error::other("the server closed the connection")));
         }
         let result = result.and_then(|()| connection.flush(&mut self.shared));
         if let Err(error) = result.and(connection.watch_room(&self.poller, ready.key)) {
-            self.fail(ready.key, &error);
+            self.lose(ready.key, &error);
+        }
+    }
+
+    fn lose(&mut self, volume: u32, error: &io::Error) {
+        // A server that has answered wrongly gets no second chance.
+        let redial = self.redial.as_mut().filter(|_| error.kind() != io::ErrorKind::InvalidData);
+        let Some(((redialler, addresses), connection)) =
+            redial.zip(self.connections.get_mut(&volume))
+        else {
+            return self.fail(volume, error);
+        };
+        if !std::mem::replace(&mut connection.is_away, true) {
+            redialler.call(
+                volume,
+                addresses[&volume].clone(),
+                self.context.volumes.get(volume).clone(),
+            );
+        }
+    }
+
+    fn resume_connections(&mut self) {
+        while let Some((key, opened)) = self.redial.as_mut().and_then(|(it, _)| it.next_outcome()) {
+            let Some(connection) = self.connections.get_mut(&key) else { continue };
+            match opened.map_err(io::Error::other).and_then(|it| self.poller.watch(it, key)) {
+                Ok(stream) => {
+                    connection.resume(stream, self.shared.checker);
+                    self.handle(&Ready { key, readable: false, closed: false });
+                }
+                Err(error) => self.fail(key, &error),
+            }
         }
     }
 

@@ -3,6 +3,7 @@
 //! It puts the payload on disk with group commit, and replies. It keeps no index, no checksum and
 //! no second copy, so it cannot be read.
 
+pub(crate) mod process;
 pub(crate) mod relay;
 mod ring;
 mod worker;
@@ -43,6 +44,9 @@ pub struct FloorServer {
 pub(crate) fn run(args: &FloorArgs) -> anyhow::Result<()> {
     let server = FloorServer::start(&args.listen, &args.dir, args.threads)?;
     println!("the floor is listening on {}", server.address());
+    if args.until_input_ends {
+        return Ok(std::io::copy(&mut std::io::stdin(), &mut std::io::sink()).map(drop)?);
+    }
     loop {
         std::thread::park();
     }

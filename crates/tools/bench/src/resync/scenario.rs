@@ -215,7 +215,12 @@ impl<'a> Scenario<'a> {
     }
 
     fn run(&self, title: &str, jobs: Vec<Job>, length: Length) -> anyhow::Result<Stats> {
-        let context = Context { volumes: &self.volumes, checker: &self.checker, stop: self.stop };
+        let context = Context {
+            volumes: &self.volumes,
+            checker: &self.checker,
+            stop: self.stop,
+            reconnects: false,
+        };
         let mut total = Stats::default();
         let all = engine::run(title, jobs, length, context, &mut || ())?;
         engine::each(&all).for_each(|(_, stats)| total.add(stats));

@@ -5,7 +5,6 @@ use std::io::{self, ErrorKind, IoSlice, Write};
 use std::net::{Shutdown, TcpStream};
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use mio::unix::SourceFd;
@@ -20,11 +19,15 @@ const HEAD_START: Duration = Duration::from_micros(25);
 
 const PACKETS_PER_WRITE: usize = 32;
 
-/// The two flows of a connection hold duplicates of its sockets, which close when both are over.
+/// The two flows of a connection share its sockets, which close when both are over.
 /// So an end learns of the other's death only through the flow towards it, subject to cuts.
 pub(crate) struct Flow {
-    source: TcpStream,
-    sink: TcpStream,
+    source: Arc<TcpStream>,
+    sink: Arc<TcpStream>,
+    /// A duplicate of the sink, made when that is first full. A poller has one entry for each descriptor,
+    /// and the other flow has the sink's.
+    room: Option<TcpStream>,
+    has_been_full: bool,
     gate: Gate,
     direction: Arc<Direction>,
     input: Input,
@@ -51,8 +54,8 @@ pub(super) struct Over;
 
 impl Flow {
     pub(crate) fn new(
-        source: TcpStream,
-        sink: TcpStream,
+        source: Arc<TcpStream>,
+        sink: Arc<TcpStream>,
         gate: Gate,
         direction: Arc<Direction>,
     ) -> Flow {
@@ -60,6 +63,8 @@ impl Flow {
         Flow {
             source,
             sink,
+            room: None,
+            has_been_full: false,
             gate,
             direction,
             input,
@@ -71,12 +76,26 @@ impl Flow {
 
     pub(super) fn register(&self, registry: &Registry, token: Token) -> io::Result<()> {
         registry.register(&mut SourceFd(&self.source.as_raw_fd()), token, Interest::READABLE)?;
-        registry.register(&mut SourceFd(&self.sink.as_raw_fd()), token, Interest::WRITABLE)
+        let watch = |it: &TcpStream| {
+            registry.register(&mut SourceFd(&it.as_raw_fd()), token, Interest::WRITABLE)
+        };
+        self.room.iter().try_for_each(watch)
     }
 
     pub(super) fn deregister(&self, registry: &Registry) -> io::Result<()> {
-        let sockets = [&self.source, &self.sink];
-        sockets.iter().try_for_each(|it| registry.deregister(&mut SourceFd(&it.as_raw_fd())))
+        let mut sockets = self.room.iter().chain([&*self.source]);
+        sockets.try_for_each(|it| registry.deregister(&mut SourceFd(&it.as_raw_fd())))
+    }
+
+    /// Has the poller report room in the sink, if that has been found full. It must follow each step.
+    pub(super) fn watch_room(&mut self, registry: &Registry, token: Token) -> Result<(), Over> {
+        if self.has_been_full && self.room.is_none() {
+            let room = self.sink.try_clone().map_err(|_| Over)?;
+            let source = &mut SourceFd(&room.as_raw_fd());
+            registry.register(source, token, Interest::WRITABLE).map_err(|_| Over)?;
+            self.room = Some(room);
+        }
+        Ok(())
     }
 
     pub(super) fn notice_input(&mut self, is_closing: bool) {
@@ -104,10 +123,8 @@ impl Flow {
             && let Some((count, age)) = self.read(&mut buffers.scratch)
         {
             let now = Instant::now();
-            let mut wire = self.direction.wire.lock().expect("nothing panics with the lock held");
-            self.queued_at = wire.full_until(now).unwrap_or(now);
-            let arrival = wire.send(count, now, age.min(now - free_since));
-            drop(wire);
+            let arrival;
+            (self.queued_at, arrival) = self.direction.send(count, now, age.min(now - free_since));
             self.packets.push_back(buffers.pack(count, arrival));
         }
         Ok(())
@@ -146,8 +163,11 @@ impl Flow {
                 return Err(Over);
             }
             match self.write(by, buffers) {
-                Ok(count) => self.direction.delivered_bytes.fetch_add(count as u64, Relaxed),
-                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
+                Ok(count) => self.direction.note_delivered(count),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    self.has_been_full = true;
+                    return Ok(false);
+                }
                 Err(_) => return Err(Over),
             };
         }
@@ -159,7 +179,7 @@ impl Flow {
         let arrived = self.packets.iter().take_while(|it| it.arrival <= by);
         let count = slices.iter_mut().zip(arrived).map(|(to, it)| *to = IoSlice::new(it.bytes()));
         let count = count.count();
-        let written = (&self.sink).write_vectored(&slices[..count])?;
+        let written = (&*self.sink).write_vectored(&slices[..count])?;
         let mut left = written;
         while left > 0 {
             left -= self.packets[0].advance(left);

@@ -6,6 +6,7 @@
 
 mod alarm;
 mod balance;
+mod direction;
 mod flow;
 mod packet;
 mod pump;
@@ -14,21 +15,22 @@ mod wire;
 
 use std::io;
 use std::num::NonZero;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc::{Sender, channel};
-use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
-use std::time::Duration;
 
 use mio::{Poll, Token, Waker};
 use twinsite_busy_poll::{BusyPoll, wake_promptly};
 
 use crate::settings::Bandwidth;
+use crate::switchboard::Duty;
 use balance::Load;
+pub(crate) use direction::Direction;
 pub(crate) use flow::Flow;
 use pump::{Order, Pump};
 pub(crate) use stamp::stamp_arrivals;
-use wire::Wire;
+pub(crate) use wire::Wire;
 
 const BELL: Token = Token(usize::MAX);
 const ALARM: Token = Token(usize::MAX - 1);
@@ -40,22 +42,6 @@ const PUMPS_MAX: usize = 12;
 
 /// A smaller machine has no core to spare for polling.
 const POLLING_CORES_MIN: usize = 16;
-
-/// One direction of one link.
-pub(crate) struct Direction {
-    wire: Mutex<Wire>,
-    delivered_bytes: AtomicU64,
-}
-
-impl Direction {
-    pub(crate) fn new(delay: Duration, jitter: Duration, bandwidth: Bandwidth) -> Direction {
-        Direction { wire: Wire::new(delay, jitter, bandwidth).into(), delivered_bytes: 0.into() }
-    }
-
-    pub(crate) fn delivered_bytes(&self) -> u64 {
-        self.delivered_bytes.load(Relaxed)
-    }
-}
 
 /// The pumps. Dropping it closes every flow.
 pub(crate) struct Relay {
@@ -88,10 +74,12 @@ impl Post {
 
 impl Relay {
     /// So many `relays` share the machine. Several mean a large lab, which has no time to spare for polling.
-    pub(crate) fn start(bandwidth: Bandwidth, relays: usize) -> io::Result<Relay> {
+    pub(crate) fn start(bandwidth: Bandwidth, relays: usize, duty: Duty) -> io::Result<Relay> {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get) / relays;
         let (mut pumps, mut ends) = (Vec::new(), Vec::new());
-        for _ in 0..(cores * 3 / 8).clamp(2, PUMPS_MAX) {
+        // An annex seldom has more than a third as many connections as the first process.
+        let share = if duty == Duty::Annex { cores / 8 } else { cores * 3 / 8 };
+        for _ in 0..share.clamp(2, PUMPS_MAX) {
             let (poll, (orders, inbox)) = (Poll::new()?, channel());
             let bell = Waker::new(poll.registry(), BELL)?;
             pumps.push(Post { orders, bell, load: Load::default() });
@@ -121,6 +109,11 @@ impl Relay {
         for (id, flow) in (2 * connection..).zip(flows) {
             pump.order(Order::Carry(id, Box::new(flow)));
         }
+    }
+
+    /// Each holds one open file.
+    pub(crate) fn open_flows(&self) -> usize {
+        self.shared.open_flows.load(Relaxed)
     }
 
     pub(crate) fn review_gates(&self) {

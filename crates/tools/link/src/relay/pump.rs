@@ -152,7 +152,11 @@ impl Pump {
                 continue;
             };
             entry.due = None;
-            if entry.flow.step(now, &mut self.buffers).is_err() {
+            let stepped = entry.flow.step(now, &mut self.buffers);
+            if stepped
+                .and_then(|()| entry.flow.watch_room(self.poll.registry(), Token(id)))
+                .is_err()
+            {
                 self.remove(id)?;
                 self.shared.open_flows.fetch_sub(1, Relaxed);
                 continue;

@@ -17,7 +17,7 @@ const LARGEST_PACKET_BYTES: usize = 256 << 10;
 /// How long the delay keeps one value, on average, where it wanders.
 const WANDER_SPELL: Duration = Duration::from_millis(4);
 
-pub(super) struct Wire {
+pub(crate) struct Wire {
     delay: Duration,
     jitter: Duration,
     /// What is added to the delay, and until when.
@@ -26,11 +26,11 @@ pub(super) struct Wire {
     bandwidth: Bandwidth,
     queue_span: Duration,
     /// When the last queued bit leaves the near end.
-    idle_at: Instant,
+    pub(super) idle_at: Instant,
 }
 
 impl Wire {
-    pub(super) fn new(delay: Duration, jitter: Duration, bandwidth: Bandwidth) -> Wire {
+    pub(crate) fn new(delay: Duration, jitter: Duration, bandwidth: Bandwidth) -> Wire {
         let queue_span = bandwidth.time_for(QUEUE_BYTES).min(QUEUE_SPAN);
         let now = Instant::now();
         let wander = (Duration::ZERO, now);
