@@ -1,6 +1,6 @@
 //! `twinsite capacity`.
 
-use twinsite_api::admin::{Capacity, Client, GroupSpace, NodeSpace, Space};
+use twinsite_api::admin::{Capacity, Client, GroupSpace, NodeSpace, SiteSpace, Space};
 
 use crate::output::{Format, table};
 use crate::size;
@@ -34,11 +34,21 @@ fn describe(Capacity { sites, nodes, groups }: &Capacity) -> String {
     };
     let of_groups = ["GROUP", "VOLUMES", "USED", "RESYNC NEEDS", "PROVISIONED", "COPIES A SITE"];
     [
-        table(header("SITE"), sites.iter().map(|it| row(it.site.to_string(), it.space))),
+        table(header("SITE"), sites.iter().map(|it| row(it.site.to_string(), it.space)))
+            + &sites.iter().filter_map(forecast).collect::<String>(),
         table(header("NODE"), nodes.iter().map(node)),
         table(of_groups, groups.iter().map(group_row)),
     ]
     .join("\n\n")
+}
+
+fn forecast(site: &SiteSpace) -> Option<String> {
+    let when = match site.full_in_seconds? / 86_400 {
+        0 => "within a day".to_owned(),
+        1 => "in 1 day".to_owned(),
+        days => format!("in {days} days"),
+    };
+    Some(format!("\nAt its present rate of growth, site {} will be full {when}.", site.site))
 }
 
 fn row(name: String, space: Space) -> [String; 7] {

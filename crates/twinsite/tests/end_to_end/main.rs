@@ -15,6 +15,7 @@ mod crossed;
 mod doctor;
 mod documents;
 mod fences;
+mod filling;
 mod guests;
 mod harness;
 mod idle_sockets;

@@ -19,6 +19,10 @@ pub struct Capacity {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct SiteSpace {
     pub site: Site,
+    /// When nothing will be free, if the data goes on growing as it has while this manager has watched it,
+    /// with most weight on the last week. It is null unless that is within ten years.
+    #[serde(default)]
+    pub full_in_seconds: Option<u64>,
     #[serde(flatten)]
     pub space: Space,
 }

@@ -139,6 +139,9 @@ pub struct DiskUse {
     pub refuses_writes: bool,
     /// Whether small test writes or reads hang, fail, or take too long for the node to take over a group.
     pub is_slow: bool,
+    /// It is the same for nodes that share their space.
+    #[serde(default, with = "twinsite_protocol::util::since_20")]
+    pub file_system: Option<u64>,
 }
 
 /// The body of a gateway's report.

@@ -2,10 +2,11 @@
 
 use std::sync::{Arc, Mutex};
 
-use twinsite_api::sync::{self, LaneStatus, NodeOrder, NodeStatus, SyncThread, Update};
+use twinsite_api::sync::{self, DiskUse, LaneStatus, NodeOrder, NodeStatus, SyncThread, Update};
 use twinsite_protocol::node::NodeInput;
 use twinsite_protocol::types::status::{Changes, ReplicaStatus};
 use twinsite_protocol::types::traffic::TrafficSample;
+use twinsite_protocol::types::version::Version;
 
 use super::diverged::DivergedHandle;
 use super::lanes::Lanes;
@@ -27,11 +28,15 @@ pub(super) fn follow_manager(lanes: Lanes, space: Space) -> SyncThread {
     let (manager, id) = (lanes.manager.clone(), lanes.settings.id);
     // Only the sync thread takes this lock.
     let ordered = Arc::new(Mutex::new(lanes));
-    let asked = ordered.clone();
+    let (asked, in_force) = (ordered.clone(), manager.in_force.clone());
     let status = move || {
         let running = &mut asked.lock().expect("a panic ends the process").running;
         let lanes = running.iter_mut().map(LaneHandle::status).collect::<Option<_>>()?;
-        Some(NodeStatus { lanes, disk: space.last_seen() })
+        let may_name = in_force.get() >= Version::TAGGED;
+        let disk = space
+            .last_seen()
+            .map(|it| DiskUse { file_system: it.file_system.filter(|_| may_name), ..it });
+        Some(NodeStatus { lanes, disk })
     };
     sync::node(&manager, id, status, move |lane, orders| {
         if let Some(lane) = ordered.lock().expect("a panic ends the process").get_or_start(lane) {

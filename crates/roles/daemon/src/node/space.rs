@@ -1,9 +1,10 @@
 //! Measures the node's free disk space, and derives how much resync may stage and whether hosts may
 //! write.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io;
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, mpsc};
 use std::thread::Thread;
 use std::time::{Duration, Instant};
@@ -114,6 +115,13 @@ pub(super) struct Space {
     /// With the time at which that measurement began.
     last_seen: Arc<Mutex<Option<(Instant, DiskUse)>>>,
     probe: DiskProbe,
+    file_system: Option<u64>,
+}
+
+/// Names the file system of `dir` among those of all machines, until this one restarts.
+fn file_system_of(dir: &Path) -> io::Result<u64> {
+    let boot = std::fs::read("/proc/sys/kernel/random/boot_id")?;
+    Ok(BuildHasherDefault::<DefaultHasher>::new().hash_one((boot, dir.metadata()?.dev())))
 }
 
 impl Space {
@@ -124,6 +132,7 @@ impl Space {
             faults: FaultFile::new(settings.disk_faults_file.clone()),
             last_seen: Arc::default(),
             probe: DiskProbe::default(),
+            file_system: file_system_of(&settings.dir).ok(),
         }
     }
 
@@ -195,6 +204,7 @@ impl Space {
             free_bytes,
             refuses_writes: for_hosts.is_none(),
             is_slow: false,
+            file_system: self.file_system.filter(|_| faults.capacity_bytes.is_none()),
         };
         Ok((disk, available < reserve))
     }

@@ -26,6 +26,7 @@ pub(crate) async fn run(manager: Manager, repair_after: Duration) {
         }
         let began = manager.now();
         manager.state().review_traffic();
+        manager.state().review_growth();
         manager.state().order_probes();
         match manager.edit(|state| Ok(plan(state))).await {
             Ok(planned) if planned.moves.is_empty() && !planned.is_balanced => {}
@@ -52,7 +53,8 @@ fn plan(state: &State) -> (Vec<Edit>, MovePlan) {
     if planned.is_empty() {
         planned = balancing::moves(state);
     }
-    for (group, steps) in planned {
+    for (group, mut steps) in planned {
+        steps.dedup_by(|one, other| one.reason == MoveReason::Outgrown && one.to == other.to);
         let bundles = group.bundles();
         moves.extend(
             steps.into_iter().map(|it| (group.name.clone(), bundles.of(it.from.shard), it)),
@@ -76,6 +78,10 @@ fn record_moves(state: &mut State, planned: MovePlan) {
             MoveReason::LostBlocks => "would not get the blocks that the members have lost",
             MoveReason::Balance => "is a worse place for it",
             MoveReason::HotNode => "is hot",
+            MoveReason::Filling => "is filling up",
+            MoveReason::Outgrown => {
+                "cannot carry all of the group, which spreads over one more node"
+            }
             MoveReason::HotLane => "uses its cores unevenly",
         };
         let message =

@@ -16,11 +16,15 @@ const DISK_PARTS: u64 = 10;
 /// It caps the latter, since other files may fill most of a large file system that the node barely uses.
 const DISK_MARGIN_MAX: u64 = 1 << 30;
 
+/// Ten years.
+const FORECAST_SECONDS_MAX: f64 = 3650.0 * 86_400.0;
+
 pub(crate) fn of(state: &State) -> Capacity {
     let nodes = nodes(state);
     let sites = Site::BOTH.map(|site| {
         let there = nodes.iter().filter(|node| node.site == site).map(|node| node.space);
-        SiteSpace { site, space: there.fold(Space::default(), Space::plus) }
+        let space = there.fold(Space::default(), Space::plus);
+        SiteSpace { site, space, full_in_seconds: seconds_until_full(state, site, &space) }
     });
     let mut groups = Vec::from_iter(state.wanted.groups().map(|group| GroupSpace {
         name: group.name.clone(),
@@ -32,6 +36,15 @@ pub(crate) fn of(state: &State) -> Capacity {
     }));
     groups.sort_by_key(|group| Reverse(group.used_bytes));
     Capacity { sites: sites.into(), nodes, groups }
+}
+
+fn seconds_until_full(state: &State, site: Site, space: &Space) -> Option<u64> {
+    let copies = state.wanted.groups().flat_map(|group| {
+        let there = group.placements.iter().filter(move |it| it.site == site);
+        there.map(|it| state.growth.trend(group.id, it.shard))
+    });
+    let seconds = space.free_bytes as f64 / Some(copies.sum::<f64>()).filter(|it| *it > 0.0)?;
+    (seconds <= FORECAST_SECONDS_MAX).then_some(seconds as u64)
 }
 
 pub(crate) fn nodes(state: &State) -> Vec<NodeSpace> {
@@ -76,7 +89,7 @@ pub(super) fn claims(state: &State) -> HashMap<NodeId, Space> {
 
 /// What each copy that is behind has yet to stage. Holes and trims take no room, so that is at most its
 /// source's data.
-fn resync_needs<'a>(
+pub(super) fn resync_needs<'a>(
     state: &'a State,
     group: &'a Group,
 ) -> impl Iterator<Item = (NodeId, u64)> + 'a {

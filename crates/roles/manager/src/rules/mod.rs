@@ -9,6 +9,7 @@ pub(crate) mod diverged;
 pub(crate) mod erasure;
 pub(crate) mod faults;
 pub(crate) mod fences;
+pub(crate) mod filling;
 pub(crate) mod gateways;
 pub(crate) mod guests;
 pub(crate) mod health;

@@ -42,6 +42,7 @@ pub(crate) fn placer(state: &State) -> Placer {
             free_bytes: disk
                 .free_bytes
                 .saturating_sub(claims.get(&node.id).map_or(0, |it| it.resync_bytes)),
+            used_bytes: claims.get(&node.id).map_or(0, |it| it.used_bytes),
             short_of_room: disk.free_bytes < disk.capacity_bytes / FREE_PARTS_MIN,
             unreached: state.is_unreached(node.id),
             open: state.is_open(node.id),
@@ -144,8 +145,13 @@ pub(crate) fn moves(state: &State) -> Vec<(Group, Vec<Move>)> {
             }
             (None, MoveReason::LostBlocks) => None,
             (None, MoveReason::NoRoom) => {
-                room_wanted(state, &GroupHealth::of(state, original), original, placement)
-                    .and_then(|bytes| placer.relocate_for_room(group, placement, bytes, &former))
+                match room_wanted(state, &GroupHealth::of(state, original), original, placement) {
+                    Some(bytes) => placer.relocate_for_room(group, placement, bytes, &former),
+                    None => {
+                        let bytes = state.used_by_placements(group, placement.node);
+                        placer.rebuild(group, placement, bytes, &former)
+                    }
+                }
             }
             (None, _) => {
                 let bytes = state.used_by_placements(group, placement.node);
@@ -303,6 +309,7 @@ fn move_candidates(state: &State) -> Vec<(MoveReason, &Group, Placement)> {
     let may_move = |group: &&Group| {
         state.rebalancing
             || group.is_moving()
+            || group.placements.iter().any(|it| state.growth.is_starved(state.now, it.node))
             || group.placements.iter().any(|placement| shares_host(state, group, *placement))
             || any_is_leaving && group.placements.iter().any(|it| is_leaving(state, it.node))
     };
@@ -323,7 +330,8 @@ fn move_candidates(state: &State) -> Vec<(MoveReason, &Group, Placement)> {
                 let is_stuck = (blocks_its_site(config, &health, placement)
                     && predecessor(state, group, placement).is_some())
                     || (room_wanted(state, &health, group, placement).is_some()
-                        && predecessor(state, group, placement).is_none());
+                        && predecessor(state, group, placement).is_none())
+                    || should_give_up(state, config, &health, group, placement);
                 let shared_host = (shares_host(state, group, placement)
                     && health.is_fully_in_sync())
                 .then_some(MoveReason::SharedHost);
@@ -385,6 +393,23 @@ fn blocks_its_site(config: &Config, health: &GroupHealth, placement: Placement) 
     is_site_out(config, placement)
         && !has_last_image(config, placement)
         && health.has_no_room(placement.node)
+}
+
+/// Whether the copy has waited for room in vain, and would do better elsewhere. A new one goes back to the
+/// member that it was to replace. A returning one is rebuilt, unless it may have blocks that the members have lost.
+fn should_give_up(
+    state: &State,
+    config: &Config,
+    health: &GroupHealth,
+    group: &Group,
+    placement: Placement,
+) -> bool {
+    state.growth.is_starved(state.now, placement.node)
+        && health.room_wanted_on(placement.node).is_some()
+        && match predecessor(state, group, placement) {
+            Some(old) => config.has(old),
+            None => !group.shards().any(|shard| health.has_lost_blocks(shard)),
+        }
 }
 
 /// The bytes that the copies on `placement`'s node need, if they lack room there and have never been

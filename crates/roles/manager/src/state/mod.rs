@@ -10,6 +10,7 @@ mod failure_detector;
 mod feed;
 mod findings;
 mod fleet;
+mod growth;
 mod history;
 mod introductions;
 mod meter;
@@ -110,6 +111,7 @@ pub(crate) struct State {
     pub rebalancing: bool,
     pub traffic: traffic::Traffic,
     pub usage: usage::Usage,
+    pub growth: growth::Growth,
     pub room: crate::rules::room::Rounds,
     pub writers: writers::Writers,
     unreached_since: BTreeMap<NodeId, Moment>,
@@ -155,6 +157,7 @@ impl State {
             rebalancing: false,
             traffic: Default::default(),
             usage: Default::default(),
+            growth: Default::default(),
             room: Default::default(),
             writers: Default::default(),
             unreached_since: BTreeMap::new(),

@@ -42,6 +42,10 @@ impl<'a> GroupHealth<'a> {
         self.resyncs().any(is_moving)
     }
 
+    pub(crate) fn is_catching_up_on(&self, node: NodeId) -> bool {
+        self.resyncs().any(|resync| resync.joiner.shares_disk_with(node) && is_moving(resync))
+    }
+
     /// Whether `node` cannot catch up because its disk is short of space.
     pub(crate) fn has_no_room(&self, node: NodeId) -> bool {
         self.resyncs()

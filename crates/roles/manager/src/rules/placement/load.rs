@@ -110,8 +110,15 @@ impl Loads {
 
     /// The traffic of all the group's shards on the node.
     pub(super) fn of_copy(&self, group: &Group, node: NodeId) -> ShardTraffic {
-        let shards =
-            group.placements_on(node).filter_map(|it| self.shards.get(&(group.id, it.shard)));
+        self.of_shards(group, group.placements_on(node))
+    }
+
+    pub(super) fn of_shards(
+        &self,
+        group: &Group,
+        copies: impl Iterator<Item = Placement>,
+    ) -> ShardTraffic {
+        let shards = copies.filter_map(|it| self.shards.get(&(group.id, it.shard)));
         shards.fold(ShardTraffic::default(), |sum, shard| ShardTraffic {
             sites: [0, 1].map(|site| sum.sites[site] + shard.sites[site]),
             used_bytes: sum.used_bytes.saturating_add(shard.used_bytes),

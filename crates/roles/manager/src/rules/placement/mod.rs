@@ -8,7 +8,7 @@
 //!
 //! A shard's *weight* estimates its size in bytes: see [`shape`]. Placement evens out weight, but keeps
 //! copies off nodes that their traffic would make hot: see [`load`]. [`relief`] moves copies off the
-//! nodes and lanes that become hot anyway, and [`crowding`] off the first lane of an upgraded node.
+//! nodes and lanes that become hot anyway, [`space`] off those that fill, and [`crowding`] off the first lane of an upgraded node.
 //!
 //! The placer deals in whole nodes. A shard has the same lane on each of its nodes, and keeps it when
 //! it moves, so that a lane talks to only one lane of each partner.
@@ -20,6 +20,7 @@ pub(crate) mod moves;
 mod rank;
 pub(crate) mod relief;
 pub(crate) mod shape;
+pub(crate) mod space;
 #[cfg(test)]
 mod tests;
 
@@ -51,6 +52,8 @@ pub(crate) struct NodeInfo<'a> {
     pub lanes: u8,
     pub capacity_bytes: u64,
     pub free_bytes: u64,
+    /// What its copies hold.
+    pub used_bytes: u64,
     pub short_of_room: bool,
     /// Whether the node is unused, and some other node has failed to connect to it.
     pub unreached: bool,
@@ -76,6 +79,7 @@ struct NodeLoad {
     host: Option<usize>,
     capacity: f64,
     free_bytes: u64,
+    usable_bytes: u64,
     short_of_room: bool,
     unreached: bool,
     open: bool,
@@ -139,6 +143,7 @@ impl Placer {
                 host: info.host.map(&mut number),
                 capacity,
                 free_bytes: info.free_bytes,
+                usable_bytes: info.free_bytes.saturating_add(info.used_bytes),
                 short_of_room: info.short_of_room,
                 unreached: info.unreached,
                 open: info.open,
@@ -252,6 +257,23 @@ impl Placer {
             .reduce(|best, next| if next.1 < best.1 { next } else { best })
     }
 
+    /// Whether `to` is free to take a copy that nobody has asked to move, and keeps the copies as far apart.
+    fn could_take(
+        &self,
+        group: &Group,
+        former: &[NodeId],
+        peers: &[usize],
+        from: usize,
+        to: usize,
+    ) -> bool {
+        let node = &self.nodes[to];
+        let mut lanes = group.holders().map(|it| it.node).chain(former.iter().copied());
+        !node.has_a_move()
+            && !node.unreached
+            && lanes.all(|lane| lane.disk() != node.node)
+            && self.shared_domain(to, peers) <= self.shared_domain(from, peers)
+    }
+
     /// The node's weight per byte of capacity, as a multiple of its site's mean.
     fn share(&self, node: usize) -> f64 {
         let usage = &self.nodes[node];
@@ -334,6 +356,12 @@ impl NodeLoad {
         let spare = self.free_bytes.saturating_sub(self.capacity as u64 / 5);
         let room = spare.clamp(self.free_bytes / 20, self.free_bytes / 2);
         self.open && !self.has_a_move() && bytes < room
+    }
+
+    /// By how many tenths of its room the node would be past [`space::FILLING`] with so many `bytes` more.
+    fn tenths_too_full(&self, bytes: u64) -> u8 {
+        let used = (self.usable_bytes - self.free_bytes).saturating_add(bytes);
+        ((used as f64 / self.usable_bytes.max(1) as f64 - space::FILLING) * 10.0).ceil() as u8
     }
 
     fn is_busy(&self) -> bool {

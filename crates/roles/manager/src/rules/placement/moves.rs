@@ -12,8 +12,8 @@ use crate::catalog::Group;
 pub(crate) enum MoveReason {
     Repair,
     Drain,
-    /// The new node has no room for the copy. The node that it was to replace takes it back, or else one
-    /// with more room takes it.
+    /// The node has no room for the copy to catch up. The node that it was to replace takes it back, or
+    /// else one with more room takes it.
     NoRoom,
     /// The site's other copy is on the same machine. The copy moves only if that parts them.
     SharedHost,
@@ -25,10 +25,14 @@ pub(crate) enum MoveReason {
     HotNode,
     /// The copy's lane is hot or crowded, so it moves to another lane of the same node.
     HotLane,
+    /// The copy's node will be full before its site is.
+    Filling,
+    /// The group is too large or too busy for the node, so some of its lanes move to one more node.
+    Outgrown,
 }
 
 /// The decision to move a placement, and those on the other lanes of its node, to another node in the
-/// same site.
+/// same site. For [`MoveReason::HotLane`] and [`MoveReason::Outgrown`] the other lanes stay.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Move {
     pub from: Placement,
@@ -107,6 +111,19 @@ impl Placer {
         let least = self.nodes[self.index(from.node)?].free_bytes.saturating_add(bytes);
         let tight = self.nodes.iter().filter(|it| it.free_bytes <= least).map(|it| it.node);
         let barred = Vec::from_iter(tight.chain(former.iter().copied()));
+        self.relocate(group, from, MoveReason::NoRoom, bytes, &barred)
+    }
+
+    /// The same for a returning copy that has no room beside its old image. All its `bytes` are copied anew.
+    pub(crate) fn rebuild(
+        &mut self,
+        group: &Group,
+        from: Placement,
+        bytes: u64,
+        former: &[NodeId],
+    ) -> Option<Move> {
+        let tight = self.nodes.iter().filter(|it| it.free_bytes - it.free_bytes / 10 <= bytes);
+        let barred = Vec::from_iter(tight.map(|it| it.node).chain(former.iter().copied()));
         self.relocate(group, from, MoveReason::NoRoom, bytes, &barred)
     }
 

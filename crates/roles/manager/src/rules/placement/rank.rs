@@ -21,6 +21,7 @@ pub(super) struct Rank {
     short_of_room: bool,
     partners_over_max: usize,
     pub busy: bool,
+    tenths_too_full: u8,
     /// By how much the node's load would exceed the level at which a hot node is left alone.
     excess_load: f64,
     /// The node's fullness if it is overweight, and otherwise zero.
@@ -50,10 +51,11 @@ impl Rank {
 
     /// Whether a move from `old` to this node is worthwhile. Each such move either separates two
     /// copies or lowers the higher fullness of the two nodes, so rebalancing terminates. None makes
-    /// a node hot, so none is undone because of load.
+    /// a node hot or too full, so none is undone.
     pub(super) fn improves_on(&self, old: &Rank) -> bool {
         let levels = self.shared_domain == old.shared_domain
             && self.partners_over_max == 0
+            && self.tenths_too_full == 0
             && self.excess_load == 0.0
             && self.fullness * GAIN_MIN < old.fullness;
         !self.unreached
@@ -73,6 +75,7 @@ impl Placer {
             short_of_room: usage.short_of_room || usage.free_bytes < request.bytes,
             partners_over_max: self.partners_over(PARTNERS_MAX, node, request.peers),
             busy: request.reason.is_some() && usage.is_busy(),
+            tenths_too_full: usage.tenths_too_full(request.bytes),
             excess_load: (self.load(node) + request.load - self.loads.target(request.site))
                 .max(0.0),
             overweight: if self.is_overweight(node) { fullness } else { 0.0 },

@@ -25,12 +25,14 @@ use crate::catalog::Group;
 
 /// The bytes a second that a move is expected to copy. It is about half of what a resync reaches
 /// between idle nodes.
-const COPY_RATE: f64 = 500e6;
+pub(crate) const COPY_RATE: f64 = 500e6;
 /// The seconds that a move takes even with no data, for its two changes of configuration.
 const MOVE_OVERHEAD_SECONDS: f64 = 1.0;
 /// A copy moves only if it makes this share of its node's load. A smaller one is not worth a move.
 /// A larger one would take the problem with it, and its hosts would feel the move the most.
 const SHARE_OF_LOAD: RangeInclusive<f64> = 0.02..=0.6;
+/// A group that spreads takes at most this share of its node's load along.
+const SPREAD_SHARE: f64 = 0.55;
 /// After a move, the destination's load is at most this fraction of what the source's was.
 const DESTINATION_MAX: f64 = 0.85;
 
@@ -65,6 +67,43 @@ impl Placer {
             moves.push((group.id, self.begin(group, placement, &best)));
             candidates.retain(|candidate| candidate.group.id != group.id);
         }
+    }
+
+    /// Returns the best move of some lanes of a group that makes too much of a node's load to move whole.
+    pub(crate) fn spread_a_group(&self, candidates: &[Candidate]) -> Option<(GroupId, Vec<Move>)> {
+        let options = candidates.iter().filter_map(|it| Some((it.group.id, self.spreading(it)?)));
+        let (id, (moves, _)) = options.max_by(|(_, one), (_, other)| one.1.total_cmp(&other.1))?;
+        Some((id, moves))
+    }
+
+    /// The moves that take about half of the node's load away, and their worth.
+    fn spreading(&self, candidate: &Candidate) -> Option<(Vec<Move>, f64)> {
+        let Candidate { group, placement: Placement { node, site, .. }, hot_for, .. } = *candidate;
+        let from = self.index(node)?;
+        let source = self.load(from);
+        if self.loads.of_copy(group, node).load_at(site) <= SHARE_OF_LOAD.end() * source
+            || source <= self.loads.target(site)
+            || self.nodes[from].has_a_move()
+            || !self.may_spread(group, candidate.placement)
+        {
+            return None;
+        }
+        let load =
+            |lanes: &[Placement]| self.loads.of_shards(group, lanes.iter().copied()).load_at(site);
+        let mut lanes = Vec::from_iter(group.placements_on(node).filter(|it| load(&[*it]) > 0.0));
+        lanes.sort_by(|one, other| load(&[*other]).total_cmp(&load(&[*one])));
+        let mut part = Vec::new();
+        for lane in lanes {
+            if load(&part) + load(&[lane]) <= SPREAD_SHARE * source {
+                part.push(lane);
+            }
+        }
+        let (traffic, load) = (self.loads.of_shards(group, part.iter().copied()), load(&part));
+        let seconds = due_move_seconds(&traffic, load / source, hot_for)?;
+        let to = self.coolest_destination(candidate, from, traffic.used_bytes)?;
+        let worth = relief_of(load, source, self.load(to) + load)? / seconds;
+        let step = |from| Move { from, to: self.nodes[to].node, reason: MoveReason::Outgrown };
+        Some((part.into_iter().map(step).collect(), worth))
     }
 
     /// Returns the best change of lane, as the moves of all the copies of one shard.
@@ -123,13 +162,11 @@ impl Placer {
         let peers = self.peers(copy.group, copy.placement.node);
         let is_suitable = |&to: &usize| {
             let node = &self.nodes[to];
-            !node.has_a_move()
-                && self.load(to) < self.loads.target(site)
-                && copy.group.holders().all(|holder| holder.node.disk() != node.node)
-                && copy.former.iter().all(|lane| lane.disk() != node.node)
+            self.load(to) < self.loads.target(site)
+                && node.tenths_too_full(used_bytes) == 0
                 && node.short_of_room <= self.nodes[from].short_of_room
                 && used_bytes < node.free_bytes / 2
-                && self.shared_domain(to, &peers) <= self.shared_domain(from, &peers)
+                && self.could_take(copy.group, &copy.former, &peers, from, to)
         };
         let rank = |to: usize| (self.partners_over(PARTNERS_MAX, to, &peers), self.load(to));
         let suitable = self.sites[site.index()].all.iter().copied().filter(is_suitable);

@@ -1,3 +1,4 @@
+mod filling;
 mod hot_spots;
 
 use std::collections::BTreeSet;
@@ -41,6 +42,7 @@ impl Cluster {
             lanes: 1,
             capacity_bytes: 100 * TIB,
             free_bytes: 50 * TIB,
+            used_bytes: 0,
             short_of_room: false,
             unreached: false,
             open: true,
