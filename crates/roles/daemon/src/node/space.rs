@@ -295,6 +295,7 @@ mod tests {
             faults,
             last_seen: Arc::default(),
             probe: DiskProbe::default(),
+            file_system: None,
         };
         assert!(space.check_room_for(8 << 20).is_ok());
         assert!(space.check_room_for(14 << 20).is_err());
