@@ -262,6 +262,7 @@ fn layout(group: GroupId, placements: &[Placement]) -> Layout {
         placements: placements.to_vec(),
         vacating: Vec::new(),
         founded: false,
+        birth: None,
         volumes: Vec::new(),
         deleted_volumes: Vec::new(),
         given_up_volumes: Vec::new(),

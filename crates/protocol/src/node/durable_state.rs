@@ -399,9 +399,9 @@ impl DurableReplica {
             placement: layout.placement_of(node)?,
             layout: layout.clone(),
             wanted_fences: WantedFences::of(layout),
-            acceptor: match layout.founded {
-                false => Acceptor::founder(node, Config::first(layout)),
-                true => Acceptor::blank(node),
+            acceptor: match !layout.founded && layout.founders().any(|it| it.node == node) {
+                true => Acceptor::founder(node, Config::first(layout)),
+                false => Acceptor::blank(node),
             },
             log: Log::default(),
             timeline: Timeline::default(),
@@ -734,6 +734,7 @@ mod tests {
             placements: vec![PLACEMENT, Placement { site: Site::B, node: NodeId(1), ..PLACEMENT }],
             vacating: Vec::new(),
             founded: false,
+            birth: None,
             volumes: Vec::new(),
             deleted_volumes: Vec::new(),
             given_up_volumes: Vec::new(),

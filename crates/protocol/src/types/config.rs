@@ -159,9 +159,9 @@ impl DerefMut for Config {
 impl Config {
     /// The configuration that a group is founded with.
     pub fn first(layout: &Layout) -> Config {
-        let mut members = SmallVec::from_slice(&layout.placements);
+        let mut members = SmallVec::from_iter(layout.founders());
         members.sort();
-        Config::from(ConfigInner {
+        let mut first = Config::from(ConfigInner {
             id: ConfigId::default(),
             prefer: layout.prefer,
             leader_seed: Rng::new(layout.group.0 as u64).next_u32(),
@@ -179,7 +179,9 @@ impl Config {
             restarts: SmallVec::new(),
             era: Era::default(),
             proposed_to: SmallVec::new(),
-        })
+        });
+        layout.birth.inspect(|birth| first.note_exposure(birth.at));
+        first
     }
 
     /// Shares memory with `known` if the two are equal. It makes no other difference.

@@ -10,6 +10,7 @@ use crate::types::fence::FencePolicy;
 use crate::types::fence::NameHash;
 use crate::types::ids::{GroupId, GroupKey, NodeId, ShardIndex, Site, VolumeId};
 use crate::types::snapshot::SnapshotOrders;
+use crate::types::time::WallTime;
 use crate::util::tables::SmallVec;
 
 /// The most shards in one group.
@@ -43,7 +44,7 @@ pub struct Layout {
     /// Placements that are no longer wanted but may still be members. A node drops its copy once it is
     /// in neither list and the group no longer needs it.
     pub vacating: Vec<Placement>,
-    /// False only until the node of every placement has reported the first configuration. Until
+    /// False only until every [founder](Layout::founders) has reported the first configuration. Until
     /// then the group has no volumes. Afterwards, a node that does not know the group has lost its
     /// disk.
     pub founded: bool,
@@ -62,6 +63,16 @@ pub struct Layout {
     pub scrub_period: Duration,
     pub resync: ResyncPolicy,
     pub snapshots: Box<SnapshotOrders>,
+    /// It is set, until the group is founded, if only one site's placements found it.
+    #[serde(default, with = "crate::util::since_20")]
+    pub birth: Option<Birth>,
+}
+
+/// The founding of a group while one site is down. That site's copies start empty, and join by a resync.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Birth {
+    pub site: Site,
+    pub at: WallTime,
 }
 
 /// The operator's settings for one group's resync.
@@ -222,6 +233,7 @@ impl Layout {
             key: _,
             revision: _,
             founded: _,
+            birth: _,
             volumes: _,
             deleted_volumes: _,
             given_up_volumes: _,
@@ -249,6 +261,12 @@ impl Layout {
             .chain(&self.vacating)
             .copied()
             .find(|placement| placement.node == node)
+    }
+
+    /// The members of the first configuration, if the group has yet to be founded.
+    pub fn founders(&self) -> impl Iterator<Item = Placement> + '_ {
+        let placements = self.placements.iter().copied();
+        placements.filter(|placement| self.birth.is_none_or(|birth| birth.site == placement.site))
     }
 
     /// Whether `node` is meant to hold a copy.

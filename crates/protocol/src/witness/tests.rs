@@ -24,6 +24,7 @@ impl Rig {
             placements: vec![placement(Site::A, 0), placement(Site::B, 1)],
             vacating: Vec::new(),
             founded: true,
+            birth: None,
             volumes: Vec::new(),
             deleted_volumes: Vec::new(),
             given_up_volumes: Vec::new(),

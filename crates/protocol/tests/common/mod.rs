@@ -26,6 +26,7 @@ pub(crate) fn layout() -> Layout {
         placements: vec![placement(Site::A, 0), placement(Site::B, 1)],
         vacating: Vec::new(),
         founded: false,
+        birth: None,
         volumes: Vec::new(),
         deleted_volumes: Vec::new(),
         given_up_volumes: Vec::new(),

@@ -45,6 +45,7 @@ impl World {
             resume: Resume::Auto,
             placements: placements.clone(),
             founded: false,
+            birth: None,
             volumes: Vec::new(),
             deleted_volumes: Vec::new(),
             given_up_volumes: Vec::new(),

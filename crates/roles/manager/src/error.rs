@@ -344,7 +344,7 @@ pub(crate) enum Error {
     DivergedNotExported { group: Name, node: String, volume: Name },
 
     #[error(
-        "nothing was created: a new group needs all its nodes and a witness, and is waiting for \
+        "nothing was created: a new group needs a witness and its nodes in each site that is up, and is waiting for \
          {missing}; bring them back and try again"
     )]
     CannotCreate { missing: String },

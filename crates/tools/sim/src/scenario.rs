@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use twinsite_protocol::types::ids::{GroupId, NodeId, ShardIndex, Site};
-use twinsite_protocol::types::layout::{Layout, Placement, Resume, WhenStale};
+use twinsite_protocol::types::layout::{Birth, Layout, Placement, Resume, WhenStale};
 
 use crate::actors::draw_first_placements;
 use crate::agenda::{Time, ms};
@@ -58,6 +58,8 @@ pub enum Family {
     Restores,
     /// Registered hosts give paths up, on which writes are still under way, among the faults that make those late.
     Paths,
+    /// Groups are founded at one site, and get their other copies among random faults.
+    Births,
 }
 
 impl Family {
@@ -106,6 +108,7 @@ impl Family {
                 };
                 Scenario { registered_hosts: true, hot_blocks: rng.chance(0.5), ..scenario }
             }
+            Births => Scenario::births(rng),
             Aftershocks => Scenario::with_aftershocks(rng),
             LostTakeovers => {
                 let faults = vec![Fault::LinkCut, Fault::SurvivorLoss];
@@ -324,6 +327,17 @@ impl Scenario {
             pattern,
             medium,
         }
+    }
+
+    fn births(rng: &mut Rng) -> Scenario {
+        let mut drawn = std::iter::repeat_with(|| Scenario::draw(rng));
+        let scenario = drawn.find(|it| matches!(it.weather, Weather::Stormy { .. }));
+        let mut scenario = scenario.expect("the draws never end");
+        scenario.storm.start = ms(0);
+        for layout in &mut scenario.layouts {
+            layout.birth = Some(Birth { site: rng.one_of(&Site::BOTH), at: Default::default() });
+        }
+        scenario
     }
 
     /// Rot is repaired at the first read, so it meets a resync only if there is much of both.
@@ -560,6 +574,7 @@ pub(crate) fn plain_layout(group: GroupId) -> Layout {
         resume: Resume::Auto,
         placements: Vec::new(),
         founded: false,
+        birth: None,
         volumes: Vec::new(),
         deleted_volumes: Vec::new(),
         given_up_volumes: Vec::new(),

@@ -261,6 +261,14 @@ fn a_write_on_a_path_that_its_host_has_given_up_lands_on_no_later_one() {
 }
 
 #[test]
+fn every_promise_holds_for_groups_that_are_born_at_one_site() {
+    for lanes in [Lanes::default(), LANES] {
+        let summary = sweep(0..SEEDS / 20, Options { lanes, ..only(Family::Births) }, 20);
+        assert_eq!(summary.failed(), 0, "{summary}");
+    }
+}
+
+#[test]
 fn no_process_takes_a_locked_volume() {
     let summary = sweep(0..SEEDS / 12, only(Family::Locks), 20);
     assert_eq!(summary.failed(), 0, "{summary}");

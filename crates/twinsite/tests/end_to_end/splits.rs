@@ -153,3 +153,28 @@ fn a_group_that_is_created_during_a_cut_reports_no_loss() {
     assert_eq!(lab.group("new")["warnings"], serde_json::json!([]));
     assert!(!lab.admin("events").succeeds().contains("possible loss"));
 }
+
+#[test]
+fn a_group_that_is_created_while_a_site_is_down_gets_its_other_copy_when_that_returns() {
+    let lab = Lab::with_volume("8MiB");
+    lab.control("kill a").succeeds();
+    lab.add_volume("born", "young", "a", "4MiB");
+    let mut expected = lab.fill("b", "born", 0, 4 * MIB);
+    lab.admin("snapshot create s --group young").succeeds();
+    lab.admin("volume clone born@s twin").succeeds();
+    lab.admin("volume grow born --size 8MiB").succeeds();
+    eventually("it is at risk", || lab.group("young")["at_risk"]["site"] == "b");
+    assert_eq!(lab.group("young")["state"], "single-site");
+    lab.admin("group promote young --site a --accept-data-loss").fails();
+
+    lab.control("power-loss b").succeeds();
+    lab.control("start b").succeeds();
+    lab.control("wipe a-node-0").succeeds();
+    lab.control("start a").succeeds();
+    lab.wait_in_sync();
+    lab.expect_mirrored("young", "twin", &expected);
+    expected.resize(8 * MIB as usize, 0);
+    lab.control("kill b").succeeds();
+    lab.wait_alone_at("young", "a");
+    lab.expect_contents("a", "born", &expected);
+}

@@ -142,6 +142,7 @@ fn add_dirty_map(state: &mut DurableState, node: NodeId, group: GroupId, volumes
         placements: [(node, Site::A), (absent, Site::B)].map(placement).into(),
         vacating: Vec::new(),
         founded: false,
+        birth: None,
         volumes: Vec::new(),
         deleted_volumes: Vec::new(),
         given_up_volumes: Vec::new(),

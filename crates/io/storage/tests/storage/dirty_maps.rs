@@ -68,6 +68,7 @@ impl Survivor {
             placements: (0..).zip([Site::A, Site::A, Site::B, Site::B]).map(placement).collect(),
             vacating: Vec::new(),
             founded: false,
+            birth: None,
             volumes: Vec::new(),
             deleted_volumes: Vec::new(),
             given_up_volumes: Vec::new(),

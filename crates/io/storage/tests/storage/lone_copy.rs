@@ -30,6 +30,7 @@ fn layout() -> Layout {
         placements: vec![ME, OTHER],
         vacating: Vec::new(),
         founded: false,
+        birth: None,
         volumes: Vec::new(),
         deleted_volumes: Vec::new(),
         given_up_volumes: Vec::new(),

@@ -41,6 +41,7 @@ fn as_survivor(test: impl FnOnce(&mut Cx, Config)) {
         placements: vec![placement(Site::A, id), placement(Site::B, OTHER)],
         vacating: Vec::new(),
         founded: false,
+        birth: None,
         volumes: Vec::new(),
         deleted_volumes: Vec::new(),
         given_up_volumes: Vec::new(),

@@ -12,7 +12,9 @@ use twinsite_protocol::types::fence::{
     Revocations,
 };
 use twinsite_protocol::types::ids::{GroupId, GroupKey, NodeId, ShardIndex, Site, VolumeId};
-use twinsite_protocol::types::layout::{Layout, Placement, Resume, ResyncPolicy, VolumeSpec};
+use twinsite_protocol::types::layout::{
+    Birth, Layout, Placement, Resume, ResyncPolicy, VolumeSpec,
+};
 use twinsite_protocol::types::limit::IoLimit;
 use twinsite_protocol::types::restores::Restores;
 use twinsite_protocol::types::snapshot::PauseId;
@@ -54,8 +56,11 @@ pub(crate) struct Group {
     /// a manager.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub cancelled: Vec<Placement>,
-    /// Whether creation has finished: every copy has reported a configuration.
+    /// Whether creation has finished: every founder has reported a configuration.
     pub founded: bool,
+    /// Set until then, if a site is down.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub birth: Option<Birth>,
     pub volumes: Vec<Volume>,
     /// The deleted volumes, which are kept so that nodes and gateways that were offline learn of
     /// them.
@@ -210,6 +215,7 @@ impl Group {
             vacating: Vec::new(),
             cancelled: Vec::new(),
             founded: false,
+            birth: None,
             volumes: Vec::new(),
             deleted_volumes: Vec::new(),
             given_up: BTreeSet::new(),
@@ -375,6 +381,7 @@ impl Group {
             resume: self.resume(),
             placements: self.placements.clone(),
             founded: self.founded,
+            birth: self.birth,
             volumes: kept.map(|volume| volume.spec).collect(),
             deleted_volumes,
             given_up_volumes,

@@ -2,7 +2,8 @@
 //!
 //! The groups are first recorded with `founded` unset, which sends their layouts to the nodes.
 //! Reconciliation sets it once every copy has reported a configuration. If progress stalls before
-//! each group has served, the whole batch is deleted again.
+//! each group has served, the whole batch is deleted again. While a site is down, only the other's copies
+//! found the groups.
 
 use std::collections::BTreeSet;
 use std::sync::Mutex;
@@ -10,9 +11,10 @@ use std::sync::Mutex;
 use twinsite_api::Name;
 use twinsite_api::admin::{GroupOptions, Preference};
 use twinsite_protocol::types::ids::{GroupId, NodeId, ShardIndex, Site};
-use twinsite_protocol::types::layout::SHARDS_MAX;
+use twinsite_protocol::types::layout::{Birth, SHARDS_MAX};
 
 use crate::catalog::{Edit, Group};
+use crate::clock;
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::health::GroupHealth;
@@ -25,6 +27,7 @@ use crate::state::State;
 const NAMES_MAX: usize = 8;
 
 /// A group that is to be created.
+#[derive(Clone)]
 pub(crate) struct NewGroup {
     pub name: Name,
     pub prefer: Preference,
@@ -44,20 +47,32 @@ pub(crate) async fn create_groups(
     }
     check(&manager.state(), &groups, options)?;
     let _fast_reports = manager.request_fast_reports();
-    // If processes are still missing after this wait, `plan` fails with their names.
-    let all_present = |state: &State| missing_processes(state, options).is_empty().then_some(());
-    manager.wait_until(manager.command_timeout() / 2, all_present).await;
-    let ids = manager.edit(move |state| plan(state, groups, options)).await?;
+    let mut has_lost_a_site = false;
+    loop {
+        // If processes are still missing after this wait, `plan` fails with their names.
+        let all_present =
+            |state: &State| missing_processes(state, options).is_empty().then_some(());
+        manager.wait_until(manager.command_timeout() / 2, all_present).await;
+        let groups = groups.clone();
+        let (ids, down) = manager.edit(move |state| plan(state, groups, options)).await?;
 
-    let missing = if !manager.wait_until_zero(|state| unfounded(state, &ids).count()).await {
-        blocking_processes(&manager.state(), &ids)
-    } else if !await_first_service(manager, &ids).await {
-        vec!["its nodes to reach each other and the witness".to_owned()]
-    } else {
-        return Ok(ids);
-    };
-    undo(manager, ids).await?;
-    Err(cannot_create(missing))
+        // A site that has just failed still counts as heard, and its copies would never report.
+        let is_overtaken = |state: &State| down.is_none() && state.site_that_is_down().is_some();
+        let left =
+            |state: &State| if is_overtaken(state) { 0 } else { unfounded(state, &ids).count() };
+        manager.wait_until_zero(left).await;
+        let missing = if unfounded(&manager.state(), &ids).next().is_some() {
+            blocking_processes(&manager.state(), &ids)
+        } else if !await_first_service(manager, &ids).await {
+            vec!["its nodes to reach each other and the witness".to_owned()]
+        } else {
+            return Ok(ids);
+        };
+        undo(manager, ids).await?;
+        if !is_overtaken(&manager.state()) || std::mem::replace(&mut has_lost_a_site, true) {
+            return Err(cannot_create(missing));
+        }
+    }
 }
 
 /// Waits until each group has served. Nodes take their first configuration from the manager even if
@@ -101,17 +116,21 @@ fn check(state: &State, groups: &[NewGroup], options: GroupOptions) -> Result<()
     Ok(())
 }
 
+/// The new groups, and the site without which they are founded.
+type Planned = (Vec<GroupId>, Option<Site>);
+
 fn plan(
     state: &State,
     mut groups: Vec<NewGroup>,
     options: GroupOptions,
-) -> Result<(Vec<Edit>, Vec<GroupId>), Error> {
+) -> Result<(Vec<Edit>, Planned), Error> {
     check(state, &groups, options)?;
     let missing = missing_processes(state, options);
     if !missing.is_empty() {
         return Err(cannot_create(missing));
     }
-    let (mut placer, nodes) = (relocation::placer(state), state.open_nodes());
+    let down = state.site_that_is_down();
+    let (mut placer, nodes) = (relocation::placer_without(state, down), state.open_nodes(down));
     let copies = options.copies_per_site;
     let shards = |totals: VolumeTotals| totals.bundles(copies, nodes).max(options.shards);
     let weight = |totals: VolumeTotals| totals.weight_per(shards(totals));
@@ -128,16 +147,18 @@ fn plan(
         );
         let mut group = Group::new(name, Site::A, options, placements);
         group.set_preference(prefer);
+        group.birth = down.map(|site| Birth { site: site.other(), at: clock::wall_time() });
         let wanted = match (totals.volumes, options.shards) {
             (0, 1) => lanes::shards_in_advance(state.wanted.groups()),
             (volumes, _) => volumes,
         };
-        lanes::spread(&mut group, wanted, |node| state.reports.lanes(node), &[]);
+        lanes::spread(&mut group, wanted, |node| state.lanes_for_new_groups(node, down), &[]);
         group.options.shards = group.shards_placed();
         let id = group.id;
         (Edit::from(group), id)
     });
-    Ok(placed.unzip())
+    let (edits, ids) = placed.unzip();
+    Ok((edits, (ids, down)))
 }
 
 fn nodes_per_site(options: GroupOptions) -> usize {
@@ -146,8 +167,8 @@ fn nodes_per_site(options: GroupOptions) -> usize {
 
 /// Names the processes whose silence prevents the creation of a group with these options.
 fn missing_processes(state: &State, options: GroupOptions) -> Vec<String> {
-    let mut missing = Vec::new();
-    for site in Site::BOTH {
+    let (mut missing, down) = (Vec::new(), state.site_that_is_down());
+    for site in Site::BOTH.into_iter().filter(|site| down != Some(*site)) {
         let (heard, silent): (Vec<_>, Vec<_>) =
             state.fleet.in_service(site).partition(|node| state.is_open(node.id));
         if heard.len() < nodes_per_site(options) {
@@ -178,8 +199,8 @@ fn blocking_processes(state: &State, ids: &[GroupId]) -> Vec<String> {
         };
         nodes.extend(
             group
-                .placements
-                .iter()
+                .layout()
+                .founders()
                 .map(|placement| placement.node)
                 .filter(|node| !configured(node))
                 .map(NodeId::disk),

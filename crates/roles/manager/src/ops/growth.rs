@@ -64,7 +64,7 @@ fn grow(
     let mut group =
         revisions::next(state, old).ok().filter(|it| it.placements == old.placements)?;
     let (totals, copies) = (VolumeTotals::of(old).and(more), old.options.copies_per_site);
-    let (had, wanted) = (old.bundles().count(), totals.bundles(copies, state.open_nodes()));
+    let (had, wanted) = (old.bundles().count(), totals.bundles(copies, state.open_nodes(None)));
     let former = Vec::from_iter(state.reports.former(old));
     if wanted > had {
         let taken = Vec::from_iter(old.holders().map(|it| it.node).chain(former.iter().copied()));

@@ -35,8 +35,13 @@ pub(crate) fn edits(state: &State) -> Vec<Edit> {
 fn advance(state: &State, group: &Group) -> Option<Group> {
     if !group.founded {
         let configured = state.reports.copies(group).filter(|copy| copy.status.config.is_some());
-        let is_founded = configured.count() == group.placements.len();
-        return is_founded.then(|| Group { founded: true, ..revisions::raised(group) });
+        let configured = Vec::from_iter(configured.map(|copy| copy.status.placement));
+        let is_founded = group.layout().founders().all(|it| configured.contains(&it));
+        return is_founded.then(|| Group {
+            founded: true,
+            birth: None,
+            ..revisions::raised(group)
+        });
     }
     if let Some(refreshed) = revisions::refreshed(state, group) {
         return Some(confirm_volumes(state, &refreshed).unwrap_or(refreshed));

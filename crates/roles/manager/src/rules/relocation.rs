@@ -29,6 +29,11 @@ const FREE_PARTS_MIN: u64 = 10;
 
 /// Returns a placer that is loaded with the placements of every group.
 pub(crate) fn placer(state: &State) -> Placer {
+    placer_without(state, None)
+}
+
+/// The same for new groups, which may be placed on all the nodes of a site that is `down`.
+pub(crate) fn placer_without(state: &State, down: Option<Site>) -> Placer {
     let claims = capacity::claims(state);
     let infos = state.fleet.nodes().iter().map(|node| {
         let disk = state.reports.disk(node.id).unwrap_or_default();
@@ -37,7 +42,7 @@ pub(crate) fn placer(state: &State) -> Placer {
             site: node.site,
             rack: node.rack.as_deref(),
             host: node.host.as_deref(),
-            lanes: state.reports.lanes(node.id),
+            lanes: state.lanes_for_new_groups(node.id, down),
             capacity_bytes: disk.capacity_bytes,
             free_bytes: disk
                 .free_bytes
@@ -45,7 +50,8 @@ pub(crate) fn placer(state: &State) -> Placer {
             used_bytes: claims.get(&node.id).map_or(0, |it| it.used_bytes),
             short_of_room: disk.free_bytes < disk.capacity_bytes / FREE_PARTS_MIN,
             unreached: state.is_unreached(node.id),
-            open: state.is_open(node.id),
+            open: state.is_open(node.id)
+                || down == Some(node.site) && node.duty == AdminState::InService,
         }
     });
     let mut placer = Placer::new(infos.collect(), state.loads());

@@ -9,9 +9,10 @@ use twinsite_api::sync::NodeOrder;
 use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::ids::{GroupId, NodeId, ShardIndex, Site};
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
+use twinsite_protocol::types::version::Version;
 
-use super::State;
 use super::orders::Subject;
+use super::{REPORT_TTL, State};
 use crate::catalog::{Disregard, Group};
 use crate::rules::fences;
 
@@ -97,13 +98,34 @@ impl State {
             && !self.is_under_maintenance(node)
     }
 
+    /// The site that has no open node, if the other has one and groups may be founded there alone.
+    pub(crate) fn site_that_is_down(&self) -> Option<Site> {
+        let is_up = |site| self.fleet.in_service(site).any(|node| self.is_open(node.id));
+        // A new manager has yet to hear the nodes that are up.
+        let can_tell = self.now > 2 * REPORT_TTL || self.has_heard_all_nodes();
+        let down = Site::BOTH.into_iter().find(|site| !is_up(*site) && is_up(site.other()));
+        down.filter(|_| can_tell && self.versions.in_force.get() >= Version::TAGGED)
+    }
+
+    /// A node of a site that is `down` may never have been heard. It starts as many lanes as it is given.
+    pub(crate) fn lanes_for_new_groups(&self, node: NodeId, down: Option<Site>) -> u8 {
+        let stand_ins = down.filter(|_| !self.reports.has_heard(node)).into_iter();
+        let stand_ins = stand_ins.flat_map(|site| self.fleet.in_service(site.other()));
+        stand_ins.map(|it| self.reports.lanes(it.id)).max().unwrap_or(self.reports.lanes(node))
+    }
+
     pub(crate) fn is_under_maintenance(&self, node: NodeId) -> bool {
         self.fleet.get(node).is_some_and(|node| self.maintenance.covers(&node.name))
     }
 
-    /// The number of nodes that may be given placements, in the site that has fewer.
-    pub(crate) fn open_nodes(&self) -> usize {
-        let open = |site| self.fleet.in_service(site).filter(|node| self.is_open(node.id)).count();
+    /// The number of nodes that may be given placements, in the site that has fewer. All count in one that is `down`.
+    pub(crate) fn open_nodes(&self, down: Option<Site>) -> usize {
+        let open = |site| {
+            self.fleet
+                .in_service(site)
+                .filter(|it| down == Some(site) || self.is_open(it.id))
+                .count()
+        };
         open(Site::A).min(open(Site::B))
     }
 

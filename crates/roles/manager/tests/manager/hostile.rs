@@ -319,6 +319,7 @@ fn invented(key: GroupKey, volume: VolumeId) -> Layout {
             .into(),
         vacating: Vec::new(),
         founded: true,
+        birth: None,
         volumes: vec![VolumeSpec { id: volume, shard, size: MIB }],
         deleted_volumes: Vec::new(),
         given_up_volumes: Vec::new(),

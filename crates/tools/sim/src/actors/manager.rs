@@ -202,7 +202,7 @@ impl Manager {
         let has_config =
             |node| evidence.copy(group, node).is_some_and(|copy| copy.config.is_some());
         let layout = evidence.layout(group);
-        if !layout.founded && layout.placements.iter().all(|placement| has_config(placement.node)) {
+        if !layout.founded && layout.founders().all(|placement| has_config(placement.node)) {
             self.found(world, evidence, group);
         }
         if evidence.is_in_sync(group) {
@@ -288,7 +288,7 @@ impl Manager {
 
     fn found(&mut self, world: &mut World, evidence: &mut Evidence, group: GroupId) {
         let layout = &mut evidence.layouts[group.0 as usize];
-        layout.founded = true;
+        (layout.founded, layout.birth) = (true, None);
         let shards =
             layout.placements.iter().map(|placement| placement.shard.0 + 1).max().unwrap_or(0);
         for shard in 0..shards + world.rng.within(0..=1) {

@@ -59,6 +59,7 @@ pub(crate) fn layout(address: VolumeAddress, placements: Vec<Placement>) -> Layo
         placements,
         vacating: Vec::new(),
         founded: false,
+        birth: None,
         volumes: Vec::new(),
         deleted_volumes: Vec::new(),
         given_up_volumes: Vec::new(),
