@@ -44,8 +44,8 @@ pub enum Claimed {
     Shared(String),
 }
 
-trait Stream: Read + Write {}
-impl<T: Read + Write> Stream for T {}
+trait Stream: Read + Write + Send {}
+impl<T: Read + Write + Send> Stream for T {}
 
 impl Gateway<'_> {
     pub fn claim(&self, export: &ExportName, terms: Terms) -> anyhow::Result<Claimed> {

@@ -10,6 +10,7 @@ mod confirm;
 mod credential;
 mod deleted;
 mod doctor;
+mod draft;
 mod events;
 mod group;
 mod hosts;
@@ -31,6 +32,7 @@ mod text_block;
 mod top;
 mod upgrade;
 mod volume;
+mod volume_copy;
 mod volume_show;
 mod wait;
 
@@ -97,7 +99,7 @@ pub fn run(target: &Target, command: Command) -> anyhow::Result<()> {
         Command::Status(args) => status::run(&client()?, args),
         Command::Doctor { format } => doctor::run(&client()?, format),
         Command::Group(args) => group::run(&client()?, args),
-        Command::Volume(args) => volume::run(&client()?, args),
+        Command::Volume(args) => volume::run(target, &client()?, args),
         Command::Capacity(args) => capacity::run(&client()?, args),
         Command::Snapshot(args) => snapshot::run(&client()?, args),
         Command::Backup(args) => backup::run(target, args),

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail};
 use twinsite_api::admin::Client;
 use twinsite_identity::secret;
+use twinsite_protocol::types::ids::Site;
 
 #[derive(Debug, clap::Args)]
 pub struct Target {
@@ -33,6 +34,17 @@ impl Target {
         self.lab.is_some() || self.api.is_some()
     }
 
+    /// The address of a lab's gateway that runs, at one of these sites if there is any.
+    pub(crate) fn lab_gateway(&self, sites: &[Site]) -> anyhow::Result<String> {
+        let dir =
+            self.lab.as_ref().context("say which gateway carries the data, with --gateway")?;
+        let running = Lab::read(dir)?.processes.into_iter().filter(|it| it.pid.is_some());
+        let is_elsewhere =
+            |site: Option<String>| sites.iter().all(|it| site != Some(it.to_string()));
+        let gateways = running.filter_map(|it| Some((is_elsewhere(it.site), it.nbd?)));
+        Ok(gateways.min().context("no gateway of the lab runs")?.1)
+    }
+
     pub fn client(&self) -> anyhow::Result<Client> {
         // The variable is read here, because the argument parser would treat it as a conflict with
         // --lab.
@@ -52,23 +64,38 @@ impl Target {
     }
 }
 
-fn lab_client(dir: &Path, credential: Option<&Path>) -> anyhow::Result<Client> {
-    #[derive(serde::Deserialize)]
-    struct Lab {
-        apis: Vec<String>,
-        token_file: PathBuf,
-        tls_api: String,
-        /// A lab that an earlier release has started has none.
-        tls_apis: Option<Vec<String>>,
-    }
+#[derive(serde::Deserialize)]
+struct Lab {
+    apis: Vec<String>,
+    token_file: PathBuf,
+    tls_api: String,
+    /// A lab that an earlier release has started has none.
+    tls_apis: Option<Vec<String>>,
+    processes: Vec<LabProcess>,
+}
 
-    let path = dir.join("lab.json");
-    let text = std::fs::read(&path).with_context(|| {
-        let dir = dir.display();
-        format!("no lab in {dir} (`twinsite lab up --dir {dir}` starts one): cannot read lab.json")
-    })?;
-    let lab: Lab = serde_json::from_slice(&text)
-        .with_context(|| format!("{} is not valid", path.display()))?;
+#[derive(serde::Deserialize)]
+struct LabProcess {
+    site: Option<String>,
+    pid: Option<u32>,
+    nbd: Option<String>,
+}
+
+impl Lab {
+    fn read(dir: &Path) -> anyhow::Result<Lab> {
+        let path = dir.join("lab.json");
+        let text = std::fs::read(&path).with_context(|| {
+            let dir = dir.display();
+            format!(
+                "no lab in {dir} (`twinsite lab up --dir {dir}` starts one): cannot read lab.json"
+            )
+        })?;
+        serde_json::from_slice(&text).with_context(|| format!("{} is not valid", path.display()))
+    }
+}
+
+fn lab_client(dir: &Path, credential: Option<&Path>) -> anyhow::Result<Client> {
+    let lab = Lab::read(dir)?;
     let file = credential.unwrap_or(&lab.token_file);
     let urls = match secret::read(file)?.contains("-----BEGIN") {
         true => lab.tls_apis.unwrap_or(vec![lab.tls_api]),

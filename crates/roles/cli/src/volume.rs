@@ -17,7 +17,7 @@ use crate::confirm::Confirmation;
 use crate::output::{Format, count, some_of, table};
 use crate::progress::{self, BAR};
 use crate::selection::Selection;
-use crate::{deleted, group, import, limit, size, top, volume_show};
+use crate::{Target, deleted, group, import, limit, size, top, volume_copy, volume_show};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -52,6 +52,10 @@ enum Command {
         #[arg(long, value_enum, default_value = "auto")]
         access: AccessArg,
     },
+    /// Make a volume in any group from a snapshot, by copying its data. It returns when all is there.
+    ///
+    /// If the last run was interrupted, this goes on with it.
+    Copy(volume_copy::Args),
     /// List the volumes.
     List {
         /// List only the volumes of this group.
@@ -214,13 +218,18 @@ impl From<AccessArg> for Access {
     }
 }
 
-fn parse_snapshot(text: &str) -> anyhow::Result<(Name, Name)> {
-    let (volume, snapshot) =
-        text.split_once('@').context("only a snapshot can be cloned, as VOLUME@SNAPSHOT")?;
+pub(crate) fn parse_snapshot(text: &str) -> anyhow::Result<(Name, Name)> {
+    let (volume, snapshot) = text
+        .split_once('@')
+        .context("only a snapshot can be cloned or copied, as VOLUME@SNAPSHOT")?;
     Ok((volume.parse()?, snapshot.parse()?))
 }
 
-pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Result<()> {
+pub(crate) fn run(
+    target: &Target,
+    client: &Client,
+    Args { command, format }: Args,
+) -> anyhow::Result<()> {
     match command {
         Command::Create { name, group, size, access } => {
             let request = CreateVolume { name, group, size_bytes: size, access: access.into() };
@@ -242,6 +251,7 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
                 },
             )
         }
+        Command::Copy(args) => volume_copy::run(target, client, args, format),
         Command::Show { name } => volume_show::run(client, &name, format),
         Command::Top { limit } => top::run(client, limit, format),
         Command::List { group, deleted: true } => {

@@ -264,3 +264,37 @@ fn a_bitmap_is_exact_since_a_snapshot_that_is_older_than_all_volumes_of_its_shar
     let dirty = Vec::from_iter(map.iter().filter(|it| it["type"] == 1));
     assert!(matches!(dirty[..], [it] if it["offset"] == 0 && it["length"] == 8192), "{map:?}");
 }
+
+#[test]
+fn a_snapshot_is_copied_thinly_into_another_group_and_an_interrupted_copy_goes_on() {
+    let lab = Lab::with_volume("1TiB");
+    let mut expected = lab.fill("a", "v", 0, 40 * MIB);
+    let (mut host, far) = (lab.connect("a", "v"), 900 << 30);
+    (0..600).for_each(|it| host.write(far + it * 8192, &noise(it, 4096)).unwrap());
+    lab.admin("snapshot create s --group g").succeeds();
+    host.write(0, &noise(7, 4096)).unwrap();
+    lab.admin("group create other --prefer b").succeeds();
+    lab.admin("volume copy v@missing new --group other").fails_saying("no snapshot missing");
+    lab.admin("volume copy v@s v --group other").fails_saying("volume v exists");
+
+    lab.admin("group limit other --bandwidth 4MiB/s").succeeds();
+    let mut first = lab.admin("volume copy v@s new --group other").spawn().unwrap();
+    let listed = || lab.report("volume list --group other")["volumes"].as_array().unwrap().clone();
+    eventually("it has begun", || listed().iter().any(|it| it["used_bytes"].as_u64() > Some(0)));
+    first.kill().unwrap();
+    first.wait().unwrap();
+    lab.admin("volume show new").fails_saying("new");
+    lab.admin("group limit other --bandwidth none").succeeds();
+    lab.admin("volume copy v@s new --group other").succeeds();
+
+    lab.admin("snapshot delete s --group g").succeeds();
+    assert_eq!(Vec::from_iter(listed().iter().map(|it| it["name"].clone())), ["new"]);
+    expected.resize(41 * MIB as usize, 0);
+    lab.expect_contents("b", "new", &expected);
+    let mut reader = lab.connect("b", "new");
+    (0..600)
+        .for_each(|it| assert_eq!(reader.read(far + it * 8192, 4096).unwrap(), noise(it, 4096)));
+    eventually("it is thin", || {
+        listed()[0]["used_bytes"].as_u64().is_some_and(|it| (40 * MIB..50 * MIB).contains(&it))
+    });
+}

@@ -1,6 +1,6 @@
 //! A cut link and a lost site, under verified load at both sites.
 
-use crate::harness::{Expect, Lab, Load, SITES, eventually};
+use crate::harness::{Expect, Lab, Load, MIB, SITES, eventually};
 
 /// For each site a group that prefers it, with a host at each site.
 struct Scene {
@@ -165,7 +165,7 @@ fn a_group_that_is_created_while_a_site_is_down_gets_its_other_copy_when_that_re
     lab.admin("volume grow born --size 8MiB").succeeds();
     eventually("it is at risk", || lab.group("young")["at_risk"]["site"] == "b");
     assert_eq!(lab.group("young")["state"], "single-site");
-    lab.admin("group promote young --site a --accept-data-loss").fails();
+    lab.admin("group promote young --site a --accept-data-loss").fails_saying("young");
 
     lab.control("power-loss b").succeeds();
     lab.control("start b").succeeds();

@@ -1,26 +1,21 @@
 //! Makes new volumes from a point of a backup.
 //!
-//! Each is filled under a name that only this restore uses, and renamed once all are whole. So no guest
-//! starts on half a disk, and a second run knows its own work.
+//! Each is a [`Draft`] until all are whole.
 
 use std::path::PathBuf;
-use std::slice;
 
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 use serde::Serialize;
 use twinsite_api::Name;
-use twinsite_api::admin::{Client, CreateVolume, SetVolume};
+use twinsite_api::admin::Client;
 use twinsite_nbd_client::{Export, Gateway};
-use twinsite_protocol::types::fence::Access;
-use twox_hash::XxHash3_64;
 
+use super::chain;
 use super::drafts::Drafts;
 use super::folder::{self, Folder};
 use super::qcow2::Extent;
-use super::{REQUEST_BYTES, REQUESTS, chain};
-
-const SECTOR: usize = 512;
+use crate::draft::{Digest, Draft, Filler};
 
 #[derive(Debug, clap::Args)]
 pub(super) struct Choice {
@@ -112,35 +107,20 @@ pub(super) fn run(
     for (name, draft, image, chain) in &plan {
         bar.set_message(format!("Restoring {name}"));
         let is_resumed = existing.iter().any(|it| it.name == *draft);
-        let fill = || {
-            // While it is shared, this process does not become its holder.
-            let (size_bytes, access) = (image.extent.size_bytes, Access::Shared);
-            match is_resumed {
-                true => client.set_volume(draft, &SetVolume { access })?,
-                false => client.create_volume(&CreateVolume {
-                    name: draft.clone(),
-                    group: group.clone(),
-                    size_bytes,
-                    access,
-                })?,
-            };
-            let mut target = Target {
-                export: gateway.open_shared(draft.as_str(), "restore")?,
-                is_resumed,
-                queue: Vec::new(),
-                written_bytes: 0,
-            };
+        let size_bytes = image.extent.size_bytes;
+        let feed = |filler: &mut Filler| {
             chain::read(chain, |offset, data| {
                 bar.inc(data.len() as u64);
-                target.add(offset, &data[..(size_bytes - offset).min(data.len() as u64) as usize])
-            })?;
-            target.flush()?;
-            client.set_volume(draft, &SetVolume { access: image.access })?;
-            anyhow::Ok(target.written_bytes)
+                filler.add(offset, &data[..(size_bytes - offset).min(data.len() as u64) as usize])
+            })
         };
-        written_bytes += fill().with_context(|| {
-            format!("volume {name} is incomplete, and is called {draft} (run this again to go on)")
-        })?;
+        let draft_volume = Draft { name: draft, group, size_bytes, access: image.access };
+        written_bytes +=
+            draft_volume.fill(client, gateway, is_resumed, feed).with_context(|| {
+                format!(
+                    "volume {name} is incomplete, and is called {draft} (run this again to go on)"
+                )
+            })?;
     }
     // A rollback or a promotion may have taken back what was written.
     for (name, draft, _, chain) in &plan {
@@ -153,81 +133,18 @@ pub(super) fn run(
         );
     }
     for (name, draft, image, _) in &plan {
-        let renamed = client
-            .rename_volume(draft, name.clone())
-            .with_context(|| format!("cannot name volume {name} (run this again to go on)"))?;
-        // A second run may have shared the draft again. It cannot reach the volume by its new name.
-        if renamed.access != image.access {
-            client.set_volume(name, &SetVolume { access: image.access }).with_context(|| {
-                format!("volume {name} is still shared; see `twinsite volume set`")
-            })?;
-        }
+        let (size_bytes, access) = (image.extent.size_bytes, image.access);
+        Draft { name: draft, group, size_bytes, access }.publish(client, name)?;
     }
     Ok(Restored { point: number, restored, written_bytes })
 }
 
 /// Whether a volume holds just what the chain does.
-fn holds(mut volume: Export, chain: &[(PathBuf, Extent)]) -> Result<bool> {
-    let digest = |sum: &mut u64, offset: u64, data: &[u8]| {
-        let sectors = (offset..).step_by(SECTOR).zip(data.chunks(SECTOR));
-        for (at, sector) in sectors.filter(|(_, sector)| sector.iter().any(|byte| *byte != 0)) {
-            *sum = sum.wrapping_add(XxHash3_64::oneshot_with_seed(at, sector));
-        }
-    };
-    let (mut expected, mut found, mut at) = (0, 0, 0);
+fn holds(volume: Export, chain: &[(PathBuf, Extent)]) -> Result<bool> {
+    let mut expected = Digest::default();
     chain::read(chain, |offset, data| {
-        digest(&mut expected, offset, data);
+        expected.add(offset, data);
         Ok(())
     })?;
-    while at < volume.size {
-        let (run, is_zeros) = volume.map(at..volume.size)?.swap_remove(0);
-        at = run.end;
-        if !is_zeros {
-            at = volume.size.min(run.start + REQUESTS as u64 * REQUEST_BYTES);
-            digest(&mut found, run.start, &volume.read(slice::from_ref(&(run.start..at)))?[0]);
-        }
-    }
-    Ok(found == expected)
-}
-
-/// The volume that is being filled.
-struct Target {
-    export: Export,
-    /// If so, it may have some of the data already.
-    is_resumed: bool,
-    queue: Vec<(u64, Vec<u8>)>,
-    written_bytes: u64,
-}
-
-impl Target {
-    fn add(&mut self, offset: u64, data: &[u8]) -> Result<()> {
-        match self.queue.last_mut() {
-            Some((at, earlier))
-                if *at + earlier.len() as u64 == offset
-                    && !offset.is_multiple_of(REQUEST_BYTES) =>
-            {
-                earlier.extend(data);
-            }
-            _ => {
-                if self.queue.len() == REQUESTS {
-                    self.flush()?;
-                }
-                self.queue.push((offset, data.into()));
-            }
-        }
-        Ok(())
-    }
-
-    fn flush(&mut self) -> Result<()> {
-        let mut queue = std::mem::take(&mut self.queue);
-        if self.is_resumed {
-            let ranges = Vec::from_iter(queue.iter().map(|(at, data)| *at..at + data.len() as u64));
-            let mut found = self.export.read(&ranges)?.into_iter();
-            queue.retain(|(_, data)| found.next().as_ref() != Some(data));
-            // The earlier run wrote in the same order, so it got no further.
-            self.is_resumed = queue.is_empty();
-        }
-        self.written_bytes += queue.iter().map(|(_, data)| data.len() as u64).sum::<u64>();
-        self.export.write(&queue)
-    }
+    Ok(Digest::of(volume)? == expected)
 }

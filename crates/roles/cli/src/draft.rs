@@ -1,0 +1,170 @@
+//! Fills a new volume through a gateway, under a name that only one task uses.
+//!
+//! It gets its real name once it is whole. So no guest starts on half a disk, and a second run knows its own work.
+
+use std::ops::Range;
+
+use anyhow::{Context, Result};
+use twinsite_api::Name;
+use twinsite_api::admin::{Client, CreateVolume, SetVolume, VolumeView};
+use twinsite_nbd_client::{Export, Gateway};
+use twinsite_protocol::types::fence::Access;
+use twox_hash::XxHash3_64;
+
+const SECTOR: usize = 512;
+
+/// A batch is under way at once. It has at most so many requests and bytes.
+const BATCH_REQUESTS: usize = 256;
+const BATCH_BYTES: u64 = 16 << 20;
+const REQUEST_BYTES: u64 = 1 << 20;
+
+pub(crate) struct Draft<'a> {
+    pub name: &'a Name,
+    pub group: &'a Name,
+    pub size_bytes: u64,
+    /// What the volume is to have in the end.
+    pub access: Access,
+}
+
+impl Draft<'_> {
+    /// `feed` must give the data in the order of its offsets. Returns the bytes that had to be written.
+    pub(crate) fn fill(
+        &self,
+        client: &Client,
+        gateway: &Gateway,
+        exists: bool,
+        feed: impl FnOnce(&mut Filler) -> Result<()>,
+    ) -> Result<u64> {
+        // While it is shared, this process does not become its holder.
+        let (&Draft { name, group, size_bytes, .. }, access) = (self, Access::Shared);
+        match exists {
+            true => client.set_volume(name, &SetVolume { access })?,
+            false => client.create_volume(&CreateVolume {
+                name: name.clone(),
+                group: group.clone(),
+                size_bytes,
+                access,
+            })?,
+        };
+        let export = gateway.open_shared(name.as_str(), "restore")?;
+        let mut filler = Filler {
+            export,
+            is_resumed: exists,
+            queue: Vec::new(),
+            queued_bytes: 0,
+            written_bytes: 0,
+        };
+        feed(&mut filler)?;
+        filler.flush()?;
+        client.set_volume(name, &SetVolume { access: self.access })?;
+        Ok(filler.written_bytes)
+    }
+
+    pub(crate) fn publish(&self, client: &Client, name: &Name) -> Result<VolumeView> {
+        let renamed = client
+            .rename_volume(self.name, name.clone())
+            .with_context(|| format!("cannot name volume {name} (run this again to go on)"))?;
+        // A second run may have shared the draft again. It cannot reach the volume by its new name.
+        if renamed.access == self.access {
+            return Ok(renamed);
+        }
+        (client.set_volume(name, &SetVolume { access: self.access }))
+            .with_context(|| format!("volume {name} is still shared; see `twinsite volume set`"))
+    }
+}
+
+pub(crate) struct Filler {
+    export: Export,
+    /// If so, it may have some of the data already.
+    is_resumed: bool,
+    queue: Vec<(u64, Vec<u8>)>,
+    queued_bytes: u64,
+    written_bytes: u64,
+}
+
+impl Filler {
+    pub(crate) fn add(&mut self, offset: u64, data: &[u8]) -> Result<()> {
+        match self.queue.last_mut() {
+            Some((at, earlier))
+                if *at + earlier.len() as u64 == offset
+                    && !offset.is_multiple_of(REQUEST_BYTES) =>
+            {
+                earlier.extend(data);
+            }
+            _ => {
+                if is_full(self.queue.len(), self.queued_bytes) {
+                    self.flush()?;
+                }
+                self.queue.push((offset, data.into()));
+            }
+        }
+        self.queued_bytes += data.len() as u64;
+        Ok(())
+    }
+
+    fn flush(&mut self) -> Result<()> {
+        let mut queue = std::mem::take(&mut self.queue);
+        if self.is_resumed {
+            let ranges = Vec::from_iter(queue.iter().map(|(at, data)| *at..at + data.len() as u64));
+            let mut found = self.export.read(&ranges)?.into_iter();
+            queue.retain(|(_, data)| found.next().as_ref() != Some(data));
+            // The earlier run wrote in the same order, so it got no further.
+            self.is_resumed = queue.is_empty();
+        }
+        self.queued_bytes = 0;
+        self.written_bytes += queue.iter().map(|(_, data)| data.len() as u64).sum::<u64>();
+        self.export.write(&queue)
+    }
+}
+
+fn is_full(requests: usize, bytes: u64) -> bool {
+    requests == BATCH_REQUESTS || bytes >= BATCH_BYTES
+}
+
+/// Gives `take` all that does not read as zeros, in order.
+pub(crate) fn read_data(
+    mut export: Export,
+    mut take: impl FnMut(u64, Vec<u8>) -> Result<()>,
+) -> Result<()> {
+    let (mut batch, mut bytes, mut at) = (Vec::<Range<u64>>::new(), 0, 0);
+    let mut read = |export: &mut Export, batch: Vec<Range<u64>>| {
+        export.read(&batch)?.into_iter().zip(batch).try_for_each(|(data, it)| take(it.start, data))
+    };
+    while at < export.size {
+        for (run, is_zeros) in export.map(at..export.size)? {
+            while !is_zeros && at < run.end {
+                let end = run.end.min((at + 1).next_multiple_of(REQUEST_BYTES));
+                batch.push(at..end);
+                (bytes, at) = (bytes + end - at, end);
+                if is_full(batch.len(), bytes) {
+                    read(&mut export, std::mem::take(&mut batch))?;
+                    bytes = 0;
+                }
+            }
+            at = run.end;
+        }
+    }
+    read(&mut export, batch)
+}
+
+/// Tells a volume's contents from any others, in whatever pieces they come, and with or without their zeros.
+#[derive(Default, PartialEq)]
+pub(crate) struct Digest(u64);
+
+impl Digest {
+    pub(crate) fn of(export: Export) -> Result<Digest> {
+        let mut digest = Digest::default();
+        read_data(export, |offset, data| {
+            digest.add(offset, &data);
+            Ok(())
+        })?;
+        Ok(digest)
+    }
+
+    pub(crate) fn add(&mut self, offset: u64, data: &[u8]) {
+        let sectors = (offset..).step_by(SECTOR).zip(data.chunks(SECTOR));
+        for (at, sector) in sectors.filter(|(_, sector)| sector.iter().any(|byte| *byte != 0)) {
+            self.0 = self.0.wrapping_add(XxHash3_64::oneshot_with_seed(at, sector));
+        }
+    }
+}
