@@ -166,6 +166,8 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [counting-on-the-write-path](counting-on-the-write-path.md): metrics that share no memory.
 - [openapi-from-the-routes](openapi-from-the-routes.md): a document that cannot drift.
 - [unheard-nodes](unheard-nodes.md): a node that has not been heard is never spare.
+- [moving-for-space](moving-for-space.md): Moving copies off nodes that fill, rebuilding one that has no room, and spreading a group.
+- [born-at-one-site](born-at-one-site.md): Creating groups while a site is down.
 - [load-balancing](load-balancing.md): Moving copies off hot nodes and lanes.
 - [groups-on-lanes](groups-on-lanes.md): How groups are placed on lanes, while operators see only nodes.
 - [spreading-an-upgraded-node](spreading-an-upgraded-node.md): How the groups of 0.3 come to use all lanes.
@@ -201,6 +203,8 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [the-main-job-on-lanes](the-main-job-on-lanes.md): every profile on lanes, with the cores that the hypervisor took.
 - [baseline-of-the-main-job](baseline-of-the-main-job.md): 0.3's data path under a large site's traffic.
 - [benchmark-profiles](benchmark-profiles.md): **An attempt that did not ship.** A benchmark with a large site's traffic. Its profiles came back in 0.4.
+- [where-the-time-goes](where-the-time-goes.md): The main job at full size, beside its limits, by role and by stage.
+- [a-floor-at-full-size](a-floor-at-full-size.md): A link and a floor with more connections than one process may have.
 - [time-by-stage](time-by-stage.md): A write's time by stage.
 - [peak-on-separate-machines](peak-on-separate-machines.md): **An attempt that did not ship.** The peak with several threads, one flow control and load balancing.
 - [refused-write-path-work](refused-write-path-work.md): the work on the write path that was left out of 0.3.

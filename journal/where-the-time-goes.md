@@ -1,0 +1,37 @@
+# Where the time goes
+
+One table for each state of the code, taken before choosing what to make faster and again after large changes.
+
+## Method
+The job is `peak` on 12,000 volumes, with both sites, the link and the load on one quiet virtual machine of 32 AMD EPYC cores, in memory that has been touched before. The builds are `cargo build --release`.
+
+    scripts/bench-where /dev/shm -- --profile peak --rate 400000 --span 2MiB --no-floor --duration 15s
+
+`perf` samples every core for 4 s, and a sample counts by the kernel's functions on its stack. **Send** is sockets in either direction, **disk** is tmpfs and page faults, and **wait** is polling and sleeping.
+The job has no phases that machines finish one after another, so the tail is that of single requests, and of groups by their heat.
+
+**The limit** of a write's latency is the link's round trip of 1.5 ms, and the floor comes within 0.1 ms of that. The limit of the rate is the lesser of two.
+The link carries 2 × 1.25 GB/s, which is 590,000 writes a second at 1.035 times 4 KiB. The cores allow 444,000: a write needs about 34 µs of the product, by unit costs of its system calls, cipher, checksums and copies,
+and takes 31 µs of the load and 7 of the link.
+
+## Before the work of 0.5
+Three runs each, in turn, with seeds 5, 6 and 7. The runs at 200,000 had the first two.
+
+| | 0.4.1 (`9a8089a6`), offered 400,000 | `c45b7d8f`, offered 400,000 | `c45b7d8f`, offered 200,000 |
+|---|---|---|---|
+| Carried, in thousands a second; the limit is 444 | 228, 228, 226 | 199, 203, 188 | All |
+| Seconds for 6 million writes; the limit is 13.5 | 26 | 30 | |
+| A write's p50 and p99, ms; the limit is 1.5 | 470 and 11,000 | 2,300 and 11,500 | 5.8 and 374; 3.8 and 16 |
+| The p50 of the busiest 1% of groups, and of the others, ms | 8,000 and 220 | 8,600 and 350 | Alike |
+| Errors | 11,000 to 23,000 | 38,000 to 88,000 | None |
+| CPU time a write, µs; the limit is 34 | 87, 87, 87 | 100, 98, 103 | 102, 103 |
+| Nodes' cores: compute, send, disk, wait | 8.8, 1.2, 2.5, 0.1 | 9.8, 1.0, 2.4, 0.1 | 9.4, 1.3, 1.5, 0.4 |
+| Gateways' cores, likewise | 3.9, 2.9, 0.1, 0.2 | 3.7, 2.5, 0.1, 0.2 | 3.5, 3.0, 0, 0.6 |
+| The load's cores, and the link's | 7.9 and 1.5 | 7.9 and 1.1 | 4.0 and 2.0 |
+| The p50 by stage, ms: gateway's queue, network, journal, peer, save | 22, 55, 0.8, 82, 0.5 | 55, 60, 1.0, 87, 0.6 | 0.03, 0.8, 0.3, 3.0, 0.05 |
+
+**The machines were busy, and not waiting.** The nodes compute for 39 µs a write in 0.4.1, where their share of the limit is under 10. The stages `network` and `peer` are the queues in the sockets in front of full lanes.
+**The last requests were last because they had more work ahead of them:** the busiest groups' lanes are full first, and their writes wait for the whole 10 s.
+
+The table also showed a regression that the shorter runs on 3,000 volumes had not: the fences and repeats of version 20 had added a quarter to the nodes' computing.
+So the order of work was the nodes' time in user space, then checkpoints, and then threads that follow the heat.
