@@ -12,6 +12,7 @@ use twinsite_api::admin::{
     ResumeVolume, SetVolume, VolumeView,
 };
 use twinsite_protocol::types::fence::Access;
+use twinsite_protocol::types::ids::Site;
 
 use crate::confirm::Confirmation;
 use crate::output::{Format, count, some_of, table};
@@ -234,6 +235,7 @@ pub(crate) fn run(
         Command::Create { name, group, size, access } => {
             let request = CreateVolume { name, group, size_bytes: size, access: access.into() };
             let volume = client.create_volume(&request)?;
+            warn_if_oversized(client, [(&volume.name, size)]);
             format.print(&volume, |VolumeView { name, group, .. }| {
                 format!("Created volume {name}, of {}, in group {group}.", size::show(size))
             })
@@ -263,9 +265,11 @@ pub(crate) fn run(
             // `json!` would copy the whole list, which may have half a million names.
             format.print(&std::collections::BTreeMap::from([("volumes", &volumes)]), |_| list(&volumes))
         }
-        Command::Grow { name, size } => format.print(&client.grow_volume(&name, size)?, |volume| {
-            format!("Volume {name} now has {}.", size::show(volume.size_bytes))
-        }),
+        Command::Grow { name, size } => {
+            let volume = client.grow_volume(&name, size)?;
+            warn_if_oversized(client, [(&name, size)]);
+            format.print(&volume, |it| format!("Volume {name} now has {}.", size::show(it.size_bytes)))
+        }
         Command::Set { selection, group, access } => {
             let request = SetVolume { access: access.into() };
             if let Some(name) = selection.only().filter(|_| group.is_none()) {
@@ -341,12 +345,37 @@ pub(crate) fn run(
                 .map_err(Into::into)
                 .and_then(|it| import::read_rows(&it, access));
             let rows = rows.with_context(|| format!("cannot import {}", file.display()))?;
-            let imported = create_all(client, &Import { rows, options: options.into() }, format)?;
+            let request = Import { rows, options: options.into() };
+            let imported = create_all(client, &request, format)?;
+            warn_if_oversized(client, request.rows.iter().map(|it| (&it.volume, it.size_bytes)));
             format.print(&imported, |&Imported { groups, volumes }| {
                 let (volumes, groups) = (volumes as u64, groups as u64);
                 format!("Created {} and {}.", count(volumes, "volume"), count(groups, "group"))
             })
         }
+    }
+}
+
+/// The volumes exist by now, so a caller that may not list the nodes just gets no warning.
+fn warn_if_oversized<'a>(client: &Client, volumes: impl IntoIterator<Item = (&'a Name, u64)>) {
+    let nodes = client.nodes().map(|it| it.nodes).unwrap_or_default();
+    let largest =
+        |site| nodes.iter().filter(|it| it.site == site).filter_map(|it| it.capacity_bytes).max();
+    let Some((bytes, site)) =
+        Site::BOTH.into_iter().filter_map(|it| Some((largest(it)?, it))).min()
+    else {
+        return;
+    };
+    let mut oversized = volumes.into_iter().filter(|(_, size)| *size > bytes);
+    if let Some((name, _)) = oversized.next() {
+        let which = match oversized.count() {
+            0 => format!("volume {name} is"),
+            more => format!("volume {name} and {more} more are"),
+        };
+        eprintln!(
+            "Warning: {which} larger than any node of site {site}, whose largest has {}. A volume lies on one node, so writes will fail before it is full.",
+            size::show(bytes)
+        );
     }
 }
 

@@ -57,6 +57,14 @@ fn a_group_that_outgrows_its_disks_spreads_over_more_and_no_write_fails() {
 fn a_returning_copy_with_no_room_is_rebuilt_elsewhere() {
     let lab = lab_with_small_disks(1);
     lab.add_volume("v", "g", "a", "144MiB");
+    eventually("the disks are known", || {
+        lab.report("capacity")["sites"][1]["capacity_bytes"] == 768 * MIB
+    });
+    let created = lab.admin("volume create large --group g --size 300MiB").output().unwrap();
+    assert!(
+        created.status.success()
+            && String::from_utf8_lossy(&created.stderr).contains("larger than any node")
+    );
     let mut expected = lab.fill("a", "v", 0, 144 * MIB);
     let before = nodes_at(&lab, "b");
     lab.split(&[("g", "a")]);
