@@ -395,11 +395,12 @@ pub(super) struct DurableReplica {
 
 impl DurableReplica {
     fn new(node: NodeId, layout: &Layout) -> Option<DurableReplica> {
+        let is_founder = !layout.founded && layout.founders().any(|it| it.node == node);
         Some(DurableReplica {
             placement: layout.placement_of(node)?,
             layout: layout.clone(),
             wanted_fences: WantedFences::of(layout),
-            acceptor: match !layout.founded && layout.founders().any(|it| it.node == node) {
+            acceptor: match is_founder {
                 true => Acceptor::founder(node, Config::first(layout)),
                 false => Acceptor::blank(node),
             },
@@ -409,7 +410,7 @@ impl DurableReplica {
             rescrub: Rescrub::NotNeeded,
             rescrub_again: false,
             lacking: Lacking::default(),
-            at_risk: AtRisk::default(),
+            at_risk: AtRisk::after(layout.birth.filter(|_| is_founder).map(|_| View::default())),
             deposed: false,
             dirty_logs: BTreeMap::new(),
             omitted: SmallVec::new(),

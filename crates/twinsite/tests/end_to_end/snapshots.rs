@@ -281,7 +281,8 @@ fn a_snapshot_is_copied_thinly_into_another_group_and_an_interrupted_copy_goes_o
     let mut first = lab.admin("volume copy v@s new --group other").spawn().unwrap();
     let listed = || lab.report("volume list --group other")["volumes"].as_array().unwrap().clone();
     eventually("it has begun", || listed().iter().any(|it| it["used_bytes"].as_u64() > Some(0)));
-    first.kill().unwrap();
+    // It runs under `timeout`, which passes this signal on.
+    lab.run("kill", &first.id().to_string()).succeeds();
     first.wait().unwrap();
     lab.admin("volume show new").fails_saying("new");
     lab.admin("group limit other --bandwidth none").succeeds();

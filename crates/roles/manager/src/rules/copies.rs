@@ -1,6 +1,7 @@
 //! Changes the number of copies that a group has in each site. Adding one is the first half of a move, and
 //! dropping one is the second.
 
+use twinsite_protocol::types::ids::Site;
 use twinsite_protocol::types::layout::Placement;
 
 use super::health::GroupHealth;
@@ -51,21 +52,22 @@ fn add_copies(state: &State, group: &mut Group) -> Result<(), Error> {
 /// `None` unless each site can keep a copy of every shard that is in sync, has lost nothing,
 /// and is not about to be stopped.
 fn drop_copies(state: &State, group: &mut Group, health: &GroupHealth) -> Option<()> {
-    let (config, mut firsts) = (state.config(group.id)?, Vec::from_iter(group.first_placements()));
-    firsts.sort();
-    let placer = relocation::placer(state);
-    for siblings in firsts.chunk_by(|one, other| (one.shard, one.site) == (other.shard, other.site))
-    {
+    let (config, placer, before) =
+        (state.config(group.id)?, relocation::placer(state), group.clone());
+    let bundles = before.bundles();
+    for (bundle, site) in (0..bundles.count()).flat_map(|it| Site::BOTH.map(|site| (it, site))) {
+        let here =
+            before.placements.iter().filter(|it| it.site == site && bundles.of(it.shard) == bundle);
+        let beside =
+            |first: Placement| here.clone().filter(move |it| it.node.shares_disk_with(first.node));
         let is_sound = |first: &&Placement| {
-            let mut lanes = group.placements_on(first.node);
             !state.is_under_maintenance(first.node)
-                && lanes.all(|it| health.is_in_sync(it) && !health.has_lost_blocks(it.shard))
+                && beside(**first)
+                    .all(|it| health.is_in_sync(*it) && !health.has_lost_blocks(it.shard))
         };
-        let kept = placer.least_burdened(siblings.iter().filter(is_sound))?;
-        for other in siblings.iter().filter(|it| *it != kept) {
-            for placement in Vec::from_iter(group.placements_on(other.node)) {
-                relocation::vacate(group, config, placement);
-            }
+        let kept = placer.least_burdened(here.clone().filter(is_sound))?;
+        for placement in here.clone().filter(|it| !it.node.shares_disk_with(kept.node)) {
+            relocation::vacate(group, config, *placement);
         }
     }
     Some(())

@@ -96,7 +96,7 @@ pub(crate) fn on_config(evidence: &Evidence, group: GroupId, config: &Config) ->
         "{config:?}"
     );
     // A site holds part of a group only if neither could hold all of it, or if it had no ordered
-    // image to lose: it held only part before, or every image of one shard that it left with is harmed,
+    // image to lose: it held only part before or nothing ever, or every image of one shard that it left with is harmed,
     // apart from one that was omitted. Or the group takes no writes, which keeps that image.
     let before = || earlier().map(|reign| &reign.config).rev();
     for site in Site::BOTH.into_iter().filter(|it| config.has_site(*it) && !config.is_whole_at(*it))
@@ -127,7 +127,7 @@ pub(crate) fn on_config(evidence: &Evidence, group: GroupId, config: &Config) ->
                     .absent
                     .iter()
                     .any(|it| it.site == site && config.complements.contains(&it.node))
-                || last_in.is_some_and(|old| !old.is_whole_at(site))
+                || last_in.is_none_or(|old| !old.is_whole_at(site))
                 || last_in.is_some_and(|old| was_out && lost_a_shard(old) || may_help(old)),
             "P5 a site has only part of a group",
             "{group:?} {config:?}"

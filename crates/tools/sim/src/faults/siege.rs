@@ -58,7 +58,14 @@ impl Nemesis {
             }
             return false;
         };
-        if self.siege.is_some() || !self.budget.spend(Harm::Promotion, world, evidence) {
+        // A group that was born there has nothing to promote yet.
+        let has_had_all = |group| {
+            evidence.membership(group).reigns.iter().any(|it| it.config.is_whole_at(site.other()))
+        };
+        if !evidence.groups().all(has_had_all)
+            || self.siege.is_some()
+            || !self.budget.spend(Harm::Promotion, world, evidence)
+        {
             return false;
         }
         let capture = recent
