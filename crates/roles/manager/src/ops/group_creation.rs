@@ -26,6 +26,8 @@ use crate::state::State;
 /// The most missing processes that an error message names.
 const NAMES_MAX: usize = 8;
 
+const SMALL_BATCH: usize = 100;
+
 /// A group that is to be created.
 #[derive(Clone)]
 pub(crate) struct NewGroup {
@@ -58,11 +60,13 @@ pub(crate) async fn create_groups(
 
         // A site that has just failed still counts as heard, and its copies would never report.
         let is_overtaken = |state: &State| down.is_none() && state.site_that_is_down().is_some();
-        let left =
-            |state: &State| if is_overtaken(state) { 0 } else { unfounded(state, &ids).count() };
+        // A large batch can keep its nodes from reporting, and is given all its time.
+        let gives_up = |state: &State| ids.len() <= SMALL_BATCH && is_overtaken(state);
+        let left = |state: &State| if gives_up(state) { 0 } else { unfounded(state, &ids).count() };
         manager.wait_until_zero(left).await;
+        let blocking = blocking_processes(&manager.state(), &ids);
         let missing = if unfounded(&manager.state(), &ids).next().is_some() {
-            blocking_processes(&manager.state(), &ids)
+            blocking
         } else if !await_first_service(manager, &ids).await {
             vec!["its nodes to reach each other and the witness".to_owned()]
         } else {

@@ -16,6 +16,9 @@ use super::{REPORT_TTL, State};
 use crate::catalog::{Disregard, Group};
 use crate::rules::fences;
 
+/// A site must have counted as silent for this long before groups are founded without it.
+const SITE_DOWN_AFTER: Duration = Duration::from_secs(2);
+
 impl State {
     /// How often the group is known to have been promoted.
     pub(crate) fn promotions(&self, group: GroupId) -> u32 {
@@ -100,9 +103,11 @@ impl State {
 
     /// The site that has no open node, if the other has one and groups may be founded there alone.
     pub(crate) fn site_that_is_down(&self) -> Option<Site> {
-        let is_up = |site| self.fleet.in_service(site).any(|node| self.is_open(node.id));
+        let lately = self.now.saturating_sub(SITE_DOWN_AFTER);
+        let was_open = |id| self.reports.hears(id, lately) && !self.is_under_maintenance(id);
+        let is_up = |site| self.fleet.in_service(site).any(|node| was_open(node.id));
         // A new manager has yet to hear the nodes that are up.
-        let can_tell = self.now > 2 * REPORT_TTL || self.has_heard_all_nodes();
+        let can_tell = lately > REPORT_TTL || self.has_heard_all_nodes();
         let down = Site::BOTH.into_iter().find(|site| !is_up(*site) && is_up(site.other()));
         down.filter(|_| can_tell && self.versions.in_force.get() >= Version::TAGGED)
     }

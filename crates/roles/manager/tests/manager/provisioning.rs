@@ -124,9 +124,12 @@ fn a_group_creation_that_stalls_names_who_is_missing_and_leaves_nothing() {
     eventually(0, || lab.world().copies());
 
     lab.witness = None;
-    lab.nodes.remove(&A0);
+    lab.nodes.clear();
     lab.await_roles();
-    assert_refused(lab.create_group("g", shape(1, 1)), "waiting for a-node-0, the witness;");
+    assert_refused(
+        lab.create_group("g", shape(1, 1)),
+        "waiting for a-node-0, b-node-0, the witness;",
+    );
 }
 
 #[test]
