@@ -59,6 +59,9 @@ enum Command {
     Console(twinsite_manager::relay::Args),
     /// Issue credentials for processes, operators and hosts, and make the cluster's authority.
     Certificates(twinsite_identity::command::Args),
+    /// Make, rotate and check the keys of encryption at rest.
+    #[command(subcommand)]
+    Key(twinsite_daemon::node::KeyCommand),
     /// Run the lab's emulated link between the sites.
     Link(twinsite_link::Args),
     /// Run a whole deployment on this machine, and try faults on it.
@@ -150,6 +153,7 @@ fn run(cli: Cli) -> anyhow::Result<()> {
         Command::Join(args) => twinsite_join::join::run(&args),
         Command::Token(args) => twinsite_join::init::token(&args),
         Command::Certificates(args) => twinsite_identity::command::run(&args),
+        Command::Key(command) => command.run(),
         Command::Link(args) => twinsite_link::run(args),
         Command::Lab(args) => twinsite_lab::run(args),
         Command::Completions { shell } => reference::completions(Cli::command(), shell),

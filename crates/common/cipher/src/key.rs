@@ -102,7 +102,9 @@ impl Entropy {
 
 impl OneTimeKey {
     pub(crate) fn new(Key(bytes): Key) -> OneTimeKey {
-        OneTimeKey(LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &bytes).expect("it has 256 bits")))
+        OneTimeKey(LessSafeKey::new(
+            UnboundKey::new(&AES_256_GCM, &bytes).expect("it has 256 bits"),
+        ))
     }
 
     /// Encrypts all of `message` but its first [`TAG_LEN`] bytes, and puts the tag there.

@@ -147,8 +147,13 @@ mod tests {
     /// The envelope was made by another implementation, from the description above.
     #[test]
     fn the_format_never_changes() {
-        let keys: MasterKeys = "000102030405060708090a0b0c0d0e0f101112131415161718191a1b1c1d1e1f".parse().unwrap();
-        let bytes = hex::decode(concat!("a9e884475d21d4e607070707070707070707070707070707070707070707","07070707070707070707484a3973b575e40a9a077d5ce963c3c6219b3bb5")).unwrap();
+        let keys: MasterKeys =
+            "000102030405060708090a0b0c0d0e0f101112131415161718191a1b1c1d1e1f".parse().unwrap();
+        let bytes = hex::decode(concat!(
+            "a9e884475d21d4e607070707070707070707070707070707070707070707",
+            "07070707070707070707484a3973b575e40a9a077d5ce963c3c6219b3bb5"
+        ))
+        .unwrap();
         assert_eq!(Envelope::parse(&bytes).unwrap().open(Some(&keys)), Ok(Some(b"fare".into())));
         let mut unit = [0; 16];
         crate::BlockKey::derive(&keys.current(), b"x").encryptor().apply(7, 16, &mut unit);

@@ -46,6 +46,13 @@ impl Place {
         self.folder.join(format!("{}{LIST_SUFFIX}", self.name))
     }
 
+    /// Whether no [`Writer`] has opened it yet.
+    pub fn is_new(&self) -> io::Result<bool> {
+        Ok(!(self.sums().try_exists()?
+            || self.list().try_exists()?
+            || self.copy().sums().try_exists()?))
+    }
+
     fn sums(&self) -> PathBuf {
         self.folder.join(format!("{}{SUMS_SUFFIX}", self.name))
     }

@@ -42,7 +42,7 @@ impl Writer {
     /// Opens a volume's files, and keeps any extents that they hold already. The folder must exist.
     /// If the file of checksums is damaged or missing, this fails and changes nothing.
     pub fn open(place: Place) -> io::Result<Writer> {
-        if is_new(&place)? {
+        if place.is_new()? {
             sums::create(&place)?;
         }
         let (sectors, lost, totals) = Default::default();
@@ -63,7 +63,7 @@ impl Writer {
     /// The same, but if the files are new, everything will be stored twice.
     pub fn open_with_copy(place: Place) -> io::Result<Writer> {
         let copy = place.copy();
-        if is_new(&place)? {
+        if place.is_new()? {
             create_private_folder(&copy.folder)?;
             sums::create(&place)?;
             sums::create(&copy)?;
@@ -206,12 +206,6 @@ impl Writer {
         self.totals.extents += 1;
         self.data_bytes += if entry.kind == Kind::Data { entry.extent.len } else { 0 };
     }
-}
-
-fn is_new(place: &Place) -> io::Result<bool> {
-    Ok(!(place.sums().try_exists()?
-        || place.list().try_exists()?
-        || place.copy().sums().try_exists()?))
 }
 
 fn runs(sectors: &RoaringTreemap) -> impl Iterator<Item = Extent> {

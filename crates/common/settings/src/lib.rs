@@ -55,6 +55,14 @@ pub struct NodeSettings {
     /// The gain was not measured. An idle node with 12,000 groups took 0.7 to 1.4% of a core, and
     /// 1.4% when it was scraped every second. See `journal/counting-on-the-write-path.md`.
     pub metrics: Option<SocketAddr>,
+    /// Turns on encryption at rest, with the master key that `twinsite key create` has put
+    /// in this file. It is off because a node that has lost its key cannot start, and because the key must
+    /// be kept off the disk that it protects. Turn it on, with an empty `dir`, if a disk may leave your
+    /// hands. See `journal/encryption-at-rest.md`.
+    pub master_key_file: Option<PathBuf>,
+    /// Turns it on likewise, with a shell command that prints the master key, such as `clevis decrypt`.
+    /// The command gets `master_key_file` on its standard input, if that is given too.
+    pub master_key_command: Option<String>,
     /// The size of all the lanes' journals together. It is 512 MiB if not given.
     pub journal_bytes: Option<u64>,
     /// How many lanes to run, if not as many as suit the cores and the disk. A node always runs

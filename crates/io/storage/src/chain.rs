@@ -10,6 +10,7 @@
 //! until it has the whole map, so a restart simply begins it again.
 
 use serde::{Deserialize, Serialize};
+use twinsite_cipher::{BlockKey, Xts};
 use twinsite_protocol::types::extent::BLOCK;
 
 use crate::checksum;
@@ -101,7 +102,7 @@ impl Chain {
                 return Ok(whole);
             }
         }
-        let (len, sum) = append(disk, last.slot, (last.len, last.sum), changes)?;
+        let (len, sum) = append(disk, new.root, last.slot, (last.len, last.sum), changes)?;
         Ok(Chain { len, sum, successor, ..last })
     }
 
@@ -114,17 +115,19 @@ impl Chain {
         use OpenError::{CorruptCheckpoints, NoCheckpoint, UnreadableCheckpoint};
         let ([first, second], len) = (files(self.slot), self.len as usize);
         let open = |more: Refill| root.clone().open_with(len, more);
-        let good = match self.read(disk, first, |_| ())? {
+        let good = match self.read(disk, first, None, |_| ())? {
             Ok(()) if self.len > CHECKED_TWICE_MAX => first,
-            Ok(()) => self.read(disk, second, |_| ()).map(|_| first)?,
-            Err(flaw) => match (flaw, self.read(disk, second, |_| ())?) {
+            Ok(()) => self.read(disk, second, None, |_| ()).map(|_| first)?,
+            Err(flaw) => match (flaw, self.read(disk, second, None, |_| ())?) {
                 (_, Ok(())) => second,
                 (Flaw::Corrupt, Err(Flaw::Corrupt)) => return Err(CorruptCheckpoints),
                 (_, Err(_)) => return Err(UnreadableCheckpoint),
             },
         };
         // Only now is it decoded, since a rotten step could ask for any amount of memory.
-        self.read(disk, good, open)?.map_err(|_| UnreadableCheckpoint)?.ok_or(NoCheckpoint)
+        self.read(disk, good, root.keys.as_ref().map(|it| &it.chain), open)?
+            .map_err(|_| UnreadableCheckpoint)?
+            .ok_or(NoCheckpoint)
     }
 
     /// Passes a copy to `decode` a part at a time, so that it is never in memory as a whole. The result
@@ -133,10 +136,12 @@ impl Chain {
         &mut self,
         disk: &mut impl Disk,
         file: FileId,
+        key: Option<&BlockKey>,
         decode: impl FnOnce(Refill) -> T,
     ) -> Result<Result<T, Flaw>, DiskError> {
         let len = self.len.min(disk.size(file)?.unwrap_or(0));
         let (mut offset, mut sum, mut is_readable) = (0, 0, Ok(true));
+        let (slot, mut cipher) = (self.slot, key.map(BlockKey::decryptor));
         let mut refill = |buffer: &mut Vec<u8>| {
             let had = buffer.len();
             let more = (len - offset).min(had.max(1).next_multiple_of(STEP) as u64);
@@ -146,7 +151,9 @@ impl Chain {
             buffer.resize(had + more as usize, 0);
             let lost = salvage(disk, file, offset, &mut buffer[had..], STEP, Patience::Normal);
             is_readable = lost.map(|lost| lost.is_empty());
-            (offset, sum) = (offset + more, checksum::extended(sum, &buffer[had..]));
+            sum = checksum::extended(sum, &buffer[had..]);
+            apply(&mut cipher, slot, offset, &mut buffer[had..]);
+            offset += more;
             disk.prefetch(file, offset);
             true
         };
@@ -222,7 +229,7 @@ impl Chain {
     /// Makes room for its own replacement, unless the first copy is bad.
     pub(crate) fn remove_second_copy(&mut self, disk: &mut impl Disk) -> Result<(), DiskError> {
         let [first, second] = files(self.slot);
-        if self.read(disk, first, |_| ())?.is_ok() { disk.remove(second) } else { Ok(()) }
+        if self.read(disk, first, None, |_| ())?.is_ok() { disk.remove(second) } else { Ok(()) }
     }
 
     pub(crate) fn remove_all_but(
@@ -246,7 +253,7 @@ impl Successor {
         part: usize,
     ) -> Result<Option<Chain>, DiskError> {
         let next = map.sweep(self.next, &mut steps, part);
-        let (len, sum) = append(disk, slot, (self.len, self.sum), steps)?;
+        let (len, sum) = append(disk, map.root, slot, (self.len, self.sum), steps)?;
         *self = Successor { len, sum, next: next.unwrap_or_default() };
         let limit = len + len / 2 + SLACK;
         let whole = Chain { slot, len, sum, limit, successor: None, is_damaged: false };
@@ -257,14 +264,22 @@ impl Successor {
 /// Appends to a pair of files, given their length and checksum, and returns the new ones.
 fn append(
     disk: &mut impl Disk,
+    root: &Root,
     slot: bool,
     (len, sum): (u64, u64),
     mut steps: Vec<u8>,
 ) -> Result<(u64, u64), DiskError> {
     // Pad to a whole block, so that the next append shares no physical sector with this one.
     steps.resize(steps.len().next_multiple_of(BLOCK as usize), 0);
+    apply(&mut root.keys.as_ref().map(|it| it.chain.encryptor()), slot, len, &mut steps);
     files(slot).into_iter().try_for_each(|file| write_in_steps(disk, file, len, &steps))?;
     Ok((len + steps.len() as u64, checksum::extended(sum, &steps)))
+}
+
+/// Encrypts or decrypts the blocks at `offset`. The checksum is that of the ciphertext.
+fn apply(cipher: &mut Option<Xts>, slot: bool, offset: u64, blocks: &mut [u8]) {
+    let first = u128::from(slot) << 64 | u128::from(offset / BLOCK);
+    cipher.iter_mut().for_each(|cipher| cipher.apply(first, BLOCK as usize, blocks));
 }
 
 fn files(slot: bool) -> [FileId; 2] {

@@ -13,6 +13,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use twinsite_cipher::{Locked, MasterKeys};
 use twinsite_protocol::mutants::{self, Mutant};
 use twinsite_protocol::types::ids::{GroupId, Lsn, NodeId};
 use twinsite_protocol::types::store::EncodedState;
@@ -21,6 +22,7 @@ use twinsite_protocol::util::codec;
 use crate::chain::Chain;
 use crate::checksum;
 use crate::disk::{Disk, DiskError, FileId, read_in_steps, try_read, write_in_steps};
+use crate::encryption::{Protection, Secrets, unseal};
 use crate::error::OpenError;
 use crate::format::Format;
 use crate::format_12;
@@ -124,10 +126,15 @@ impl Checkpoint {
         map.save_note(disk, &self.frozen.root)?;
         disk.sync_folder()?;
         let (point, state, chain) = (self.point, self.state.rest.clone(), self.chain);
+        let secrets = root.keys.clone().zip(point.key);
         let root = if chain.is_some() { SavedRoot::without_map(root) } else { SavedRoot::of(map) };
         let losses = self.losses.clone();
         let (parts, format) = (table.clone(), Format::CURRENT);
-        let encoded = Saved { point, root, state, chain, losses, parts, format }.encode();
+        let mut encoded = Saved { point, root, state, chain, losses, parts, format }.encode();
+        if let Some(sealer) = &mut self.frozen.sealer {
+            let (store, journal) = secrets.expect("all is encrypted, or nothing");
+            encoded = sealer.seal(&Secrets { store, journal }, &encoded);
+        }
         Superblock::record_begun(disk, &point)?;
         write_copy(disk, 0, &encoded)?;
         write_copy(disk, 1, &encoded)?;
@@ -169,12 +176,16 @@ impl Saved {
     }
 
     /// Whether the folder holds a checkpoint that `node` wrote in a known format.
-    pub(crate) fn exists_for(disk: &mut impl Disk, node: NodeId) -> Result<bool, DiskError> {
+    pub(crate) fn exists_for(
+        disk: &mut impl Disk,
+        node: NodeId,
+        masters: Option<&MasterKeys>,
+    ) -> Result<bool, DiskError> {
         let copies = [read_copy(disk, 0)?, read_copy(disk, 1)?];
         Ok(copies
             .iter()
             .flatten()
-            .filter_map(|copy| Saved::decode(copy))
+            .filter_map(|copy| Saved::decode(copy, masters))
             .any(|it| it.point.node == node))
     }
 
@@ -183,9 +194,10 @@ impl Saved {
         disk: &mut impl Disk,
         superblock: &Superblock,
         node: NodeId,
+        masters: Option<&MasterKeys>,
     ) -> Result<Saved<(Root, Space)>, OpenError> {
         let Saved { point, root, state, mut chain, losses, parts, format } =
-            Saved::choose(disk, superblock, node)?;
+            Saved::choose(disk, superblock, node, masters)?;
         let root = match &mut chain {
             Some(chain) => chain.load(disk, &root)?,
             None => root.open().ok_or(OpenError::NoCheckpoint)?,
@@ -202,24 +214,34 @@ impl Saved {
     ///
     /// The other copy is overwritten even if it looks bad. It may have been unreadable only
     /// temporarily, and must not reappear after its blocks have been reused. For the same reason,
-    /// an unreadable copy is given up only for one that the superblock names or precedes.
+    /// an unreadable copy is given up only for one that the superblock names or precedes. So is one
+    /// whose key has not been given. One whose key has been retired counts as corrupt beside any other.
     fn choose(
         disk: &mut impl Disk,
         superblock: &Superblock,
         node: NodeId,
+        masters: Option<&MasterKeys>,
     ) -> Result<Saved, OpenError> {
         let is_current =
             |point: &ReplayPoint| superblock.names(point) || superblock.precedes(point);
         let copies = [read_copy(disk, 0)?, read_copy(disk, 1)?];
-        if copies.contains(&None) {
-            let mut others = copies.iter().flatten().filter_map(|copy| Saved::decode(copy));
+        let protections = copies.iter().flatten().filter_map(|copy| Protection::of(copy));
+        let (retired, locked): (Vec<_>, Vec<_>) = protections
+            .filter_map(|it| it.check(masters).err())
+            .partition(|it| matches!(it, Locked::Retired(_)));
+        if copies.contains(&None) || !locked.is_empty() {
+            let mut others =
+                copies.iter().flatten().filter_map(|copy| Saved::decode(copy, masters));
             if !others.any(|it| it.point.node == node && is_current(&it.point)) {
-                return Err(OpenError::UnreadableCheckpoint);
+                return Err(locked
+                    .first()
+                    .map_or(OpenError::UnreadableCheckpoint, |it| (*it).into()));
             }
         }
         let copies = copies.map(Option::unwrap_or_default);
         let formats = copies.each_ref().map(|copy| Some(intact(copy)?.0));
-        if let Some(Format(later)) = formats.into_iter().flatten().find(|it| !it.is_known()) {
+        let is_later = |format: &Format| !format.is_known() && *format != Format::SEALED;
+        if let Some(Format(later)) = formats.into_iter().flatten().find(is_later) {
             return Err(OpenError::UnknownFormat {
                 found: format!("a checkpoint of format {later}"),
             });
@@ -229,9 +251,10 @@ impl Saved {
         }
         let differ = copies[0] != copies[1];
         let distinct = (0..=u8::from(differ)).zip(&copies);
-        let decoded = distinct.filter_map(|(copy, bytes)| Some((copy, Saved::decode(bytes)?)));
+        let decoded =
+            distinct.filter_map(|(copy, bytes)| Some((copy, Saved::decode(bytes, masters)?)));
         let mut decoded = decoded.peekable();
-        decoded.peek().ok_or(OpenError::NoCheckpoint)?;
+        decoded.peek().ok_or(retired.first().map_or(OpenError::NoCheckpoint, |it| (*it).into()))?;
         let mut own = decoded.filter(|(_, it)| it.point.node == node);
         let rank = |point: &ReplayPoint| (is_current(point), point.sequence);
         let best = match mutants::active(Mutant::TrustFirstCheckpoint) {
@@ -245,8 +268,15 @@ impl Saved {
         Ok(saved)
     }
 
-    fn decode(encoded: &[u8]) -> Option<Saved> {
-        let (format, body) = intact(encoded).filter(|(format, _)| format.is_known())?;
+    fn decode(encoded: &[u8], masters: Option<&MasterKeys>) -> Option<Saved> {
+        let (format, body) = intact(encoded)?;
+        if format == Format::SEALED {
+            let (Secrets { store, journal }, plain) = unseal(body, masters)?;
+            let mut saved = Saved::decode(&plain, None)?;
+            (saved.root.keys, saved.point.key) = (Some(store), Some(journal));
+            return Some(saved);
+        }
+        (format.is_known() && masters.is_none()).then_some(())?;
         let body = format.upgraded(body, &format_12::CHECKPOINT).ok()?;
         let checkpoint: Saved = Saved { format, ..codec::from_bytes(&body).ok()? };
         (checkpoint.point.is_valid() && checkpoint.root.clone().open().is_some())
@@ -280,7 +310,7 @@ fn write_copy(disk: &mut impl Disk, copy: u8, encoded: &[u8]) -> Result<(), Disk
 }
 
 /// A copy that is missing comes back empty, and one that is unreadable as `None`.
-fn read_copy(disk: &mut impl Disk, copy: u8) -> Result<Option<Vec<u8>>, DiskError> {
+pub(crate) fn read_copy(disk: &mut impl Disk, copy: u8) -> Result<Option<Vec<u8>>, DiskError> {
     let file = FileId::Checkpoint(copy);
     let len = disk.size(file)?.unwrap_or(0);
     read_in_steps(disk, file, len)

@@ -1,5 +1,6 @@
 //! Why a folder cannot be opened.
 
+use twinsite_cipher::Locked;
 use twinsite_protocol::types::ids::Lsn;
 use twinsite_protocol::types::validate::Invalid;
 
@@ -22,6 +23,8 @@ pub enum OpenError {
         FileId::Deployment
     )]
     WrongDeployment { found: String, expected: String },
+    #[error(transparent)]
+    Locked(#[from] Locked),
     #[error("both copies of its checkpoint fail their checksums or belong to another node")]
     CorruptCheckpoints,
     #[error(

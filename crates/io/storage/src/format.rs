@@ -19,6 +19,9 @@ impl Format {
     /// Raised with every release that changes what a folder holds.
     pub const CURRENT: Format = Format(13);
     pub const OF_0_3: Format = Format(12);
+    /// A checkpoint that is encrypted, with one of a known format inside. Earlier releases take it for a
+    /// later one's, and stop.
+    pub(crate) const SEALED: Format = Format(25);
     pub const KNOWN: [Format; 2] = [Format::CURRENT, Format::OF_0_3];
 
     /// The format under which a checksum `passes`. Later ones are tried too, so that what a later

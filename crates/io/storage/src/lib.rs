@@ -19,6 +19,7 @@ mod checkpoint;
 mod checksum;
 mod deployment;
 pub mod disk;
+mod encryption;
 mod engine;
 mod error;
 mod file_scrub;
@@ -41,6 +42,7 @@ pub use deployment::OwnFolder;
 pub use disk::{
     Disk, DiskError, FileDisk, FileFault, FileId, FileKind, ReadDisk, ReadFault, SimDisk, Wanted,
 };
+pub use encryption::{Encryption, Protection};
 pub use engine::{Engine, EngineOptions, is_reader_thread};
 pub use error::{OpenError, Senseless};
 pub use file_scrub::{FileScrub, SavedFiles};
@@ -49,5 +51,5 @@ pub use format::Format;
 pub use geometry::{Geometry, Shape};
 pub use journal::{Batch, Journal};
 pub use owner::Owner;
-pub use recovery::{Fold, Recovered, recover, recover_as};
+pub use recovery::{Fold, Recovered, recover, recover_as, recover_with};
 pub use store::{Hole, PendingRead, Store, Usage};

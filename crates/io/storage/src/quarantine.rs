@@ -1,4 +1,4 @@
-//! Moves a node's files aside when both copies of its checkpoint are corrupt.
+//! Moves a node's files aside when both copies of its checkpoint are corrupt, or need a master key that has been retired.
 //!
 //! Nothing in the folder can be read without a checkpoint, and the protocol can rebuild an empty
 //! disk, so the node starts empty. The old files are kept, because they may hold the only remaining

@@ -28,6 +28,7 @@ use std::sync::Arc;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use twinsite_cipher::{Entropy, MasterKeys};
 use twinsite_protocol::mutants::{self, Mutant};
 use twinsite_protocol::node::{DurableState, Record};
 use twinsite_protocol::types::extent::BLOCK;
@@ -38,6 +39,7 @@ use twinsite_protocol::util::codec;
 
 use crate::checkpoint::{Checkpoint, Saved};
 use crate::disk::{Disk, FileId};
+use crate::encryption::{Encryption, Sealer};
 use crate::error::{OpenError, Senseless};
 use crate::format::Format;
 use crate::full_start::make_room;
@@ -146,20 +148,36 @@ pub fn recover_as<L: Fold>(
     node: NodeId,
     seed: u64,
 ) -> Result<Recovered<L>, OpenError> {
+    recover_with(disk, geometry, node, seed, None)
+}
+
+/// The same for a folder that is encrypted if `encryption` is given, and must not be otherwise.
+pub fn recover_with<L: Fold>(
+    disk: &mut impl Disk,
+    geometry: Geometry,
+    node: NodeId,
+    seed: u64,
+    encryption: Option<&Encryption>,
+) -> Result<Recovered<L>, OpenError> {
+    let masters = encryption.map(|it| &it.masters);
+    let mut sealer = encryption
+        .map(|it| Sealer { master: it.masters.current(), entropy: Entropy::new(it.seed) });
     assert!(geometry.is_valid(), "{geometry:?} is not valid");
-    if marker::is_lost(disk, Owner::Node(node))? && Saved::exists_for(disk, node)? {
+    if marker::is_lost(disk, Owner::Node(node))? && Saved::exists_for(disk, node, masters)? {
         marker::write(disk, Owner::Node(node))?;
     }
     let marked = marker::check_or_format(disk, Owner::Node(node), |disk| {
         // An earlier try may have filled the disk with a larger journal.
         disk.shorten(FileId::Ring, Journal::file_len(geometry))?;
         Journal::reserve(disk, geometry)?;
-        let mut store = Store::empty(geometry.store);
-        let point = ReplayPoint::first(geometry, node, seed);
+        let mut store = Store::empty_with(geometry.store, sealer.as_mut().map(Sealer::fork));
+        let mut point = ReplayPoint::first(geometry, node, seed);
+        point.key = sealer.as_mut().map(|it| it.entropy.draw());
         let state = L::default().encode();
         Checkpoint::take_at_once(disk, point, &mut store, state, &mut BTreeSet::new())
     })?;
-    recover_marked(disk, geometry, node, seed, marked).map_err(|error| match error {
+    recover_marked(disk, geometry, node, seed, marked, masters, sealer).map_err(|error| match error
+    {
         // The caller would start with an empty disk, and an upgrade does this to every copy at once.
         OpenError::CorruptCheckpoints if marked != Format::CURRENT => {
             OpenError::NotUpgraded(error.into())
@@ -175,6 +193,8 @@ fn recover_marked<L: Fold>(
     node: NodeId,
     seed: u64,
     marked: Format,
+    masters: Option<&MasterKeys>,
+    mut sealer: Option<Sealer>,
 ) -> Result<Recovered<L>, OpenError> {
     // A process that was killed may have left writes that are readable but not yet durable.
     disk.sync_folder()?;
@@ -190,7 +210,7 @@ fn recover_marked<L: Fold>(
         mut losses,
         parts,
         format,
-    } = Saved::load(disk, &superblock, node)?;
+    } = Saved::load(disk, &superblock, node, masters)?;
     let (parts, filed_parts) = parts.load(disk, L::decode_part)?;
     let undecodable = |reason| OpenError::Undecodable { lsn: point.lsn, reason };
     if let Cow::Owned(upgraded) = format.upgraded(&state, &format_12::STATE).map_err(undecodable)? {
@@ -199,7 +219,8 @@ fn recover_marked<L: Fold>(
     let mut durable_state = L::decode(EncodedState { rest: state, parts }).map_err(undecodable)?;
     let short_files = space.short_files(&root, disk)?;
     resume_freeing(disk, &mut root, &mut space)?;
-    let mut store = Store::restore(root, space, chain);
+    let journal_key = sealer.as_mut().map(|it| it.entropy.draw());
+    let mut store = Store::restore(root, space, chain).sealed_by(sealer);
     store.filed_parts = Arc::new(filed_parts);
     // A checkpoint here must neither hide damage nor upgrade the folder.
     if superblock.names(&point)
@@ -249,7 +270,8 @@ fn recover_marked<L: Fold>(
         disk.write_at(file, last_block, &[0; BLOCK as usize])?;
         disk.sync(file)?;
     }
-    let point = point.next_incarnation(geometry, last, seed);
+    let mut point = point.next_incarnation(geometry, last, seed);
+    point.key = journal_key;
     Checkpoint::take_at_once(disk, point, &mut store, durable_state.encode(), &mut losses)?;
     if may_give_up {
         // Starting the journal makes this durable.

@@ -146,6 +146,8 @@ fn row(node: &NodeView) -> [String; 10] {
         AdminState::Draining => ", draining",
         AdminState::Removed => ", removed",
     };
+    let maintenance = if node.under_maintenance { ", maintenance" } else { "" };
+    let encrypted = if node.master_key.is_some() { ", encrypted" } else { "" };
     let copies = match node.leaving_copies {
         0 => node.copies.to_string(),
         leaving => format!("{} and {leaving} leaving", node.copies),
@@ -155,7 +157,7 @@ fn row(node: &NodeView) -> [String; 10] {
         node.site.to_string(),
         or_dash(node.rack.clone()),
         or_dash(node.host.clone()),
-        format!("{presence}{duty}{}", if node.under_maintenance { ", maintenance" } else { "" }),
+        format!("{presence}{duty}{maintenance}{encrypted}"),
         copies,
         size::show(node.provisioned_bytes),
         or_dash(node.free_bytes.map(size::show)),

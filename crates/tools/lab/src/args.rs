@@ -153,6 +153,9 @@ pub(crate) struct Up {
     /// Where the catalog is kept [default: embedded]
     #[arg(long, value_name = "KIND", env = "TWINSITE_LAB_CATALOG")]
     pub(crate) catalog: Option<Catalog>,
+    /// Have the nodes encrypt what they store; one that has data already does so once it is wiped
+    #[arg(long, env = "TWINSITE_LAB_ENCRYPT", value_parser = clap::builder::FalseyValueParser::new())]
+    pub(crate) encrypt: bool,
     /// The size of each node's journal, such as 64MiB
     #[arg(long, value_name = "SIZE", value_parser = |text: &str| parse_size(text).map(ByteSize))]
     pub(crate) journal_size: Option<ByteSize>,

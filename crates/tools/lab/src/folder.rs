@@ -6,6 +6,7 @@
 //! config/       each process's settings, cuts and disk faults
 //! credentials/  the authority, each process's credential, an admin's, a viewer's, and the API's tokens
 //!   etcd/       etcd's own authority, and what it has given its members and the managers
+//! keys/         the master key of each node that encrypts
 //! logs/         each process's output
 //! run/NAME/     each gateway's Unix socket, and what it keeps beside that
 //! NAME/         each process's disk
@@ -71,6 +72,10 @@ impl Folder {
 
     pub(crate) fn credential(&self, name: &str) -> PathBuf {
         self.credentials().join(format!("{name}.pem"))
+    }
+
+    pub(crate) fn master_key(&self, member: &Member) -> PathBuf {
+        self.0.join(format!("keys/{}.key", member.name))
     }
 
     pub(crate) fn viewer_token(&self) -> PathBuf {

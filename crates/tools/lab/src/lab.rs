@@ -1,6 +1,6 @@
 //! A lab's record, held under its lock, and the files that follow from it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
@@ -9,6 +9,8 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
+use twinsite_cipher::{Key, MasterKeys};
+use twinsite_identity::secret;
 use twinsite_link::Shape;
 use twinsite_protocol::types::ids::Site;
 use twinsite_settings::DiskFaults;
@@ -36,6 +38,11 @@ pub(crate) struct State {
     pub(crate) save_in_background: Option<bool>,
     pub(crate) lanes: Option<u8>,
     pub(crate) repair_after: Option<Duration>,
+    /// Whether a node with an empty folder begins to encrypt, and the names of those that have.
+    #[serde(default)]
+    pub(crate) encrypt: bool,
+    #[serde(default)]
+    pub(crate) encrypted: BTreeSet<String>,
     pub(crate) first_port: u16,
     pub(crate) cuts: CutList,
     /// Drawn by `up` and cleared by `down`.
@@ -117,7 +124,23 @@ impl Lab {
         self.save()
     }
 
-    pub(crate) fn write_configs(&self) -> anyhow::Result<()> {
+    /// Gives a master key to each node that is to begin to encrypt.
+    fn make_master_keys(&mut self) -> anyhow::Result<()> {
+        let (plan, folder) = (self.plan(), &self.folder);
+        let is_new = |it: &&Member| it.role == Role::Node && !folder.disk_is_used(it);
+        for node in plan.members().iter().filter(|it| self.state.encrypt && is_new(it)) {
+            let file = folder.master_key(node);
+            if !file.exists() {
+                file.parent().map_or(Ok(()), fs::create_dir_all)?;
+                secret::write(&file, &MasterKeys::new(Key::random()).secret_text())?;
+            }
+            self.state.encrypted.insert(node.name.clone());
+        }
+        self.save_state()
+    }
+
+    pub(crate) fn write_configs(&mut self) -> anyhow::Result<()> {
+        self.make_master_keys()?;
         let (plan, folder, State { shape, topology, compress, poll, repair_after, .. }) =
             (&self.plan(), &self.folder, &self.state);
         let configs = Configs {
@@ -132,6 +155,7 @@ impl Lab {
             save_in_background: self.state.save_in_background,
             lanes: self.state.lanes.or_else(|| topology.fewer_lanes(folder.path())),
             repair_after: *repair_after,
+            encrypted: &self.state.encrypted,
         };
         folder.make_subfolders()?;
         credentials::issue(folder, plan)?;
@@ -189,6 +213,8 @@ impl State {
             save_in_background: None,
             lanes: None,
             repair_after: None,
+            encrypt: false,
+            encrypted: BTreeSet::new(),
             first_port: 0,
             cuts: CutList::default(),
             session: None,

@@ -7,6 +7,7 @@ use rand::distr::uniform::SampleUniform;
 use rand::rngs::SmallRng;
 use rand::{Rng as _, SeedableRng};
 
+#[derive(Clone)]
 pub(crate) struct Rng(SmallRng);
 
 impl Rng {

@@ -166,6 +166,7 @@ fn every_promise_holds() {
         "disk Checkpoint",
         "disk CrashInsideStep",
         "disk DirtyMapFilesInRecovery",
+        "disk EncryptedRecovery",
         "disk JournalDamaged",
         "disk Stalled",
         "fault BadFile",

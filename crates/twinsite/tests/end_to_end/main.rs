@@ -14,6 +14,7 @@ mod console;
 mod crossed;
 mod doctor;
 mod documents;
+mod encryption;
 mod fences;
 mod filling;
 mod guests;

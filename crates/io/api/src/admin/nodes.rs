@@ -37,6 +37,9 @@ pub struct NodeView {
     /// The size of the node's file system, as last reported.
     pub capacity_bytes: Option<u64>,
     pub free_bytes: Option<u64>,
+    /// The id of the master key under which its folder is encrypted. It is null if that is not encrypted,
+    /// or the node has not reported.
+    pub master_key: Option<String>,
     /// The traffic of the copies that the node is meant to hold, where 1 is the work of one write of
     /// 4 KiB a second. It is null for a node that is not in service, or does not report.
     pub load: Option<u64>,

@@ -50,6 +50,12 @@ pub struct Status {
     /// The gateways whose settings let a client write over TCP without a grant.
     #[serde(default)]
     pub anonymous_writes_at: Vec<String>,
+    /// The nodes that encrypt what they store. One that has not reported is in neither this list nor the next.
+    #[serde(default)]
+    pub encrypted_nodes: Vec<String>,
+    /// The nodes that do not.
+    #[serde(default)]
+    pub plain_nodes: Vec<String>,
     #[serde(flatten)]
     pub roles: Roles,
 }
@@ -226,6 +232,9 @@ pub struct GroupView {
     pub prefer_auto: bool,
     /// Whether only the site that is not preferred has written the group, for a minute or more.
     pub written_elsewhere: bool,
+    /// Whether a node that has one of its copies encrypts what it stores. Its backups then are encrypted.
+    #[serde(default)]
+    pub encrypted: bool,
     #[serde(flatten)]
     pub options: GroupOptions,
     pub volumes: usize,

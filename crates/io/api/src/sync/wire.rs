@@ -142,6 +142,9 @@ pub struct DiskUse {
     /// It is the same for nodes that share their space.
     #[serde(default, with = "twinsite_protocol::util::since_20")]
     pub file_system: Option<u64>,
+    /// The id of the master key that the folder needs, if it is encrypted.
+    #[serde(default, with = "twinsite_protocol::util::since_20")]
+    pub master_key: Option<u64>,
 }
 
 /// The body of a gateway's report.

@@ -68,6 +68,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         node: NodeId(1),
         journal_bytes: Some(args.journal.0),
         disk_faults_file: None,
+        master_keys: None,
     };
     let mut driver = Driver::open(options, traffic)?;
     let fill =

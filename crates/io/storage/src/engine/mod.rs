@@ -29,6 +29,7 @@ use std::path::PathBuf;
 use std::sync::mpsc::channel;
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use twinsite_cipher::{Key, KeyId, Locked, MasterKeys};
 use twinsite_protocol::node::{DurableState, NodeInput, Record};
 use twinsite_protocol::types::ids::{Lsn, NodeId};
 use twinsite_protocol::types::store::StoreOp;
@@ -41,13 +42,14 @@ use self::readers::Readers;
 pub use self::readers::is_reader_thread;
 use self::threads::Threads;
 use crate::disk::{Disk, DiskError, FileId};
+use crate::encryption::Encryption;
 use crate::error::OpenError;
 use crate::file_scrub::SavedFiles;
 use crate::folder::{ClaimError, Folder};
 use crate::geometry::Geometry;
 use crate::journal::Journal;
 use crate::quarantine;
-use crate::recovery::{Recovered, recover};
+use crate::recovery::{Recovered, recover_with};
 use crate::store::Usage;
 
 /// The settings for [`Engine::open`].
@@ -59,6 +61,8 @@ pub struct EngineOptions {
     pub journal_bytes: Option<u64>,
     /// For tests: a file that may hold [`twinsite_settings::DiskFaults`].
     pub disk_faults_file: Option<PathBuf>,
+    /// The folder is encrypted if they are given, and must not be otherwise.
+    pub master_keys: Option<MasterKeys>,
 }
 
 /// A node's open storage. Dropping it loses whatever is not yet durable, as a crash would, and
@@ -87,7 +91,9 @@ impl Engine {
             start()
         };
         let started = match start() {
-            Err(reason @ OpenError::CorruptCheckpoints) => start_empty(reason),
+            Err(
+                reason @ (OpenError::CorruptCheckpoints | OpenError::Locked(Locked::Retired(_))),
+            ) => start_empty(reason),
             other => other,
         };
         started.map_err(|reason| ClaimError { path: options.dir, reason })
@@ -126,6 +132,18 @@ impl Engine {
         move |is_short| lock(&store).set_short(is_short)
     }
 
+    /// Returns a function by which any thread can [change the master key](crate::Store::set_master_key).
+    pub fn master_key_setter(&self) -> impl Fn(Key) + Send + Sync + use<> {
+        let store = self.performer.store.clone();
+        move |key| lock(&store).set_master_key(key)
+    }
+
+    /// Returns one that says [which key the folder needs](crate::Store::master_key_id).
+    pub fn master_key_reader(&self) -> impl Fn() -> Option<KeyId> + Send + use<> {
+        let store = self.performer.store.clone();
+        move || lock(&store).master_key_id()
+    }
+
     fn start(
         options: EngineOptions,
         deliver: threads::Deliver,
@@ -141,8 +159,15 @@ impl Engine {
 
         threads.context().disk.await_earlier_writes()?;
         let seed = RandomState::new().hash_one(options.node);
-        let Recovered { durable_state, last, damaged, losses, journal, store } =
-            recover(&mut threads.context().disk, geometry, options.node, seed)?;
+        let encryption =
+            options.master_keys.map(|masters| Encryption { masters, seed: Key::random() });
+        let Recovered { durable_state, last, damaged, losses, journal, store } = recover_with(
+            &mut threads.context().disk,
+            geometry,
+            options.node,
+            seed,
+            encryption.as_ref(),
+        )?;
         // The ring may have been larger, and recovery has made all of that one obsolete.
         threads.context().disk.shorten(FileId::Ring, Journal::file_len(geometry))?;
         ballast.restore();

@@ -4,6 +4,8 @@
 //! padding. It starts at the [`Cursor`] where the previous batch ended, in the ring or else in the
 //! spill file. The ring follows the [superblock](super::superblock) in its file.
 //!
+//! In an encrypted folder a tag precedes the records, and the checksum is that of the ciphertext.
+//!
 //! The header contains that cursor and is checksummed with the [`Incarnation`]'s salt. A batch from
 //! an earlier lap of the ring or from another incarnation is therefore never mistaken for a current
 //! one. The salt is random, because one derived from the checkpoint would be reused if the
@@ -12,6 +14,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use twinsite_cipher::Key;
 use twinsite_protocol::mutants::{self, Mutant};
 use twinsite_protocol::types::ids::{Lsn, NodeId};
 
@@ -60,6 +63,9 @@ pub(crate) struct ReplayPoint {
     /// How many checkpoints came before this one.
     pub(crate) sequence: u64,
     pub(crate) node: NodeId,
+    /// In an encrypted folder, the [key](super::keys) of the batch at `cursor`.
+    #[serde(skip)]
+    pub(crate) key: Option<Key>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,6 +92,7 @@ impl ReplayPoint {
             lsn: Lsn(0),
             sequence: 0,
             node,
+            key: None,
         }
     }
 

@@ -15,6 +15,7 @@
 mod end;
 mod erasure;
 mod format;
+mod keys;
 mod replay;
 mod superblock;
 
@@ -22,6 +23,7 @@ use std::collections::VecDeque;
 
 use aligned_vec::{AVec, ConstAlign};
 use serde::Serialize;
+use twinsite_cipher::TAG_LEN;
 use twinsite_protocol::node::Record;
 use twinsite_protocol::types::extent::Piece;
 use twinsite_protocol::types::ids::Lsn;
@@ -32,6 +34,7 @@ use self::erasure::Erasure;
 pub(crate) use self::erasure::ErasureStep;
 pub(crate) use self::format::ReplayPoint;
 use self::format::{Cursor, HEADER_LEN, Header, Incarnation, JournalFile, LENGTH_LEN};
+use self::keys::BatchKeys;
 pub(crate) use self::replay::Replay;
 use self::superblock::SUPERBLOCK_LEN;
 pub(crate) use self::superblock::Superblock;
@@ -83,6 +86,7 @@ pub struct Journal {
     unsealed: bool,
     checkpoint: Progress,
     erasure: Erasure,
+    keys: Option<BatchKeys>,
     /// The buffers of earlier batches, kept for the next.
     spares: Vec<Buffer>,
 }
@@ -152,6 +156,7 @@ impl Journal {
             unsealed: false,
             checkpoint: Progress::Idle,
             erasure: Erasure::default(),
+            keys: point.key.map(BatchKeys::new),
             spares: Vec::new(),
         })
     }
@@ -220,7 +225,8 @@ impl Journal {
     pub fn next_batch(&mut self) -> Option<Batch> {
         let place = self.next_place()?;
         let OpenBatch { mut bytes, last, replay_cost } = self.queue.pop_front()?;
-        let body = &bytes[HEADER_LEN..];
+        let body = &mut bytes[HEADER_LEN..];
+        self.keys.iter_mut().for_each(|keys| keys.seal(self.head, body));
         let (body_len, body_sum) = (body.len() as u64, self.incarnation.checksum(body));
         let header = Header { cursor: self.head, after: self.durable, body_len, body_sum };
         bytes[..HEADER_LEN].copy_from_slice(&header.encode(&self.incarnation));
@@ -298,6 +304,7 @@ impl Journal {
         self.checkpoint = Progress::Saving { tail, replay_cost };
         self.point =
             ReplayPoint { cursor: tail, lsn, sequence: self.point.sequence + 1, ..self.point };
+        self.point.key = self.keys.as_mut().map(|keys| keys.keep_from(tail));
         self.point
     }
 
@@ -317,7 +324,7 @@ impl Journal {
     fn open_batch(&mut self) {
         let mut bytes = self.spares.pop().unwrap_or_else(|| Buffer::new(0));
         bytes.clear();
-        bytes.resize(HEADER_LEN, 0);
+        bytes.resize(HEADER_LEN + self.keys.as_ref().map_or(0, |_| TAG_LEN), 0);
         self.queue.push_back(OpenBatch { bytes, last: self.appended, replay_cost: 0 });
     }
 

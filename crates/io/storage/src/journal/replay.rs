@@ -6,6 +6,7 @@
 //! [sealed](super::Journal::seal), and why [another file](super::end) says where the journal ends.
 
 use bytes::{Buf, Bytes};
+use twinsite_cipher::{Key, TAG_LEN};
 use twinsite_protocol::mutants::{self, Mutant};
 use twinsite_protocol::types::ids::Lsn;
 
@@ -23,6 +24,7 @@ pub(crate) struct Replay {
     incarnation: Incarnation,
     /// The end of the last good batch.
     cursor: Cursor,
+    key: Option<Key>,
     /// The last record returned, or else the checkpoint's.
     last: Lsn,
     /// The unread records of the last good batch. `body_after` is the record before the first of
@@ -38,10 +40,11 @@ pub(crate) struct Replay {
 }
 
 impl Replay {
-    pub(crate) fn new(ReplayPoint { incarnation, cursor, lsn, .. }: ReplayPoint) -> Replay {
+    pub(crate) fn new(ReplayPoint { incarnation, cursor, lsn, key, .. }: ReplayPoint) -> Replay {
         Replay {
             incarnation,
             cursor,
+            key,
             last: lsn,
             body: Bytes::new(),
             body_after: lsn,
@@ -92,12 +95,23 @@ impl Replay {
             {
                 return Ok(None);
             }
+            if !self.decrypt() {
+                return Ok(Some(Err(Senseless::Batch)));
+            }
             let may_overlap =
                 std::mem::take(&mut self.at_start) || mutants::active(Mutant::PredictableSalt);
             if self.body_after > self.last || self.body_after < self.last && !may_overlap {
                 return Ok(Some(Err(Senseless::Batch)));
             }
         }
+    }
+
+    /// Returns whether the batch that has just been loaded is the one that was sealed.
+    fn decrypt(&mut self) -> bool {
+        let Some(key) = &mut self.key else { return true };
+        let mut body = Vec::from(std::mem::take(&mut self.body));
+        let opened = key.advance().open(&mut body).is_some();
+        opened.then(|| self.body = Bytes::from(body).slice(TAG_LEN..)).is_some()
     }
 
     fn take_record(&mut self) -> Option<Bytes> {

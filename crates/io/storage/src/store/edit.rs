@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
+use twinsite_cipher::BlockKey;
 use twinsite_protocol::types::extent::{BLOCK, Content, Extent};
 use twinsite_protocol::types::ids::GroupId;
 use twinsite_protocol::types::store::ImageId;
@@ -26,6 +27,7 @@ use super::stacks::{Folding, LayerId, Stacks};
 use super::{FrozenStore, schedule};
 use crate::checksum;
 use crate::disk::{Disk, DiskError, Patience};
+use crate::encryption::StoreKeys;
 use crate::geometry::Shape;
 
 /// A new root whose blocks are durable, with the layers that it folded away.
@@ -54,6 +56,7 @@ pub(super) struct CheckpointContext<'a, D> {
     origins: BTreeMap<LayerId, LayerId>,
     leaks: Leaks,
     kept: Kept,
+    keys: Option<Arc<StoreKeys>>,
     /// The index pages that `kept` refers to.
     kept_pages: BTreeSet<Address>,
 }
@@ -72,6 +75,10 @@ impl NewRoot {
         let data = BlockWriter::new(&old.data, &mut space.data);
         let index = BlockWriter::new(&old.index, &mut space.index);
         let kept = Kept::after(disk, old, &frozen.keeping, &mut leaks)?;
+        let keys = old.keys.as_ref().map(|keys| {
+            let fresh = frozen.fresh_key.as_ref().expect("an encrypted store has a sealer");
+            keys.next(stacks.groups().chain(kept.groups()).collect(), fresh)
+        });
         let mut context = CheckpointContext {
             disk,
             data,
@@ -85,6 +92,7 @@ impl NewRoot {
             leaks,
             kept_pages: kept.pages(),
             kept,
+            keys,
         };
         let (mut layers, mut losses) = (old.layers.clone(), BTreeSet::new());
 
@@ -100,9 +108,9 @@ impl NewRoot {
             context.begin_volume(stack, &layers);
             for depth in 1..=stack.len() {
                 let read = stacks.beneath_last_of(volume.group, &stack[..depth]);
-                let written = context.flush(frozen, &read, &mut layers)?;
+                let written = context.flush(frozen, volume.group, &read, &mut layers)?;
                 if frozen.is_short {
-                    context.forget_idle_trims(frozen, &read, &mut layers)?;
+                    context.forget_idle_trims(frozen, volume.group, &read, &mut layers)?;
                 }
                 fold_budget += if depth > 1 { written } else { 0 };
             }
@@ -111,7 +119,7 @@ impl NewRoot {
         for (volume, staged) in stacks.all_staged() {
             let stack = stacks.up_to_staged(volume, staged);
             context.begin_volume(&stack, &layers);
-            context.flush(frozen, &stack, &mut layers)?;
+            context.flush(frozen, volume.group, &stack, &mut layers)?;
             losses.extend(context.take_loss(volume));
         }
 
@@ -145,6 +153,7 @@ impl NewRoot {
             mut leaks,
             overlay_room,
             kept,
+            keys,
             mut origins,
             ..
         } = context;
@@ -169,6 +178,7 @@ impl NewRoot {
             cache,
             leaks,
             kept,
+            keys,
         });
         Ok(NewRoot { root, folded_away, losses, omits_unreadable })
     }
@@ -215,6 +225,7 @@ impl<D: Disk> CheckpointContext<'_, D> {
     fn flush(
         &mut self,
         frozen: &FrozenStore,
+        group: GroupId,
         stack: &[LayerId],
         layers: &mut Layers,
     ) -> Result<u64, DiskError> {
@@ -225,7 +236,10 @@ impl<D: Disk> CheckpointContext<'_, D> {
         let none = mends.then(Patches::default);
         let Some(patches) = frozen.generation.get(&top).or(none.as_ref()) else { return Ok(0) };
         patches.iter().take(1).for_each(Patch::prefetch);
-        let mut lookup = Lookup::new(stack, &[&frozen.generation], &frozen.root, Patience::Normal);
+        let key = self.keys.as_ref().map(|keys| keys.of(group).expect("each layer has a key"));
+        self.data.cipher = key.map(BlockKey::encryptor);
+        let mut lookup =
+            Lookup::new(group, stack, &[&frozen.generation], &frozen.root, Patience::Normal);
         let layer = layer_mut(layers, top);
         let edits = self.write_blocks(patches, &mut lookup, &mut layer.marks.overlays)?;
         layer.edit(self, &edits, Cause::Rewritten)?;
@@ -237,13 +251,14 @@ impl<D: Disk> CheckpointContext<'_, D> {
     fn forget_idle_trims(
         &mut self,
         frozen: &FrozenStore,
+        group: GroupId,
         stack: &[LayerId],
         layers: &mut Layers,
     ) -> Result<(), DiskError> {
         let [beneath @ .., top] = stack else { return Ok(()) };
         let Some(patches) = frozen.generation.get(top) else { return Ok(()) };
         let mut lookup =
-            Lookup::new(beneath, &[&frozen.generation], &frozen.root, Patience::Normal);
+            Lookup::new(group, beneath, &[&frozen.generation], &frozen.root, Patience::Normal);
         let zeros = &mut layer_mut(layers, *top).marks.zeros;
         for blocks in patches.iter().map(|patch| patch.extent.blocks()) {
             // A trim that has joined others costs nothing more.

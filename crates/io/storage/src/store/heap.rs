@@ -2,6 +2,7 @@
 //! index. Each is divided into **segments**, in which the `allocator` looks for room.
 
 use serde::{Deserialize, Serialize};
+use twinsite_cipher::BlockKey;
 use twinsite_protocol::types::extent::BLOCK;
 
 use super::mask::Mask;
@@ -29,6 +30,8 @@ pub(super) struct Heap {
     kind: HeapKind,
     pub(super) shape: Shape,
     pub(super) worn: WornPages,
+    /// That of an encrypted index. Data has one for each group.
+    pub(super) key: Option<BlockKey>,
 }
 
 /// The free blocks of one segment, whose space can be returned to the file system.
@@ -36,6 +39,17 @@ pub struct Hole {
     file: FileId,
     offset: u64,
     blocks: Mask,
+}
+
+/// Decrypts adjacent blocks, of which the first is at `address`. Zeros stand for what could not be read, so
+/// they stay.
+pub(super) fn decrypt(key: Option<&BlockKey>, Address(first): Address, blocks: &mut [u8]) {
+    let Some(mut cipher) = key.map(BlockKey::decryptor) else { return };
+    for (block, address) in blocks.chunks_exact_mut(BLOCK as usize).zip(u128::from(first)..) {
+        if block.iter().any(|byte| *byte != 0) {
+            cipher.apply(address, BLOCK as usize, block);
+        }
+    }
 }
 
 impl Hole {
@@ -55,7 +69,7 @@ impl Hole {
 
 impl Heap {
     pub(super) fn new(kind: HeapKind, shape: Shape) -> Heap {
-        Heap { kind, shape, worn: WornPages::default() }
+        Heap { kind, shape, worn: WornPages::default(), key: None }
     }
 
     /// The file that holds a block, and where.

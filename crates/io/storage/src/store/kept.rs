@@ -15,6 +15,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::extent::{Content, Extent, VOLUME_SIZE_MAX};
+use twinsite_protocol::types::ids::GroupId;
 use twinsite_protocol::types::store::{ImageId, KeptId};
 
 use super::Generation;
@@ -72,7 +73,7 @@ impl Kept {
                 leaks.search_again();
             }
             let Some(Request { extents, stack, patches }) = request else { continue };
-            let mut lookup = Lookup::new(stack, &[patches], old, Patience::Brief);
+            let mut lookup = Lookup::new(key.0.group, stack, &[patches], old, Patience::Brief);
             let mut places = Vec::new();
             for extent in extents {
                 let mut offset = extent.offset;
@@ -89,6 +90,10 @@ impl Kept {
 
     pub(super) fn places(&self, key: (ImageId, KeptId)) -> &[Place] {
         self.0.get(&key).map_or(&[], |places| places)
+    }
+
+    pub(super) fn groups(&self) -> impl Iterator<Item = GroupId> {
+        self.0.keys().map(|(volume, _)| volume.group)
     }
 
     fn sources(&self) -> impl Iterator<Item = &Source> {

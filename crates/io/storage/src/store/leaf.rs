@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::extent::BLOCK;
 
 use super::block_writer::BlockWriter;
-use super::heap::{Address, Heap};
+use super::heap::{Address, Heap, decrypt};
 use super::layer::BLOCKS_MAX;
 use crate::checksum;
 use crate::disk::{Disk, DiskError, FileId, Patience, ReadDisk, salvage};
@@ -97,9 +97,9 @@ impl Leaf {
         patience: Patience,
     ) -> Result<Option<Vec<Entry>>, DiskError> {
         let (file, offset) = index.locate(self.page);
-        match (self.read_from(disk, file, offset, patience)?, file.copy()) {
+        match (self.read_from(disk, index, file, offset, patience)?, file.copy()) {
             (None, Some(copy)) if self.has_copy => {
-                let entries = self.read_from(disk, copy, offset, patience)?;
+                let entries = self.read_from(disk, index, copy, offset, patience)?;
                 Ok(entries.inspect(|_| index.worn.insert(self.page)))
             }
             (entries, _) => Ok(entries),
@@ -115,7 +115,7 @@ impl Leaf {
     ) -> Result<(), DiskError> {
         let (file, offset) = index.locate(self.page);
         let copy = file.copy().expect("the index has a copy");
-        if !self.has_copy || self.read_from(disk, copy, offset, patience)?.is_none() {
+        if !self.has_copy || self.read_from(disk, index, copy, offset, patience)?.is_none() {
             index.worn.insert(self.page);
         }
         Ok(())
@@ -124,6 +124,7 @@ impl Leaf {
     fn read_from(
         &self,
         disk: &mut impl ReadDisk,
+        index: &Heap,
         file: FileId,
         offset: u64,
         patience: Patience,
@@ -132,6 +133,7 @@ impl Leaf {
         if !salvage(disk, file, offset, &mut page, BLOCK as usize, patience)?.is_empty() {
             return Ok(None);
         }
+        decrypt(index.key.as_ref(), self.page, &mut page);
         let encoded = page.as_chunks::<ENTRY_LEN>().0.iter().take(self.entries.into());
         let unpack = |bytes: &_| Entry::unpack(u128::from_le_bytes(*bytes), self.first);
         let entries: Vec<Entry> = encoded.map(unpack).collect();

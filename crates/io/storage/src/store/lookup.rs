@@ -5,9 +5,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use twinsite_protocol::types::extent::{BLOCK, Content, Extent, Piece, SECTOR};
+use twinsite_protocol::types::ids::GroupId;
 use twinsite_protocol::types::store::{ImageId, KeptId, LostSum};
 
 use super::Generation;
+use super::heap::decrypt;
 use super::kept::{Place, Source};
 use super::layer::Layer;
 use super::leaf::{Block, Entry, Leaf};
@@ -26,6 +28,7 @@ pub(super) struct Lookup<'a> {
     /// The places to search, with the topmost and newest first.
     sources: Vec<LayerSource<'a>>,
     root: &'a Root,
+    group: GroupId,
     patience: Patience,
     /// What was wrong with the blocks and index pages that it has read. Sectors that were already
     /// recorded as lost do not count.
@@ -108,6 +111,7 @@ impl Span {
 impl<'a> Lookup<'a> {
     /// Creates a reader for `stack`. `generations` must be ordered from newest to oldest.
     pub(super) fn new(
+        group: GroupId,
         stack: &[LayerId],
         generations: &[&'a Generation],
         root: &'a Root,
@@ -127,7 +131,7 @@ impl<'a> Lookup<'a> {
             sources.push(LayerSource::Saved(layer));
             sources.extend(Tier::ALL.map(|tier| LayerSource::Pages { layer, tier, open: None }));
         }
-        Lookup { sources, root, patience, damage: None, lost_sums: None }
+        Lookup { sources, root, group, patience, damage: None, lost_sums: None }
     }
 
     pub(super) fn of_kept(
@@ -136,7 +140,7 @@ impl<'a> Lookup<'a> {
         patience: Patience,
     ) -> Lookup<'a> {
         let sources = vec![LayerSource::Places { places: root.kept.places(key), open: None }];
-        Lookup { sources, root, patience, damage: None, lost_sums: None }
+        Lookup { sources, root, group: key.0.group, patience, damage: None, lost_sums: None }
     }
 
     pub(super) fn damage(&self) -> Option<Damage> {
@@ -359,6 +363,8 @@ impl<'a> Lookup<'a> {
         let failed_reads = disk.failed_reads();
         // What cannot be read is left as zeros, which pass the checksum only if the block had zeros.
         salvage(disk, file, position, &mut data, BLOCK as usize, self.patience)?;
+        let key = self.root.keys.as_ref().and_then(|keys| keys.of(self.group));
+        decrypt(key, entries[0].address, &mut data);
         for (entry, bytes) in entries.iter_mut().zip(data.as_chunks().0) {
             if checksum::of_block(bytes) != entry.sum {
                 entry.lost = u8::MAX;

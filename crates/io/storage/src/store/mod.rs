@@ -64,6 +64,7 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 
+use twinsite_cipher::{Key, KeyId};
 use twinsite_protocol::types::extent::{BLOCK, Content, Piece};
 use twinsite_protocol::types::store::{Change, ImageId, Query};
 use twinsite_protocol::types::summed::Summed;
@@ -86,6 +87,7 @@ pub(crate) use self::steps::{Map as StoreMap, Sweep};
 pub use self::usage::Usage;
 use crate::chain::Chain;
 use crate::disk::{Disk, DiskError, Patience, with_shared_wait};
+use crate::encryption::{Sealer, StoreKeys};
 use crate::geometry::Shape;
 use crate::parts::FiledParts;
 
@@ -125,6 +127,10 @@ pub struct Store {
     /// The blocks in those, or between checkpoints in the hole that is being punched.
     taken_hole_blocks: u64,
     is_short: bool,
+    sealer: Option<Sealer>,
+    /// The master key of the last checkpoint, and whether it is to have another.
+    saved_under: Option<KeyId>,
+    has_new_master: bool,
 }
 
 type Generation = Map<LayerId, Patches>;
@@ -137,6 +143,9 @@ pub(crate) struct FrozenStore {
     keeping: Arc<Requests>,
     worn: BTreeSet<Address>,
     is_short: bool,
+    pub(crate) sealer: Option<Sealer>,
+    /// What the keys of new groups are derived from.
+    fresh_key: Option<Key>,
     pub(crate) root: Arc<Root>,
     space: Option<Space>,
     pub(crate) chain: Option<Chain>,
@@ -144,9 +153,32 @@ pub(crate) struct FrozenStore {
 }
 
 impl Store {
+    #[cfg(test)]
     pub(crate) fn empty(shape: Shape) -> Store {
-        let (root, space) = SavedRoot::empty(shape).open().expect("the shape is valid");
-        Store::restore(root, space, None)
+        Store::empty_with(shape, None)
+    }
+
+    pub(crate) fn empty_with(shape: Shape, mut sealer: Option<Sealer>) -> Store {
+        let mut saved = SavedRoot::empty(shape);
+        saved.keys = sealer.as_mut().map(|it| Arc::new(StoreKeys::new(&it.entropy.draw())));
+        let (root, space) = saved.open().expect("the shape is valid");
+        Store::restore(root, space, None).sealed_by(sealer)
+    }
+
+    pub(crate) fn sealed_by(self, sealer: Option<Sealer>) -> Store {
+        assert_eq!(sealer.is_some(), self.root.keys.is_some(), "all is encrypted, or nothing");
+        Store { sealer, ..self }
+    }
+
+    /// Has the next checkpoint of an encrypted store sealed under this key.
+    pub fn set_master_key(&mut self, key: Key) {
+        self.sealer.as_mut().expect("the store is encrypted").master = key;
+        self.has_new_master = self.saved_under != Some(key.id());
+    }
+
+    /// The key that both copies of the checkpoint need.
+    pub fn master_key_id(&self) -> Option<KeyId> {
+        self.saved_under
     }
 
     pub(crate) fn restore(root: Root, space: Space, chain: Option<Chain>) -> Store {
@@ -166,6 +198,9 @@ impl Store {
             frozen_holes: 0,
             taken_hole_blocks: 0,
             is_short: false,
+            sealer: None,
+            saved_under: None,
+            has_new_master: false,
             root: Arc::new(root),
             chain,
             has_damaged_file: false,
@@ -247,6 +282,7 @@ impl Store {
         self.root.has_cleanup_work()
             || self.is_short && self.root.backlog.hides_blocks
             || self.has_damaged_file
+            || self.has_new_master
             || self.chain.is_some_and(|chain| chain.is_damaged())
     }
 
@@ -329,6 +365,8 @@ impl Store {
             keeping: self.frozen_keeping.clone(),
             worn: root.index.worn.take(),
             is_short: self.is_short,
+            sealer: self.sealer.as_mut().map(Sealer::fork),
+            fresh_key: self.sealer.as_mut().map(|it| it.entropy.draw()),
             root,
             space: self.space.take(),
             chain: self.chain,
@@ -346,6 +384,9 @@ impl Store {
         (self.space, self.chain, self.taken_hole_blocks) = (saved.space.take(), chain, 0);
         self.flushed = FlushedGeneration::new(self.frozen.take());
         self.frozen_keeping = Arc::default();
+        let master = |sealer: &Option<Sealer>| sealer.as_ref().map(|it| it.master.id());
+        self.saved_under = master(&saved.sealer);
+        self.has_new_master = self.saved_under != master(&self.sealer);
         self.former = Arc::downgrade(&self.root);
         self.root = new_root.root.clone();
         for (volume, layer) in &new_root.folded_away {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use twinsite_protocol::types::extent::{
     BLOCK, Content, Extent, Piece, Run, SECTOR, VOLUME_SIZE_MAX,
 };
+use twinsite_protocol::types::ids::GroupId;
 use twinsite_protocol::types::snapshot::Bitmaps;
 use twinsite_protocol::types::store::{
     Answer, Asker, Digests, Fingerprint, ImageId, KeptId, Query,
@@ -33,6 +34,7 @@ pub struct PendingRead {
     kind: QueryKind,
     /// The extents to read. They are shortened if they contain more than [`PATCHES_MAX`] patches.
     extents: Vec<Extent>,
+    group: GroupId,
     stack: Vec<LayerId>,
     /// For each snapshot since which it asks what has been written, how its layers differ.
     since: Vec<Difference>,
@@ -129,8 +131,8 @@ impl PendingRead {
         let all = stack.iter().chain(since.iter().flat_map(|it| &it.undone));
         let gathered = all.filter_map(|id| patches.get_key_value(id));
         let active = gathered.map(|(id, all)| (*id, copy_patches(all, &mut extents))).collect();
-        let root = store.root.clone();
-        PendingRead { kind, extents, stack, since, active, frozen, root, kept, asker: Asker::Node }
+        let (root, group, asker) = (store.root.clone(), volume.group, Asker::Node);
+        PendingRead { kind, extents, group, stack, since, active, frozen, root, kept, asker }
     }
 
     /// Says whom the answer is for. A host's read gives up sooner on a block that cannot be read.
@@ -207,7 +209,7 @@ impl PendingRead {
             [&self.active].into_iter().chain(self.frozen.as_deref()).collect();
         match self.kept {
             Some(key) => Lookup::of_kept(key, &self.root, self.patience()),
-            None => Lookup::new(stack, &generations, &self.root, self.patience()),
+            None => Lookup::new(self.group, stack, &generations, &self.root, self.patience()),
         }
     }
 

@@ -15,6 +15,7 @@ use super::schedule::Backlog;
 use super::shared_bases::BaseLap;
 use super::stacks::{LayerId, Stacks};
 use super::zone::Zone;
+use crate::encryption::StoreKeys;
 use crate::geometry::Shape;
 
 /// While the index has at most this many segments, every checkpoint checks all the pages' places.
@@ -41,6 +42,7 @@ pub(crate) struct Root {
     pub(super) cache: PageCache,
     pub(super) leaks: Leaks,
     pub(super) kept: Kept,
+    pub(crate) keys: Option<Arc<StoreKeys>>,
 }
 
 impl Root {

@@ -22,6 +22,7 @@ use super::shared_bases::BaseLap;
 use super::stacks::{LayerId, Stacks};
 use super::steps::{Map, Step};
 use super::zone::Zone;
+use crate::encryption::StoreKeys;
 use crate::geometry::Shape;
 use crate::ranges::Ranges;
 
@@ -39,6 +40,9 @@ pub(crate) struct SavedRoot {
     index: Bitmap,
     leaks: Leaks,
     kept: Kept,
+    /// They are saved apart, with the other secrets.
+    #[serde(skip)]
+    pub(crate) keys: Option<Arc<StoreKeys>>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -75,12 +79,14 @@ impl SavedRoot {
             index: Bitmap::new(HeapKind::Index, shape),
             leaks: Leaks::None,
             kept: Kept::default(),
+            keys: None,
         }
     }
 
     pub(crate) fn without_map(root: &Root) -> SavedRoot {
         let (leaks, kept) = (root.leaks.are_possible().into(), root.kept.clone());
-        SavedRoot { stacks: root.stacks.clone(), leaks, kept, ..SavedRoot::empty(root.shape()) }
+        let (stacks, keys) = (root.stacks.clone(), root.keys.clone());
+        SavedRoot { stacks, leaks, kept, keys, ..SavedRoot::empty(root.shape()) }
     }
 
     pub(crate) fn of(Map { root, space }: Map) -> SavedRoot {
@@ -115,11 +121,12 @@ impl SavedRoot {
             leaves.into_iter().for_each(|leaf| layer.zone(leaf.first(), shape).base.push(leaf));
         }
         self.replay(len, refill, &mut layers)?;
-        let SavedRoot { stacks, to_free, data, index, leaks, kept, .. } = self;
+        let SavedRoot { stacks, to_free, data, index, leaks, kept, keys, .. } = self;
         (data.is_valid(HeapKind::Data) && index.is_valid(HeapKind::Index)).then_some(())?;
         let space = Space { data: Allocator::new(data), index: Allocator::new(index) };
         let layers = layers.into_iter().map(|(id, layer)| (id, Arc::new(layer.finish()))).collect();
-        let [data, index] = [HeapKind::Data, HeapKind::Index].map(|kind| Heap::new(kind, shape));
+        let [data, mut index] = [HeapKind::Data, HeapKind::Index].map(|it| Heap::new(it, shape));
+        index.key = keys.as_ref().map(|keys| keys.index);
         let root = Root {
             stacks,
             backlog: Backlog::of(&layers, shape),
@@ -132,6 +139,7 @@ impl SavedRoot {
             cache: PageCache::new(shape),
             leaks,
             kept,
+            keys,
         };
         root.is_valid(&space).then_some((root, space))
     }

@@ -57,7 +57,7 @@ pub(super) enum Step {
 /// A root with the allocators that belong to it.
 #[derive(Clone, Copy)]
 pub(crate) struct Map<'a> {
-    pub(super) root: &'a Root,
+    pub(crate) root: &'a Root,
     pub(super) space: &'a Space,
 }
 

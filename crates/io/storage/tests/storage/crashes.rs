@@ -2,6 +2,7 @@
 
 use proptest::collection::vec;
 use proptest::prelude::*;
+use twinsite_cipher::{Key, MasterKeys};
 use twinsite_storage::{DiskError, FileKind, OpenError, SimDisk};
 
 use crate::model::{Model, Op, any_op};
@@ -75,33 +76,33 @@ fn stop(disk: &mut SimDisk, random: &mut impl FnMut(u64) -> u64) {
     }
 }
 
-fn restart(mut disk: SimDisk, crash: &Crash) -> Rig {
+fn restart(mut disk: SimDisk, crash: &Crash, masters: Option<&MasterKeys>) -> Rig {
     let mut random = rng(crash.seed);
     stop(&mut disk, &mut random);
     for operations in &crash.in_recovery {
         disk.fail_after(*operations);
-        let outcome = Rig::recover(&mut disk, GEOMETRY).map(drop);
+        let outcome = Rig::recover_with(&mut disk, GEOMETRY, masters).map(drop);
         assert!(matches!(outcome, Ok(()) | Err(OpenError::Disk(_))), "{outcome:?}");
         stop(&mut disk, &mut random);
     }
     if random(2) == 0 {
         disk.rot(FileKind::Checkpoint, &mut random);
     }
-    Rig::recover(&mut disk, GEOMETRY).unwrap()
+    Rig::recover_with(&mut disk, GEOMETRY, masters).unwrap()
 }
 
 /// Runs `steps` until the crash, recovers, and checks what came back.
 fn live_and_recover(mut old: Rig, steps: &[Step], crash: &Crash) -> Rig {
     old.disk.fail_after(crash.after);
     steps.iter().try_for_each(|step| take(&mut old, step)).ok();
-    let new = restart(old.disk, crash);
+    let new = restart(old.disk, crash, old.masters.as_ref());
     assert!(new.ops.len() >= old.durable, "a durable record was lost");
     assert!(old.ops.starts_with(&new.ops), "recovery did not give a prefix");
 
     // What recovery gave must also survive a power loss.
     let mut copy = new.disk.clone();
     copy.power_loss(rng(crash.seed));
-    let mut copy = Rig::recover(&mut copy, GEOMETRY).unwrap();
+    let mut copy = Rig::recover_with(&mut copy, GEOMETRY, new.masters.as_ref()).unwrap();
     assert_eq!(copy.ops, new.ops);
     assert_eq!(copy.image(), Model::of(&new.ops).image);
     new
@@ -121,6 +122,23 @@ proptest! {
     fn crash_after_crash_keeps_a_prefix(lives in vec((any_steps(150), any_crash()), 1..6)) {
         let mut rig = Rig::new(GEOMETRY);
         for (steps, crash) in &lives {
+            rig = live_and_recover(rig, steps, crash);
+        }
+        check_everything(rig);
+    }
+
+    /// Each life begins a rotation of the master key.
+    #[test]
+    fn crash_after_crash_keeps_a_prefix_of_an_encrypted_folder(
+        lives in vec((any_steps(150), any_crash()), 1..6),
+    ) {
+        let masters = MasterKeys::new(Key::from_seed(0));
+        let mut rig = Rig::recover_with(&mut SimDisk::new(), GEOMETRY, Some(&masters)).unwrap();
+        for ((steps, crash), key) in lives.iter().zip((1..).map(Key::from_seed)) {
+            let masters = rig.masters.as_mut().unwrap();
+            masters.end_rotation();
+            masters.begin_rotation(key);
+            rig.store.set_master_key(key);
             rig = live_and_recover(rig, steps, crash);
         }
         check_everything(rig);

@@ -39,6 +39,7 @@ impl Node {
             node: NodeId(1),
             journal_bytes: Some(64 << 10),
             disk_faults_file: Some(dir.join("faults")),
+            master_keys: None,
         };
         let (sender, inputs) = channel();
         let deliver = move |input| {

@@ -3,6 +3,7 @@
 mod bad_memory;
 mod crashes;
 mod dirty_maps;
+mod encryption;
 mod engine;
 mod file_faults;
 mod file_scrub;

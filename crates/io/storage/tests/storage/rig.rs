@@ -4,11 +4,12 @@ use std::any::Any;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use twinsite_cipher::{Key, MasterKeys};
 use twinsite_protocol::types::ids::{GroupId, Lsn, NodeId};
 use twinsite_protocol::types::store::{Change, EncodedState, Part};
 use twinsite_storage::{
-    Checkpoint, DiskError, FileId, Fold, Geometry, Journal, OpenError, Recovered, SimDisk, Store,
-    recover_as,
+    Checkpoint, DiskError, Encryption, FileId, Fold, Geometry, Journal, OpenError, Recovered,
+    SimDisk, Store, recover_with,
 };
 
 use crate::model::{Op, Sectors, read_image};
@@ -71,6 +72,7 @@ impl Fold for History {
 
 pub(crate) struct Rig {
     pub(crate) disk: SimDisk,
+    pub(crate) masters: Option<MasterKeys>,
     pub(crate) journal: Journal,
     pub(crate) store: Store,
     /// Every record appended, of which so many are durable and so many have reached the store.
@@ -92,15 +94,26 @@ impl Rig {
     }
 
     pub(crate) fn recover(disk: &mut SimDisk, geometry: Geometry) -> Result<Rig, OpenError> {
+        Rig::recover_with(disk, geometry, None)
+    }
+
+    pub(crate) fn recover_with(
+        disk: &mut SimDisk,
+        geometry: Geometry,
+        masters: Option<&MasterKeys>,
+    ) -> Result<Rig, OpenError> {
         // Like a real node, it has a different seed at each start.
         let seed = disk.operations();
+        let encryption =
+            masters.map(|it| Encryption { masters: it.clone(), seed: Key::from_seed(seed) });
         let Recovered { durable_state: history, last, losses, journal, store, .. } =
-            recover_as(disk, geometry, NodeId(1), seed)?;
+            recover_with(disk, geometry, NodeId(1), seed, encryption.as_ref())?;
         let ops = History::ops(&history);
         assert_eq!(last.0, ops.len() as u64);
         let (disk, durable, applied) = (disk.clone(), ops.len(), ops.len());
         Ok(Rig {
             disk,
+            masters: masters.cloned(),
             journal,
             store,
             ops,
@@ -118,8 +131,12 @@ impl Rig {
             Some(Change::Write { piece, .. }) => Some(piece),
             _ => None,
         };
-        self.journal.append_any(Lsn(self.ops.len() as u64 + 1), &op, write.as_deref(), lazy);
+        self.journal.append_any(self.next_lsn(), &op, write.as_deref(), lazy);
         self.ops.push(op);
+    }
+
+    pub(crate) fn next_lsn(&self) -> Lsn {
+        Lsn(self.ops.len() as u64 + 1)
     }
 
     pub(crate) fn write_batch(&mut self) -> Result<(), DiskError> {

@@ -15,7 +15,7 @@ use super::qcow2::{Extent, Reader};
 /// oldest image comes first. Only the result says whether all that was right.
 pub(super) fn read(
     chain: &[(PathBuf, Extent)],
-    mut take: impl FnMut(u64, &[u8]) -> Result<()>,
+    mut take: impl FnMut(u64, &mut [u8]) -> Result<()>,
 ) -> Result<()> {
     let cluster = chain.iter().map(|(_, extent)| extent.cluster()).max().unwrap_or_default();
     let damaged = |image: usize| damage::note(&chain[image].0);
@@ -38,7 +38,7 @@ pub(super) fn read(
         next.extend(lay_over().with_context(|| damaged(image))?.map(|at| place(image, at)));
         let is_whole = next.peek().is_none_or(|Reverse((other, _))| *other > start);
         if is_whole && data.iter().any(|byte| *byte != 0) {
-            take(start, &data)?;
+            take(start, &mut data)?;
             data.fill(0);
         }
     }

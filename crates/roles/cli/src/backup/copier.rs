@@ -7,6 +7,7 @@ use std::ops::Range;
 use anyhow::{Context, Result};
 use twinsite_nbd_client::Export;
 
+use super::encryption::Cipher;
 use super::qcow2::Writer;
 use super::{REQUEST_BYTES, REQUESTS};
 
@@ -26,6 +27,7 @@ impl fmt::Display for Unread {
 pub(super) struct Copier<F> {
     source: Export,
     writer: Writer,
+    cipher: Cipher,
     base: Option<Base>,
     /// Reads that have not been sent. Each is of whole clusters, but for the volume's last.
     queue: Vec<Range<u64>>,
@@ -40,11 +42,21 @@ impl<F: FnMut(&Writer) -> Result<()>> Copier<F> {
         source: Export,
         base: Option<Export>,
         writer: Writer,
+        cipher: Cipher,
         on_progress: F,
     ) -> Self {
         let base = base.map(|export| Base { export, runs: VecDeque::new() });
         let queued_to = writer.extent.end;
-        Copier { source, writer, base, queue: Vec::new(), queued_to, read_bytes: 0, on_progress }
+        Copier {
+            source,
+            writer,
+            cipher,
+            base,
+            queue: Vec::new(),
+            queued_to,
+            read_bytes: 0,
+            on_progress,
+        }
     }
 
     /// Also returns how many bytes it has read.
@@ -112,6 +124,7 @@ impl<F: FnMut(&Writer) -> Result<()>> Copier<F> {
         for (mut data, bytes) in read.into_iter().zip(queue) {
             self.read_bytes += data.len() as u64;
             data.resize(data.len().next_multiple_of(cluster), 0);
+            self.cipher.apply(bytes.start, &mut data);
             for (offset, data) in bytes.step_by(cluster).zip(data.chunks(cluster)) {
                 match data.iter().any(|byte| *byte != 0) {
                     true => self.writer.add(offset, Some(data))?,

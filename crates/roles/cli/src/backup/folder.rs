@@ -19,6 +19,8 @@ use super::{chain, damage};
 
 const INDEX: &str = "backup.json";
 const FORMAT: u64 = 1;
+/// It is a format of its own so that no earlier release restores ciphertext.
+const ENCRYPTED_FORMAT: u64 = 2;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Folder {
@@ -30,6 +32,11 @@ pub(super) struct Folder {
     pub unfinished: Option<Point>,
     /// Snapshots that it no longer needs, and may not have deleted yet.
     pub obsolete: Vec<Name>,
+    /// The key of its data, in an envelope for the operator's key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sealed_key: Option<String>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_plain_by_choice: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -97,6 +104,8 @@ impl Folder {
             points: Vec::new(),
             unfinished: None,
             obsolete: Vec::new(),
+            sealed_key: None,
+            is_plain_by_choice: false,
         }
     }
 
@@ -110,7 +119,9 @@ impl Folder {
                 Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
                 bytes => serde_json::from_slice(&bytes?).context("it is damaged")?,
             };
-            ensure!(index["format"] == FORMAT, "it is damaged, or from a later release");
+            let format =
+                if index["backup"]["sealed_key"].is_null() { FORMAT } else { ENCRYPTED_FORMAT };
+            ensure!(index["format"] == format, "it is damaged, or from a later release");
             ensure!(index["checksum"] == checksum(&index["backup"]), "it is damaged");
             Ok(Some(Folder {
                 path: path.into(),
@@ -132,7 +143,8 @@ impl Folder {
 
     pub(super) fn save(&self) -> Result<()> {
         let (backup, draft) = (serde_json::to_value(self)?, Folder::draft(&self.path));
-        let index = json!({"format": FORMAT, "checksum": checksum(&backup), "backup": backup});
+        let format = if self.is_encrypted() { ENCRYPTED_FORMAT } else { FORMAT };
+        let index = json!({"format": format, "checksum": checksum(&backup), "backup": backup});
         let save = || {
             let mut file = fs::File::create(&draft)?;
             file.write_all(format!("{index:#}\n").as_bytes())?;
@@ -141,6 +153,10 @@ impl Folder {
             sync_folder(&self.path)
         };
         save().with_context(|| format!("cannot save {}", self.path.join(INDEX).display()))
+    }
+
+    pub(super) fn is_encrypted(&self) -> bool {
+        self.sealed_key.is_some()
     }
 
     pub(super) fn newest_number(&self) -> usize {
@@ -183,8 +199,13 @@ impl Folder {
         let (path, image) = (self.file(point, volume), point.volumes[volume]);
         verify_data(&path, image.extent)?;
         let backing = image.backing(point.number, volume);
-        qcow2::check_layout(&chain::open(&path)?, image.extent, backing.as_deref())
-            .with_context(|| damage::note(&path))?;
+        qcow2::check_layout(
+            &chain::open(&path)?,
+            image.extent,
+            backing.as_deref(),
+            self.is_encrypted(),
+        )
+        .with_context(|| damage::note(&path))?;
         // A note that stays only costs a whole copy.
         _ = damage::forget(&path);
         Ok(())

@@ -4,6 +4,7 @@ mod chain;
 mod copier;
 mod damage;
 mod drafts;
+mod encryption;
 mod folder;
 mod locks;
 mod prune;
@@ -48,6 +49,8 @@ enum Command {
         group: Name,
         #[command(flatten)]
         route: Route,
+        #[command(flatten)]
+        encryption: encryption::Choice,
     },
     /// Drop all but the newest points. It needs no manager.
     ///
@@ -69,6 +72,8 @@ enum Command {
         folder: PathBuf,
         #[command(flatten)]
         choice: restore::Choice,
+        #[command(flatten)]
+        key: encryption::KeyFile,
         #[command(flatten)]
         route: Route,
     },
@@ -93,8 +98,15 @@ impl Route {
 pub(crate) fn run(target: &Target, Args { command, format }: Args) -> Result<()> {
     let bar = || progress::bar(format, BAR, 0);
     match command {
-        Command::Update { folder, group, route } => {
-            let updated = update::run(&target.client()?, &route.gateway(), &folder, group, bar())?;
+        Command::Update { folder, group, route, encryption } => {
+            let updated = update::run(
+                &target.client()?,
+                &route.gateway(),
+                &folder,
+                group,
+                &encryption,
+                bar(),
+            )?;
             format.print(
                 &updated,
                 |Updated { point, created, resumed, read_bytes, copied_whole }| {
@@ -118,9 +130,10 @@ pub(crate) fn run(target: &Target, Args { command, format }: Args) -> Result<()>
             let (folder, _lock) = locks::to_read(&folder)?;
             verify(&folder, format)
         }
-        Command::Restore { folder, choice, route } => {
+        Command::Restore { folder, choice, key, route } => {
             let ((folder, _lock), client) = (locks::to_read(&folder)?, target.client()?);
-            let restored = restore::run(&client, &route.gateway(), &folder, &choice, bar())?;
+            let key = key.open(&folder)?;
+            let restored = restore::run(&client, &route.gateway(), &folder, key, &choice, bar())?;
             let said = format!(
                 "Restored {} into group {}. That was point {}.",
                 count(restored.restored.len() as u64, "volume"),
@@ -148,7 +161,7 @@ fn list(folder: &Folder, format: Format) -> Result<()> {
             "Point {number} is unfinished. `twinsite backup update` goes on with it."
         ))?;
     }
-    format.print(&json!({"group": folder.group, "points": folder.points}), |_| {
+    format.print(&json!({"group": folder.group, "encrypted": folder.is_encrypted(), "points": folder.points}), |_| {
         table(["POINT", "GROUP", "CREATED", "VOLUMES", "TAKES"], folder.points.iter().map(row))
     })
 }

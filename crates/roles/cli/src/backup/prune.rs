@@ -32,7 +32,7 @@ pub(super) fn run(path: &Path, keep: NonZeroUsize, bar: ProgressBar) -> Result<V
                     bar.set_position(began + offset);
                     Ok(writer.add(offset, Some(data))?)
                 })?;
-                anyhow::Ok(writer.finish(None)?)
+                anyhow::Ok(writer.finish(None, folder.is_encrypted())?)
             };
             let extent = merge().inspect_err(|_| _ = fs::remove_file(&merged));
             let extent = extent

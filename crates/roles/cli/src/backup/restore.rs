@@ -13,6 +13,7 @@ use twinsite_nbd_client::{Export, Gateway};
 
 use super::chain;
 use super::drafts::Drafts;
+use super::encryption::DataKey;
 use super::folder::{self, Folder};
 use super::qcow2::Extent;
 use crate::draft::{Digest, Draft, Filler};
@@ -54,6 +55,7 @@ pub(super) fn run(
     client: &Client,
     gateway: &Gateway,
     folder: &Folder,
+    key: DataKey,
     choice: &Choice,
     bar: ProgressBar,
 ) -> Result<Restored> {
@@ -70,7 +72,8 @@ pub(super) fn run(
     let drafts = Drafts::new(folder, choice, &existing);
     for (volume, image) in point.volumes.iter().filter(|it| choice.has(it.0)) {
         let name = choice.name_of(volume)?;
-        plan.push((name, drafts.name(point, volume)?, image, folder.chain(number, volume)));
+        let chain = Chain { files: folder.chain(number, volume), volume, key };
+        plan.push((name, drafts.name(point, volume)?, image, chain));
     }
     gateway.reach()?;
     let restored = Vec::from_iter(plan.iter().map(|(name, ..)| name.clone()));
@@ -96,7 +99,7 @@ pub(super) fn run(
         }
     }
     plan.retain(|(name, ..)| find(name).is_none());
-    let files = || plan.iter().flat_map(|(.., chain)| chain);
+    let files = || plan.iter().flat_map(|(.., chain)| &chain.files);
     bar.set_length(2 * files().map(|(_, extent)| extent.file_bytes).sum::<u64>());
     for (path, extent) in files() {
         bar.set_message(format!("Verifying {}", path.display()));
@@ -109,7 +112,7 @@ pub(super) fn run(
         let is_resumed = existing.iter().any(|it| it.name == *draft);
         let size_bytes = image.extent.size_bytes;
         let feed = |filler: &mut Filler| {
-            chain::read(chain, |offset, data| {
+            chain.read(|offset, data| {
                 bar.inc(data.len() as u64);
                 filler.add(offset, &data[..(size_bytes - offset).min(data.len() as u64) as usize])
             })
@@ -139,10 +142,27 @@ pub(super) fn run(
     Ok(Restored { point: number, restored, written_bytes })
 }
 
+/// The images that make up one volume.
+struct Chain<'a> {
+    files: Vec<(PathBuf, Extent)>,
+    volume: &'a Name,
+    key: DataKey,
+}
+
+impl Chain<'_> {
+    fn read(&self, mut take: impl FnMut(u64, &[u8]) -> Result<()>) -> Result<()> {
+        let mut cipher = self.key.decryptor(self.volume);
+        chain::read(&self.files, |offset, data| {
+            cipher.apply(offset, data);
+            take(offset, data)
+        })
+    }
+}
+
 /// Whether a volume holds just what the chain does.
-fn holds(volume: Export, chain: &[(PathBuf, Extent)]) -> Result<bool> {
+fn holds(volume: Export, chain: &Chain) -> Result<bool> {
     let mut expected = Digest::default();
-    chain::read(chain, |offset, data| {
+    chain.read(|offset, data| {
         expected.add(offset, data);
         Ok(())
     })?;

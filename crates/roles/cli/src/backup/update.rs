@@ -14,6 +14,7 @@ use twinsite_extents::{create_private_folder, sync_folder};
 use twinsite_nbd_client::{Export, Gateway};
 
 use super::copier::{Copier, Unread};
+use super::encryption::{self, Cipher};
 use super::folder::{Folder, Image, Point, image_name, verify_data};
 use super::qcow2::{Extent, Writer};
 use super::{damage, locks};
@@ -38,11 +39,14 @@ pub(super) fn run(
     gateway: &Gateway,
     path: &Path,
     group: Name,
+    encryption: &encryption::Choice,
     bar: ProgressBar,
 ) -> Result<Updated> {
     let (snapshots, volumes) = (client.snapshots(Some(&group))?, served_volumes(client, &group)?);
     gateway.reach()?;
+    let is_source_encrypted = client.group(&group)?.encrypted;
     let (mut folder, _lock) = locks::to_change(path, &group)?;
+    let key = encryption.apply(&mut folder, is_source_encrypted)?;
     let can_go_on = |point: &Point| {
         snapshots.iter().any(|it| it.name == point.snapshot && it.state == SnapshotState::Ready)
             && volumes.iter().filter(|it| point.has(it)).count() == point.volumes.len()
@@ -65,7 +69,8 @@ pub(super) fn run(
         let end = bar.position() + image.extent.size_bytes;
         if !image.is_finished {
             bar.set_message(format!("Copying {volume}"));
-            let copied = copy(client, gateway, &mut folder, &point, volume, &bar);
+            let copied =
+                copy(client, gateway, &mut folder, &point, volume, key.encryptor(volume), &bar);
             let unread = copied.as_ref().err().and_then(|error| error.downcast_ref::<Unread>());
             if unread.is_some_and(|it| is_lost_in(gateway, volume, &point.snapshot, it)) {
                 folder.obsolete.extend(folder.unfinished.take().map(|it| it.snapshot));
@@ -194,6 +199,7 @@ fn copy(
     folder: &mut Folder,
     point: &Point,
     volume: &Name,
+    cipher: Cipher,
     bar: &ProgressBar,
 ) -> Result<u64> {
     let export = format!("{volume}@{}", point.snapshot);
@@ -205,6 +211,7 @@ fn copy(
     if (image.is_increment, image.extent.size_bytes) != (changes.is_some(), source.size) {
         (image.is_increment, image.extent) = (changes.is_some(), Extent::empty(source.size));
     }
+    let is_encrypted = folder.is_encrypted();
     let mut save = |extent, is_finished| {
         let point = folder.unfinished.as_mut().expect("it is being copied");
         point.volumes.insert(volume.clone(), Image { extent, is_finished, ..image });
@@ -225,7 +232,8 @@ fn copy(
         Ok(())
     };
     damage::forget(&path)?;
-    let mut copier = Copier::new(source, base, Writer::open(&path, image.extent)?, on_progress);
+    let mut copier =
+        Copier::new(source, base, Writer::open(&path, image.extent)?, cipher, on_progress);
     while at < size {
         for (run, has_changed) in
             changes.as_mut().map_or(Ok(vec![(at..size, true)]), |it| it.map(at..size))?
@@ -237,7 +245,8 @@ fn copy(
         }
     }
     let (writer, read_bytes) = copier.finish()?;
-    save(writer.finish(image.backing(point.number, volume).as_deref())?, true).map(|()| read_bytes)
+    save(writer.finish(image.backing(point.number, volume).as_deref(), is_encrypted)?, true)
+        .map(|()| read_bytes)
 }
 
 /// The volume at the last point, and what has changed since. The folder and that point's snapshot must

@@ -24,6 +24,7 @@ pub(super) fn draw(Report { summary, status }: &Report, term: TermSize) -> Strin
     text_block.field("at risk", at_risk(summary));
     text_block.field("up", [process_counts(&status.roles)]);
     text_block.field("version", status.versions.as_ref().map(crate::upgrade::summary));
+    text_block.field("at rest", encryption(status));
     text_block.field("resync", resync(status));
     text_block.field("hosts", unknown_hosts(status));
     text_block.list("to do", &summary.advice);
@@ -38,6 +39,19 @@ pub(super) fn draw(Report { summary, status }: &Report, term: TermSize) -> Strin
     let groups = groups(status, rows.saturating_sub(lines.len()));
     lines.extend(groups.iter().map(|line| term.clip(line)));
     lines.join("\n")
+}
+
+/// Nothing unless some node encrypts.
+fn encryption(Status { encrypted_nodes, plain_nodes, .. }: &Status) -> Option<String> {
+    const NAMES_MAX: usize = 8;
+    let encrypted = format!("encrypted on {}", count(encrypted_nodes.len() as u64, "node"));
+    let named = plain_nodes[..plain_nodes.len().min(NAMES_MAX)].join(", ");
+    match plain_nodes.len() {
+        _ if encrypted_nodes.is_empty() => None,
+        0 => Some(encrypted),
+        1..=NAMES_MAX => Some(format!("{encrypted}, but not on {named}")),
+        all => Some(format!("{encrypted}, but not on {named} and {} more", all - NAMES_MAX)),
+    }
 }
 
 fn health(Summary { health, states, .. }: &Summary) -> String {

@@ -59,6 +59,7 @@ pub(crate) fn group(number: usize, state: GroupState, conditions: [Condition; 2]
         prefer: Site::A,
         prefer_auto: false,
         written_elsewhere: false,
+        encrypted: false,
         options: Default::default(),
         volumes: 1,
         size_bytes: 1 << 30,

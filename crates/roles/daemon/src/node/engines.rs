@@ -14,6 +14,7 @@ use twinsite_storage::{
     DiskError, Engine, EngineOptions, FileId, Folder, Geometry, Owner, lane_folder,
 };
 
+use super::keys::Keys;
 use crate::process;
 
 /// By default each lane has at least this much of the disk, since it may keep 2 GiB for reuse.
@@ -44,7 +45,7 @@ pub(super) fn journal_bytes(settings: &NodeSettings) -> u64 {
 /// Opens the lanes' engines, and passes their completions on. Every lane is told that the disk has
 /// stalled for as long as any engine finds so, because an idle lane would not notice.
 #[derive(Clone, Default)]
-pub(super) struct Engines(Arc<Mutex<Stalls>>);
+pub(super) struct Engines(Arc<Mutex<Stalls>>, Keys);
 
 #[derive(Default)]
 struct Stalls {
@@ -53,6 +54,14 @@ struct Stalls {
 }
 
 impl Engines {
+    pub(super) fn new(keys: Keys) -> Engines {
+        Engines(Arc::default(), keys)
+    }
+
+    pub(super) fn keys(&self) -> &Keys {
+        &self.1
+    }
+
     /// Claims the node's folder and recovers each lane, or makes it. It blocks.
     pub(super) fn recover(&self, settings: &NodeSettings) -> anyhow::Result<Vec<Storage>> {
         let unusable = || format!("cannot use the folder {}", settings.dir.display());
@@ -96,6 +105,7 @@ impl Engines {
             node: settings.id.with_lane(lane),
             journal_bytes: Some(journal_bytes(settings) / u64::from(journal_parts)),
             disk_faults_file: settings.disk_faults_file.clone(),
+            master_keys: self.keys().masters(),
         };
         let (deliver, completions) = self.channel(lane);
         let (engine, durable_state, last) = Engine::open(options, deliver)?;

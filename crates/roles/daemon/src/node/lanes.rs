@@ -57,9 +57,14 @@ impl Lanes {
         let Storage { engine, durable_state, last, completions } = storage;
         let (sender, mailbox) = mailbox();
         let (for_saves, for_space) = (sender.clone(), sender.clone());
-        let diverged_data = DivergedHandle::start(settings, lane, &self.manager, move |id| {
-            for_saves.order(NodeInput::DivergedSaved(id))
-        })?;
+        let diverged_data = DivergedHandle::start(
+            settings,
+            lane,
+            &self.manager,
+            self.engines.keys().masters(),
+            move |id| for_saves.order(NodeInput::DivergedSaved(id)),
+        )?;
+        self.engines.keys().add_lane(&engine, diverged_data.clone());
         self.running.push(LaneHandle {
             sender,
             diverged_data: diverged_data.clone(),

@@ -18,6 +18,7 @@ mod bids;
 mod disk_probe;
 mod diverged;
 mod engines;
+mod keys;
 mod lanes;
 mod orders;
 mod shutdown;
@@ -48,6 +49,8 @@ use twinsite_storage::{DiskError, Engine, OwnFolder};
 use self::assistant::{Assistant, Delegation};
 use self::diverged::DivergedHandle;
 use self::engines::Engines;
+use self::keys::Keys;
+pub use self::keys::command::Command as KeyCommand;
 use self::lanes::Lanes;
 use self::orders::follow_manager;
 use self::shutdown::{Handover, Shutdown};
@@ -89,12 +92,14 @@ async fn serve(
     let site = settings.site().expect("settings are checked as they are loaded");
     let credential = Credential::load_as(&settings.credential, Role::Node(site, settings.id))?;
     let own_folder = OwnFolder::check(&settings.dir, &credential.deployment())?;
+    let (for_keys, file) = (settings.clone(), settings_file.clone());
+    let keys = tokio::task::spawn_blocking(move || Keys::load(&for_keys, &file)).await??;
     crate::one_stop::await_manager(&settings.manager, &credential, &in_force).await?;
     // The monitor starts first so that it answers during recovery. Its error is reported later,
     // because "the folder is in use" explains a second process better than "the port is in use".
     let monitor = Monitor::start(credential.identity().role(), &settings.nodes, settings.metrics);
     let (removals, revocations) = removals::load(&settings.dir, &credential)?;
-    let engines = Engines::default();
+    let engines = Engines::new(keys);
     let (opener, for_recovery) = (engines.clone(), settings.clone());
     let storages = tokio::task::spawn_blocking(move || opener.recover(&for_recovery)).await??;
     own_folder.mark();

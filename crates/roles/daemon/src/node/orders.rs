@@ -30,12 +30,15 @@ pub(super) fn follow_manager(lanes: Lanes, space: Space) -> SyncThread {
     let ordered = Arc::new(Mutex::new(lanes));
     let (asked, in_force) = (ordered.clone(), manager.in_force.clone());
     let status = move || {
-        let running = &mut asked.lock().expect("a panic ends the process").running;
+        let Lanes { running, engines, .. } = &mut *asked.lock().expect("a panic ends the process");
         let lanes = running.iter_mut().map(LaneHandle::status).collect::<Option<_>>()?;
         let may_name = in_force.get() >= Version::TAGGED;
-        let disk = space
-            .last_seen()
-            .map(|it| DiskUse { file_system: it.file_system.filter(|_| may_name), ..it });
+        let master_key = engines.keys().in_use().filter(|_| may_name).map(|id| id.0);
+        let disk = space.last_seen().map(|it| DiskUse {
+            file_system: it.file_system.filter(|_| may_name),
+            master_key,
+            ..it
+        });
         Some(NodeStatus { lanes, disk })
     };
     sync::node(&manager, id, status, move |lane, orders| {

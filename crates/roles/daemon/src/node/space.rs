@@ -200,6 +200,7 @@ impl Space {
         let room = for_hosts.unwrap_or(0).saturating_sub(capacity_bytes / IN_SERVICE_PARTS);
         let free_bytes = room.min(faults.free_bytes.unwrap_or(u64::MAX));
         let disk = DiskUse {
+            master_key: None,
             capacity_bytes,
             free_bytes,
             refuses_writes: for_hosts.is_none(),

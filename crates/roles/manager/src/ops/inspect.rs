@@ -62,8 +62,14 @@ pub(crate) fn status(state: &State) -> Status {
     let named: HashSet<_> = attached_at_one_site.iter().collect();
     let mut served_at_one_site = guests::served_at_one_site(state);
     served_at_one_site.retain(|volume| !named.contains(volume));
+    let nodes_that_encrypt = |does| {
+        let nodes = state.fleet.present().filter(|it| state.reports.encrypts(it.id) == Some(does));
+        nodes.map(|node| node.name.clone()).collect()
+    };
     Status {
         groups,
+        encrypted_nodes: nodes_that_encrypt(true),
+        plain_nodes: nodes_that_encrypt(false),
         resync: state.resync_control,
         versions: Some(super::upgrade::status(state)),
         full_nodes,

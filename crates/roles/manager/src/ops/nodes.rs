@@ -43,6 +43,7 @@ pub(crate) fn list(state: &State) -> Nodes {
             provisioned_bytes: holding.provisioned_bytes,
             capacity_bytes: disk.map(|disk| disk.capacity_bytes),
             free_bytes: disk.map(|disk| disk.free_bytes),
+            master_key: disk.and_then(|disk| disk.master_key).map(|id| format!("{id:016x}")),
             load: loads.of_node(node.id).map(|load| load.round() as u64),
             hot: state.hot_nodes.hot_for(state.now, node.id).is_some(),
         }

@@ -133,6 +133,11 @@ impl Reports {
         self.disks.get(&node).copied()
     }
 
+    /// Whether the node encrypts what it stores, if it has reported.
+    pub(crate) fn encrypts(&self, node: NodeId) -> Option<bool> {
+        self.disk(node).map(|disk| disk.master_key.is_some())
+    }
+
     /// How many lanes the node ran when it last reported. Every node has one.
     pub(crate) fn lanes(&self, node: NodeId) -> u8 {
         self.lanes.get(&node.disk()).copied().unwrap_or(1)

@@ -12,7 +12,7 @@ use crate::lab::Lab;
 use crate::plan::{Role, names};
 
 pub(super) fn wipe(target: &Target) -> anyhow::Result<()> {
-    let lab = Lab::open(&target.at.dir)?;
+    let mut lab = Lab::open(&target.at.dir)?;
     let plan = lab.plan();
     let members = plan.select(&target.name)?;
     let running = names(members.iter().copied().filter(|member| lab.process(member).is_some()));
@@ -20,7 +20,8 @@ pub(super) fn wipe(target: &Target) -> anyhow::Result<()> {
     members.into_iter().try_for_each(|member| {
         let disk = lab.folder.disk(member);
         empty(&disk).with_context(|| format!("cannot empty {}", disk.display()))
-    })
+    })?;
+    if lab.state.encrypt { lab.write_configs() } else { Ok(()) }
 }
 
 /// Keeps the folder itself, which may be a mount point or a link to another disk.

@@ -101,7 +101,14 @@ fn prepare(lab: &mut Lab, flags: &Up) -> anyhow::Result<()> {
     lab.state.local_reads = flags.local_reads.or(lab.state.local_reads);
     lab.state.save_in_background = flags.save_in_background.or(lab.state.save_in_background);
     lab.state.repair_after = flags.repair_after.or(lab.state.repair_after);
-    lab.begin_session()
+    lab.state.encrypt |= flags.encrypt;
+    lab.begin_session()?;
+    let is_plain = |it: &&Member| it.role == Role::Node && !lab.state.encrypted.contains(&it.name);
+    let plain = Vec::from_iter(plan.members().iter().filter(is_plain));
+    if lab.state.encrypt && !plain.is_empty() {
+        say(&format!("Not encrypted until they are wiped: {}.\n", names(plain)));
+    }
+    Ok(())
 }
 
 /// The link alone does not count: it is what a power loss of all three sites leaves.

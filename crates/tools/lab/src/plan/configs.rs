@@ -1,5 +1,6 @@
 //! Each process's configuration file, with the addresses as that process has to see them.
 
+use std::collections::BTreeSet;
 use std::num::NonZero;
 use std::time::Duration;
 
@@ -26,6 +27,7 @@ pub(crate) struct Configs<'a> {
     pub(crate) local_reads: Option<bool>,
     pub(crate) save_in_background: Option<bool>,
     pub(crate) repair_after: Option<Duration>,
+    pub(crate) encrypted: &'a BTreeSet<String>,
 }
 
 impl Configs<'_> {
@@ -56,6 +58,11 @@ impl Configs<'_> {
             listen: member.address.to_string(),
             manager: self.managers(member),
             metrics: member.metrics(),
+            master_key_file: self
+                .encrypted
+                .contains(&member.name)
+                .then(|| self.folder.master_key(member)),
+            master_key_command: None,
             journal_bytes: self.journal_bytes,
             lanes: self.lanes,
             compress: self.compress,

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use twinsite_cipher::{Key, MasterKeys};
 use twinsite_protocol::log::Entry;
 use twinsite_protocol::log::rollback::RollbackStep;
 use twinsite_protocol::membership::AcceptorStep;
@@ -14,8 +15,8 @@ use twinsite_protocol::types::position::Index;
 use twinsite_protocol::types::store::{Change, ImageId, StoreOp};
 use twinsite_protocol::types::time::{DISK_TIMEOUT, Instant};
 use twinsite_storage::{
-    DiskError, FileFault, FileId, FileKind, Geometry, OpenError, ReadDisk, ReadFault, Recovered,
-    SimDisk, recover,
+    DiskError, Encryption, FileFault, FileId, FileKind, Geometry, OpenError, ReadDisk, ReadFault,
+    Recovered, SimDisk, recover_with,
 };
 
 use super::engine::{Engine, WORKERS, Worker};
@@ -32,7 +33,7 @@ const IDLE: Time = ms(100);
 
 pub(super) struct Drive {
     disk: SimDisk,
-    geometry: Geometry,
+    setup: Setup,
     /// The next sync fails if it comes before this.
     sync_fails_until: Time,
     /// The last record that is not lazy, and since when the node has waited for the present sync.
@@ -46,6 +47,13 @@ pub(super) struct Drive {
     watch: JournalWatch,
     /// Strikes a redundant file at the next start, unless another fault has struck the disk by then.
     damage_at_start: Option<FileDamage>,
+}
+
+/// How a disk is formatted.
+#[derive(Clone, Copy)]
+pub(super) struct Setup {
+    geometry: Geometry,
+    encrypts: bool,
 }
 
 /// A fault in one file, with the earlier disk that the file's old contents come from.
@@ -67,7 +75,8 @@ impl Drive {
         };
         Drive {
             disk: SimDisk::new(),
-            geometry,
+            // The choice takes no number from the others.
+            setup: Setup { geometry, encrypts: rng.clone().seed().is_multiple_of(4) },
             sync_fails_until: Time::ZERO,
             awaited: None,
             slow_syncs: Vec::new(),
@@ -95,10 +104,10 @@ impl World {
         // An attempt that is cut short may record the damage, and then the next one finds none.
         let mut first_verdict = None;
         if rng.chance(0.15) {
-            let whole = recover_or_format(&mut drive.disk.clone(), drive.geometry, id, rng.seed());
+            let whole = recover_or_format(&mut drive.disk.clone(), drive.setup, id, rng.seed());
             first_verdict = Some((whole.last, whole.damaged));
             drive.disk.fail_after(rng.within(0..=80));
-            drop(recover(&mut drive.disk, drive.geometry, id, rng.seed()));
+            drop(recover(&mut drive.disk, drive.setup, id, rng.seed()));
             let death = rng.one_of(&[Death::Kill, Death::PowerLoss]);
             drive.awaited = None;
             drive.watch.lost_power |= death == Death::PowerLoss;
@@ -108,7 +117,7 @@ impl World {
             drive.disk.fail_reads_after(rng.within(0..=30), draw_read_fault(rng));
         }
         let Recovered { durable_state, last, damaged, losses, journal, store } =
-            recover_or_format(&mut drive.disk, drive.geometry, id, rng.seed());
+            recover_or_format(&mut drive.disk, drive.setup, id, rng.seed());
         if drive.disk.end_read_fault() {
             self.coverage.count(Mark::new("disk", "ReadFailedInRecovery"));
         }
@@ -121,6 +130,9 @@ impl World {
         self.notices.push_back(Notice::Recovered { node: id, before, last, damaged });
         drive.engine = Some(Engine::new(journal, store, losses));
         trace!(self, "disk", "{} recovers to {last:?}, damaged: {damaged}", Name::from(id));
+        if self.drives[id].setup.encrypts && last > Lsn(0) {
+            self.coverage.count(Mark::new("disk", "EncryptedRecovery"));
+        }
         if damaged {
             self.coverage.count(Mark::new("disk", "JournalDamaged"));
         }
@@ -346,7 +358,7 @@ impl World {
     }
 
     pub(crate) fn salvage(&mut self, node: NodeId) -> Salvage {
-        Salvage::new(self.copy_disk(node), self.drives[node].geometry, node)
+        Salvage::new(self.copy_disk(node), self.drives[node].setup, node)
     }
 
     /// The same, as a promotion would find it if the node had heard what others have said of its
@@ -359,19 +371,19 @@ impl World {
 
     /// The disk with all that has been written to it, as a node finds it that was only killed.
     pub(crate) fn salvage_unsynced(&self, node: NodeId) -> Salvage {
-        let Drive { disk, geometry, .. } = &self.drives[node];
+        let Drive { disk, setup, .. } = &self.drives[node];
         let mut disk = disk.clone();
         disk.set_full(false);
         disk.revive();
-        Salvage::new(disk, *geometry, node)
+        Salvage::new(disk, *setup, node)
     }
 
     pub(crate) fn log_end_on(&self, disk: &SimDisk, node: NodeId, group: GroupId) -> Option<Index> {
-        Salvage::new(disk.clone(), self.drives[node].geometry, node).log_end(group)
+        Salvage::new(disk.clone(), self.drives[node].setup, node).log_end(group)
     }
 
     pub(crate) fn groups_on(&self, disk: &SimDisk, node: NodeId) -> Vec<GroupId> {
-        Salvage::new(disk.clone(), self.drives[node].geometry, node).into_groups()
+        Salvage::new(disk.clone(), self.drives[node].setup, node).into_groups()
     }
 
     /// Says whether any node's disk has been harmed since the last call.
@@ -447,10 +459,10 @@ impl World {
     /// Flips a bit that the journal has been given since the disk was `old`, and often one of the last.
     /// Says whether there was any.
     pub(crate) fn rot_newest_batches(&mut self, node: NodeId, old: &SimDisk) -> bool {
-        let Drive { disk, geometry, watch, .. } = &mut self.drives[node];
+        let Drive { disk, setup, watch, .. } = &mut self.drives[node];
         disk.set_full(false);
         let [old, new] = [&mut old.clone(), &mut *disk].map(|disk| {
-            let mut ring = vec![0; geometry.journal_bytes as usize];
+            let mut ring = vec![0; setup.geometry.journal_bytes as usize];
             disk.read_at(FileId::Ring, 0, &mut ring).expect("no sector of a journal is unreadable");
             ring
         });
@@ -496,18 +508,33 @@ fn draw_read_fault(rng: &mut Rng) -> ReadFault {
 /// because of bad sectors, the operator empties the folder.
 pub(super) fn recover_or_format(
     disk: &mut SimDisk,
-    geometry: Geometry,
+    setup: Setup,
     node: NodeId,
     seed: u64,
 ) -> Recovered {
-    let recovered = match recover(disk, geometry, node, seed) {
+    let recovered = match recover(disk, setup, node, seed) {
         Err(OpenError::CorruptCheckpoints | OpenError::UnreadableCheckpoint) => {
             *disk = SimDisk::new();
-            recover(disk, geometry, node, seed)
+            recover(disk, setup, node, seed)
         }
         other => other,
     };
     recovered.expect("recovery failed")
+}
+
+/// An encrypted disk has two master keys, and a start rotates to either.
+fn recover(
+    disk: &mut SimDisk,
+    setup: Setup,
+    node: NodeId,
+    seed: u64,
+) -> Result<Recovered, OpenError> {
+    let encryption = setup.encrypts.then(|| {
+        let mut masters = MasterKeys::new(Key::from_seed(seed % 2));
+        masters.begin_rotation(Key::from_seed(1 - seed % 2));
+        Encryption { masters, seed: Key::from_seed(seed).derive("run", &[]) }
+    });
+    recover_with(disk, setup.geometry, node, seed, encryption.as_ref())
 }
 
 fn crash(disk: &mut SimDisk, death: Death, rng: &mut Rng) {

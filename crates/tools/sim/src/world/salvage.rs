@@ -10,9 +10,9 @@ use twinsite_protocol::types::position::Index;
 use twinsite_protocol::types::snapshot::{Bitmaps, SnapshotOrder};
 use twinsite_protocol::types::store::{Answer, ImageId, Query};
 use twinsite_protocol::types::time::Instant;
-use twinsite_storage::{DiskError, Geometry, Recovered, SimDisk, Store};
+use twinsite_storage::{DiskError, Recovered, SimDisk, Store};
 
-use super::drive::recover_or_format;
+use super::drive::{Setup, recover_or_format};
 
 pub(crate) struct Salvage {
     node: NodeId,
@@ -21,8 +21,8 @@ pub(crate) struct Salvage {
 }
 
 impl Salvage {
-    pub(super) fn new(mut disk: SimDisk, geometry: Geometry, node: NodeId) -> Salvage {
-        let recovered = recover_or_format(&mut disk, geometry, node, 0);
+    pub(super) fn new(mut disk: SimDisk, setup: Setup, node: NodeId) -> Salvage {
+        let recovered = recover_or_format(&mut disk, setup, node, 0);
         Salvage { node, disk, recovered }
     }
 

@@ -157,6 +157,12 @@ impl Stacks {
         staged.chain(set_aside.flat_map(|(volume, all)| all.iter().map(|layer| (*volume, *layer))))
     }
 
+    /// The group of each layer, with repeats.
+    pub(super) fn groups(&self) -> impl Iterator<Item = GroupId> {
+        let staged = self.all_staged().map(|(volume, _)| volume);
+        self.images.keys().copied().chain(staged).map(|volume| volume.group)
+    }
+
     pub(super) fn layers(&self) -> impl Iterator<Item = LayerId> {
         self.images.values().flatten().copied().chain(self.all_staged().map(|(_, layer)| layer))
     }

@@ -5,11 +5,14 @@ use super::Extent;
 const HEADER_LEN: u32 = 104;
 const BACKING_FORMAT_EXTENSION: u32 = 0xe279_2aca;
 const BACKING_NAME_AT: usize = 128;
+/// QEMU knows no such method of encryption, and so refuses the image instead of reading noise.
+const ENCRYPTION_METHOD: u32 = 0x7477;
 
 pub(super) struct Frame<'a> {
     /// The image up to its last table or data, where the reference counts begin.
     pub extent: Extent,
     pub backing: Option<&'a str>,
+    pub is_encrypted: bool,
 }
 
 impl Frame<'_> {
@@ -61,6 +64,9 @@ impl Frame<'_> {
         put(56, &(table_clusters as u32).to_be_bytes());
         put(96, &u16::BITS.ilog2().to_be_bytes());
         put(100, &HEADER_LEN.to_be_bytes());
+        if self.is_encrypted {
+            put(32, &ENCRYPTION_METHOD.to_be_bytes());
+        }
         if let Some(name) = self.backing {
             put(8, &(BACKING_NAME_AT as u64).to_be_bytes());
             put(16, &(name.len() as u32).to_be_bytes());

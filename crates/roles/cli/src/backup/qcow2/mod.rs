@@ -144,8 +144,12 @@ impl Writer {
     }
 
     /// Only now does the file get a header, so no tool takes a part of an image for the whole.
-    pub(super) fn finish(mut self, backing: Option<&str>) -> io::Result<Extent> {
-        let frame = Frame { extent: self.extent, backing };
+    pub(super) fn finish(
+        mut self,
+        backing: Option<&str>,
+        is_encrypted: bool,
+    ) -> io::Result<Extent> {
+        let frame = Frame { extent: self.extent, backing, is_encrypted };
         self.extent.file_bytes = frame.file_bytes();
         frame.clusters().try_for_each(|(at, bytes)| self.file.write_all_at(&bytes, at))?;
         self.sync()
@@ -201,7 +205,12 @@ impl Reader {
 
 /// Checks every byte that a [`Reader`] does not depend on, but QEMU may. All of those follow from which
 /// clusters the image has.
-pub(super) fn check_layout(file: &File, extent: Extent, backing: Option<&str>) -> Result<()> {
+pub(super) fn check_layout(
+    file: &File,
+    extent: Extent,
+    backing: Option<&str>,
+    is_encrypted: bool,
+) -> Result<()> {
     let (cluster, mut end) = (extent.cluster(), Extent::empty(extent.size_bytes).file_bytes);
     let tables = read_table(file, cluster, (end - cluster) / 8)?;
     let mut expect_next = |entry: u64| {
@@ -214,7 +223,7 @@ pub(super) fn check_layout(file: &File, extent: Extent, backing: Option<&str>) -
         let entries = read_table(file, at, cluster / 8)?.into_iter();
         entries.filter(|entry| ![0, ZEROS].contains(entry)).try_for_each(&mut expect_next)?;
     }
-    let frame = Frame { extent: Extent { file_bytes: end, ..extent }, backing };
+    let frame = Frame { extent: Extent { file_bytes: end, ..extent }, backing, is_encrypted };
     ensure!(frame.file_bytes() == extent.file_bytes, "one of its tables is wrong");
     let mut found = vec![0; cluster as usize];
     frame.clusters().try_for_each(|(at, expected)| {

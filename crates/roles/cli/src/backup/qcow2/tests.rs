@@ -8,10 +8,10 @@ fn a_flipped_bit_is_noticed_in_every_byte() {
     let mut writer = Writer::open(&path, Extent::empty(8 << 20)).unwrap();
     writer.add(4096, Some(&[7; 4096])).unwrap();
     writer.add(5 << 20, None).unwrap();
-    let extent = writer.finish(backing).unwrap();
+    let extent = writer.finish(backing, false).unwrap();
     let file = File::options().read(true).write(true).open(&path).unwrap();
     let check = || {
-        check_layout(&file, extent, backing)?;
+        check_layout(&file, extent, backing, false)?;
         let mut reader = Reader::open(chain::open(&path)?, extent)?;
         while reader.peek()?.is_some() {
             reader.read(&mut [0; 4096])?;

@@ -4,9 +4,11 @@
 //! promoted, and that resync is about to overwrite. One thread saves it, and another reads it for
 //! export through the manager.
 
+mod encryption;
 mod saver;
 mod store;
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::{io, thread};
@@ -15,6 +17,7 @@ use tokio::sync::watch;
 use twinsite_api::sync::{
     Contact, DivergedSetId, DivergedStatus, ExportChunk, OrderId, Upload, Uploader,
 };
+use twinsite_cipher::{KeyId, MasterKeys};
 use twinsite_protocol::node::{Diverged, GiveUpId, WriteBackRefused};
 use twinsite_protocol::types::extent::{Content, Extent, Piece};
 use twinsite_protocol::types::ids::{GroupId, Lane};
@@ -22,7 +25,7 @@ use twinsite_settings::NodeSettings;
 use twinsite_storage::lane_folder;
 
 use self::saver::{Job, Saver};
-use self::store::DivergedStore;
+use self::store::{DivergedStore, Excerpt};
 use super::space::Space;
 
 const FOLDER: &str = "diverged";
@@ -53,12 +56,14 @@ impl DivergedHandle {
         settings: &NodeSettings,
         lane: Lane,
         manager: &Contact,
+        masters: Option<MasterKeys>,
         saved: impl Fn(GiveUpId) + Send + 'static,
     ) -> io::Result<DivergedHandle> {
         let root = std::path::absolute(lane_folder(&settings.dir, lane).join(FOLDER))?;
         let ((jobs, to_do), (reads, to_read)) = (mpsc::channel(), mpsc::sync_channel(READS_MAX));
         let (publish, status) = watch::channel(Vec::new());
-        let (store, space) = (DivergedStore::load(root.clone())?, Space::new(settings));
+        let (store, space) = (DivergedStore::load_with(root, masters)?, Space::new(settings));
+        let read = store.reader();
         thread::Builder::new().name("diverged".into()).spawn(move || {
             let saver = Saver {
                 store,
@@ -72,7 +77,7 @@ impl DivergedHandle {
         let uploader = Uploader::new(manager);
         thread::Builder::new()
             .name("export".into())
-            .spawn(move || export(&root, to_read, &uploader))?;
+            .spawn(move || export(read, to_read, &uploader))?;
         Ok(DivergedHandle { jobs, reads, status })
     }
 
@@ -90,6 +95,11 @@ impl DivergedHandle {
 
     pub(super) fn delete_group(&self, group: GroupId) {
         self.send(Job::DeleteGroup(group));
+    }
+
+    /// Calls `then` on the saver's thread once all is under the current one of `masters`.
+    pub(super) fn reseal(&self, masters: MasterKeys, then: impl FnOnce() + Send + 'static) {
+        self.send(Job::Reseal(masters, Box::new(then)));
     }
 
     pub(super) fn read(&self, order_id: OrderId, set: DivergedSetId, from: u64) {
@@ -120,15 +130,20 @@ impl DivergedHandle {
     }
 }
 
+/// The master keys that the diverged data in a lane's folder needs. It changes nothing.
+pub(super) fn master_keys_in(lane_folder: &Path) -> io::Result<BTreeSet<KeyId>> {
+    store::master_keys_in(&lane_folder.join(FOLDER))
+}
+
 /// Serves export reads. It needs no coordination with the saver, because an extent list names only
 /// data that has been written.
-fn export(root: &Path, reads: Receiver<Read>, uploader: &Uploader) {
+fn export(
+    read: impl Fn(DivergedSetId, u64, u64) -> Excerpt,
+    reads: Receiver<Read>,
+    uploader: &Uploader,
+) {
     let excerpt = |set, from| {
-        let place = store::place(root, set);
-        match place.read(from, EXCERPT_BYTES) {
-            Ok((pieces, next)) => Ok(ExportChunk { pieces, next }),
-            Err(error) => Err(format!("{}: {error}", place.list().display())),
-        }
+        read(set, from, EXCERPT_BYTES).map(|(pieces, next)| ExportChunk { pieces, next })
     };
     for read in reads {
         uploader.deliver(&match read {

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 use twinsite_api::sync::{DivergedSetId, DivergedStatus};
+use twinsite_cipher::MasterKeys;
 use twinsite_protocol::node::{Diverged, GiveUpId};
 use twinsite_protocol::types::extent::Piece;
 use twinsite_protocol::types::ids::{GroupId, GroupKey};
@@ -27,6 +28,8 @@ pub(super) enum Job {
     NoteExported(GroupId, u64),
     /// Also drops the group's saves that are waiting.
     DeleteGroup(GroupId),
+    /// The function is called once nothing needs an earlier key.
+    Reseal(MasterKeys, Box<dyn FnOnce() + Send>),
 }
 
 /// The groups of which something could not be saved, with their keys and the reason.
@@ -74,6 +77,12 @@ impl Saver {
                             tracing::error!(%group, %error, "cannot mark diverged extents as exported");
                         }
                     }
+                    Job::Reseal(masters, then) => match self.store.reseal(masters) {
+                        Ok(()) => then(),
+                        Err(error) => {
+                            tracing::error!(%error, "cannot give diverged extents the new master key");
+                        }
+                    },
                     Job::DeleteGroup(group) => {
                         let dropped = unsaved.extract_if(.., |(_, it)| it.group == group);
                         dropped.for_each(|(id, _)| (self.saved)(id));

@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use twinsite_api::sync::{DivergedSetId, DivergedSetStatus};
+use twinsite_cipher::{KeyId, MasterKeys};
 use twinsite_extents::{
     LIST_SUFFIX, Place, SUMS_SUFFIX, Writer, create_private_folder, sync_folder,
 };
@@ -20,6 +21,7 @@ use twinsite_protocol::types::extent::{Piece, SECTOR};
 use twinsite_protocol::types::ids::{GroupId, GroupKey, VolumeId, WitnessId};
 use twinsite_protocol::types::position::Index;
 
+use super::encryption::{self, SetKeys};
 use crate::checksummed::{self, decode};
 use crate::format_12::DIVERGED_KEY;
 
@@ -33,16 +35,24 @@ pub(super) struct DivergedStore {
     /// The sets whose files were damaged or unreadable at the start, or went missing, and have not been opened since.
     unopened: BTreeSet<DivergedSetId>,
     exported: BTreeSet<DivergedSetId>,
+    /// They are given if the node encrypts.
+    masters: Option<MasterKeys>,
+    set_keys: SetKeys,
 }
 
 impl DivergedStore {
     /// Loads the folder. A set that cannot be opened is left alone and is still listed, so that its
     /// export fails. An error that would hide a set is returned.
-    pub(super) fn load(root: PathBuf) -> io::Result<DivergedStore> {
-        let (keys, sets, unopened, exported) = Default::default();
-        let mut store = DivergedStore { root, keys, sets, unopened, exported };
-        let files = children(children(children(vec![store.root.clone()])?)?)?;
-        for set in BTreeSet::from_iter(files.iter().filter_map(|path| parcel_at(path))) {
+    pub(super) fn load_with(
+        root: PathBuf,
+        masters: Option<MasterKeys>,
+    ) -> io::Result<DivergedStore> {
+        let (keys, sets, unopened, exported, set_keys) = Default::default();
+        let mut store = DivergedStore { root, keys, sets, unopened, exported, masters, set_keys };
+        for set in sets_in(&store.root)? {
+            if let Err(error) = store.load_set_key(set) {
+                tracing::error!(%error, "cannot read or renew the key of diverged extents");
+            }
             if let Err(error) = store.writer(set) {
                 let path = place(&store.root, set).list();
                 tracing::error!(path = %path.display(), %error, "cannot read diverged extents");
@@ -58,6 +68,36 @@ impl DivergedStore {
         Ok(store)
     }
 
+    #[cfg(test)]
+    pub(super) fn load(root: PathBuf) -> io::Result<DivergedStore> {
+        DivergedStore::load_with(root, None)
+    }
+
+    fn load_set_key(&self, set: DivergedSetId) -> io::Result<()> {
+        let Some(masters) = &self.masters else { return Ok(()) };
+        self.set_keys.load(set, &place(&self.root, set), masters)
+    }
+
+    /// Seals the key of every set under the current one of `masters`.
+    pub(super) fn reseal(&mut self, masters: MasterKeys) -> io::Result<()> {
+        self.masters = Some(masters);
+        sets_in(&self.root)?.into_iter().try_for_each(|set| self.load_set_key(set))
+    }
+
+    /// Returns a function by which any thread can [read](Place::read) a set.
+    pub(super) fn reader(&self) -> impl Fn(DivergedSetId, u64, u64) -> Excerpt + Send + use<> {
+        let (root, keys) =
+            (self.root.clone(), self.masters.as_ref().map(|_| self.set_keys.clone()));
+        move |set, from, budget| {
+            let place = place(&root, set);
+            let read = place.read(from, budget).and_then(|(mut pieces, next)| {
+                keys.iter().try_for_each(|keys| keys.decrypt(set, &mut pieces))?;
+                Ok((pieces, next))
+            });
+            read.map_err(|error| format!("{}: {error}", place.list().display()))
+        }
+    }
+
     /// Adds to `set`, or else to its first later part that can be opened and has no other data there.
     pub(super) fn add<'a>(
         &mut self,
@@ -66,12 +106,20 @@ impl DivergedStore {
         pieces: impl IntoIterator<Item = &'a Piece> + Clone,
     ) -> io::Result<()> {
         self.save_key(set.group, key)?;
-        while (self.unopened.contains(&set) && self.writer(set).is_err())
-            || self.writer(set)?.contradicts(pieces.clone())
-        {
+        let stored = loop {
+            if !self.unopened.contains(&set) || self.writer(set).is_ok() {
+                self.writer(set)?;
+                let mut stored = Vec::from_iter(pieces.clone().into_iter().cloned());
+                if self.masters.is_some() {
+                    self.set_keys.encrypt(set, &mut stored)?;
+                }
+                if !self.writer(set)?.contradicts(&stored) {
+                    break stored;
+                }
+            }
             set.part += 1;
-        }
-        self.forget_export(set).and_then(|()| self.writer(set)?.add(pieces)).inspect_err(|error| {
+        };
+        self.forget_export(set).and_then(|()| self.writer(set)?.add(&stored)).inspect_err(|error| {
             if error.kind() == io::ErrorKind::NotFound {
                 self.sets.remove(&set);
                 self.unopened.insert(set);
@@ -156,6 +204,7 @@ impl DivergedStore {
         self.unopened.retain(|set| set.group != group);
         self.exported.retain(|set| set.group != group);
         self.keys.remove(&group);
+        self.set_keys.retain(|set| set.group != group);
         Ok(())
     }
 
@@ -200,12 +249,36 @@ impl DivergedStore {
                 // Sync the group's folder, the root and the node's folder, so that the new names
                 // are durable.
                 place.folder.ancestors().skip(1).take(3).try_for_each(sync_folder)?;
+                match &self.masters {
+                    Some(masters) if place.is_new()? => {
+                        self.set_keys.create(set, &place, masters)?
+                    }
+                    Some(masters) if !self.set_keys.has(set) => {
+                        self.set_keys.load(set, &place, masters)?;
+                        self.set_keys.key(set)?;
+                    }
+                    _ => {}
+                }
                 let writer = Writer::open_with_copy(place)?;
                 self.unopened.remove(&set);
                 Ok(entry.insert(writer))
             }
         }
     }
+}
+
+/// Some pieces of a set, and the extent to go on from.
+pub(super) type Excerpt = Result<(Vec<Piece>, Option<u64>), String>;
+
+fn sets_in(root: &Path) -> io::Result<BTreeSet<DivergedSetId>> {
+    let files = children(children(children(vec![root.into()])?)?)?;
+    Ok(files.iter().filter_map(|path| parcel_at(path)).collect())
+}
+
+pub(super) fn master_keys_in(root: &Path) -> io::Result<BTreeSet<KeyId>> {
+    let files = |set| encryption::EXTENSIONS.map(|it| place(root, set).list().with_extension(it));
+    let files = sets_in(root)?.into_iter().flat_map(files);
+    Ok(files.filter_map(|file| encryption::master_of(&file)).collect())
 }
 
 pub(super) fn place(root: &Path, set: DivergedSetId) -> Place {
@@ -277,6 +350,41 @@ mod tests {
         }
         let read = |set| place(folder.path(), set).read(0, u64::MAX).unwrap().0;
         assert_eq!(Vec::from_iter(store.status().flat_map(|it| read(it.set))), [7, 8].map(piece));
+    }
+
+    #[test]
+    fn an_encrypted_set_outlives_a_rotation_and_either_file_of_its_key_but_never_gives_garbage() {
+        let folder = tempfile::tempdir().unwrap();
+        let set = parcel_at(Path::new("ab/timeline-1-2-0-feed/cd.extents")).unwrap();
+        let piece = |byte| Piece { offset: 512, content: Content::Data(vec![byte; 1024].into()) };
+        let [old, new] = [1, 2].map(|seed| MasterKeys::new(twinsite_cipher::Key::from_seed(seed)));
+        let load =
+            |keys: &MasterKeys| DivergedStore::load_with(folder.path().into(), Some(keys.clone()));
+        let read = |store: &DivergedStore| {
+            let read = store.reader();
+            Vec::from_iter(store.status().map(|it| read(it.set, 0, u64::MAX).ok().map(|it| it.0)))
+        };
+        let mut store = load(&old).unwrap();
+        for byte in [7, 7, 8] {
+            store.add(set, GroupKey([9; 16]), [&piece(byte)]).unwrap();
+        }
+        let whole = [7, 8].map(|byte| Some(vec![piece(byte)]));
+        assert_ne!(place(folder.path(), set).read(0, u64::MAX).unwrap().0, [piece(7)]);
+        let mut both = old.clone();
+        both.begin_rotation(new.current());
+        store.reseal(both).unwrap();
+        assert_eq!(master_keys_in(folder.path()).unwrap(), [new.current().id()].into());
+
+        let files =
+            encryption::EXTENSIONS.map(|it| place(folder.path(), set).list().with_extension(it));
+        for file in &files {
+            fs::write(file, "rot").unwrap();
+            assert_eq!(read(&load(&new).unwrap()), whole);
+        }
+        files.iter().for_each(|file| fs::remove_file(file).unwrap());
+        let mut store = load(&new).unwrap();
+        store.add(set, GroupKey([9; 16]), [&piece(8)]).unwrap();
+        assert_eq!(read(&store), [whole[1].clone(), None]);
     }
 
     #[test]

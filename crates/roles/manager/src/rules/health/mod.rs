@@ -72,6 +72,8 @@ pub(crate) fn view_with_unlisted(state: &State, group: &Group, unlisted: usize) 
     view.waited_seconds =
         state.reconfig_debounce.has_waited(group.id, &view.waiting_for, state.now).as_secs();
     view.written_elsewhere = state.writers.are_elsewhere(group);
+    view.encrypted =
+        group.placements.iter().any(|it| state.reports.encrypts(it.node.disk()) == Some(true));
     if group.shards().any(|shard| health.has_lost_blocks(shard)) {
         let former = state.reports.former(group).filter(|it| state.reports.hears(*it, state.now));
         view.warnings
@@ -218,6 +220,7 @@ impl<'a> GroupHealth<'a> {
             prefer: group.prefer,
             prefer_auto: group.prefer_auto,
             written_elsewhere: false,
+            encrypted: false,
             options: GroupOptions {
                 shards: bundles.among_first(group.options.shards),
                 ..group.options
