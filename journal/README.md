@@ -80,6 +80,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 
 ## Storage
 - [store-layout](store-layout.md): copied on write, not written in place.
+- [encryption-at-rest](encryption-at-rest.md): keys that live in the checkpoint, and which library has a fast XTS.
 - [checkpoints-at-scale](checkpoints-at-scale.md): what changes when a node holds terabytes, or fills up.
 - [a-toll-for-small-writes](a-toll-for-small-writes.md): bounding a restart by its work, not its bytes.
 - [trusting-the-disk-less](trusting-the-disk-less.md): one file rolled back or lost, and why a CRC cannot guard a host's blocks.

@@ -5,6 +5,7 @@ use serde_json::json;
 use twinsite_api::Name;
 use twinsite_api::admin::{Access, Client, Error};
 use twinsite_api::joining::{Enrol, Enrolled};
+use twinsite_cipher::{Key, MasterKeys};
 use twinsite_identity::joining::{Parts, Token};
 use twinsite_identity::{Identity, Role, secret};
 use twinsite_protocol::types::ids::{NodeId, Site};
@@ -25,6 +26,9 @@ pub struct Args {
     #[arg(long, value_name = "N", requires_all = ["site", "address"])]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=NODES_MAX))]
     nodes: Option<u16>,
+    /// Have the new nodes encrypt their disks, each with a master key beside its credential.
+    #[arg(long, requires = "nodes")]
+    encrypt: bool,
     /// Run a gateway, as every hypervisor does.
     #[arg(long, requires = "site")]
     gateway: bool,
@@ -171,6 +175,13 @@ fn enrol(
             let entry = NodeEntry { id, ..entry };
             (fields["id"], fields["listen"]) = (json!(id), json!(listen));
             (fields["nodes"], fields["witnesses"]) = (json!([entry]), json!(witnesses));
+            if args.encrypt {
+                let file = machine.own_file(&process, "master.key");
+                if !file.exists() {
+                    write_secret(&file, &MasterKeys::new(Key::random()).secret_text())?;
+                }
+                fields["master_key_file"] = json!(file);
+            }
             (settings_text::<NodeSettings>(fields)?, Some(entry))
         }
         (Role::Gateway(site, id), None) => {

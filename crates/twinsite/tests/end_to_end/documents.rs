@@ -82,6 +82,11 @@ fn the_page_on_backup_works() {
 }
 
 #[test]
+fn the_page_on_encryption_works() {
+    follow("docs/encryption.md", 5);
+}
+
+#[test]
 fn the_runbooks_drills_work() {
     follow("docs/runbook.md", 60);
 }

@@ -176,8 +176,9 @@ fn machines_that_join_find_each_other_and_then_need_no_manager() {
     let [old, new] = [3, 9].map(|host| format!("{}.{host}:", all.network));
     all.edit(NODE_B, &old, &new);
     all.restart(NODE_B);
-    all.join("a2", 4, "--site a --nodes 1");
+    all.join("a2", 4, "--site a --nodes 1 --encrypt");
     all.await_status("nodes a 2/2");
+    all.await_status("encrypted on 1 node, but not on");
     all.admin("node drain a1-node-1").succeeds();
     all.admin("wait settled --timeout 2m").succeeds();
     let cache = own_file("b1", "gateway", "peers.toml");
@@ -291,6 +292,7 @@ fn a_machine_that_joins_again_keeps_its_place_and_leaves_out_its_removed_nodes()
     let mut all = Machines::with_volume();
     all.join("a2", 4, "--site a --nodes 1 --rack r7");
     all.await_status("nodes a 2/2");
+    all.await_status("encrypted on 1 node, but not on");
     all.admin("node drain a2-node-1").succeeds();
     eventually("it is removed", || {
         all.admin("node remove a2-node-1").output().unwrap().status.success()

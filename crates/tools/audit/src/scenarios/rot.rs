@@ -7,7 +7,7 @@ use super::NODES;
 use super::disks::{STOP_A, STOP_B, volumes, write_cold_data};
 use crate::history::{Rule, Site, VolumeId};
 use crate::record::{BUSY_SECTORS, Client, Request, eventually};
-use crate::stage::disks::rot;
+use crate::stage::disks::{rot, rot_blindly};
 use crate::stage::{At, Fault, Moment, PAST_ANY_LEASE, Stage};
 
 /// Writes the cold data, then more than twice the journal's size elsewhere.
@@ -30,7 +30,12 @@ fn stop_and_rot(stage: &Stage, node: &str) -> Result<Moment> {
     let victims = victims(stage).into_iter();
     let marks: Vec<_> =
         victims.map(|(id, sector)| stage.recorder.fingerprint(id, sector)).collect();
-    let flipped = rot(&stage.lab.folder_of(node)?, &marks)?;
+    let folder = stage.lab.folder_of(node)?;
+    let mut flipped = rot(&folder, &marks)?;
+    if stage.lab.encrypts(node) {
+        ensure!(flipped == 0, "{node} encrypts, but its files show written sectors");
+        flipped = rot_blindly(&folder)?;
+    }
     stage.note(&format!("flipped {flipped} bits in the files of {node}"));
     ensure!(flipped > 0, "found none of the written sectors in the files of {node}");
     Ok(stopped)

@@ -12,6 +12,8 @@ use rustix::fs::{CWD, RenameFlags, SeekFrom, renameat_with, seek};
 
 use super::lab::run;
 
+const VICTIM_BYTE: usize = 100;
+
 /// A copy of a folder as it once was.
 pub(crate) struct OldDisk {
     folder: PathBuf,
@@ -65,6 +67,29 @@ pub(crate) fn rot_anywhere(folder: &Path, rng: &mut impl Rng) -> Result<usize> {
     Ok(flipped)
 }
 
+/// Flips a bit in one of every few hundred stored blocks of the large files, for a folder in which no
+/// sector can be recognised. Returns how many.
+pub(crate) fn rot_blindly(folder: &Path) -> Result<usize> {
+    const BLOCK: usize = 4096;
+    const SPACING: usize = 251;
+    let mut flipped = 0;
+    for entry in fs::read_dir(folder)? {
+        let (path, metadata) = entry.and_then(|entry| Ok((entry.path(), entry.metadata()?)))?;
+        if metadata.is_dir() {
+            flipped += rot_blindly(&path)?;
+        } else if metadata.len() >= 1 << 20 {
+            let (bytes, file) = (fs::read(&path)?, File::options().write(true).open(&path)?);
+            let blocks = bytes.chunks_exact(BLOCK).enumerate();
+            let stored = blocks.filter(|(_, block)| block[VICTIM_BYTE..][..16] != [0; 16]);
+            for (index, block) in stored.skip(SPACING / 2).step_by(SPACING) {
+                file.write_all_at(&[block[VICTIM_BYTE] ^ 1], (index * BLOCK + VICTIM_BYTE) as u64)?;
+                flipped += 1;
+            }
+        }
+    }
+    Ok(flipped)
+}
+
 /// Flips a bit in every stored sector that begins with one of `fingerprints`. Returns how many.
 pub(crate) fn rot(folder: &Path, fingerprints: &[Vec<u8>]) -> Result<usize> {
     let mut flipped = 0;
@@ -81,7 +106,6 @@ pub(crate) fn rot(folder: &Path, fingerprints: &[Vec<u8>]) -> Result<usize> {
 }
 
 fn rot_file(file: &File, fingerprints: &[Vec<u8>]) -> Result<usize> {
-    const VICTIM_BYTE: usize = 100;
     let mut chunk = vec![0; 4 << 20];
     let (mut next, mut flipped) = (0, 0);
     // Thin volumes may be enormous sparse files, so skip the holes.

@@ -72,6 +72,11 @@ impl Lab {
         Ok(lab)
     }
 
+    /// Every node does if `TWINSITE_LAB_ENCRYPT` is set.
+    pub(crate) fn encrypts(&self, node: &str) -> bool {
+        self.dir.join(format!("keys/{node}.key")).exists()
+    }
+
     /// Runs `twinsite lab VERB --dir D ARGS`.
     pub(crate) fn control(&self, verb: &str, args: &[&str]) -> Result<String> {
         run(Command::new(&self.binary).args(["lab", verb, "--dir"]).arg(&self.dir).args(args))

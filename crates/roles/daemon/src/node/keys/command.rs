@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs::File;
+use std::os::unix::fs::{MetadataExt, chown};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -71,10 +72,14 @@ impl Wrap {
 }
 
 fn create(file: &Path, wrap: &Wrap) -> Result<()> {
-    let (keys, _lock) = (MasterKeys::new(Key::random()), lock_folder_of(file)?);
+    let (keys, folder) = (MasterKeys::new(Key::random()), lock_folder_of(file)?);
     let name = file.display();
     ensure!(file.symlink_metadata().is_err(), "{name} exists, and may be all that opens some data");
     secret::write(file, &wrap.apply(&keys)?)?;
+    // Root makes it for the node, whose folder it is in. Anybody else keeps it.
+    if rustix::process::geteuid().is_root() {
+        chown(file, Some(folder.metadata()?.uid()), None)?;
+    }
     println!("Wrote the key {} to {name}.", keys.current().id());
     Ok(())
 }
@@ -96,7 +101,7 @@ fn rotate(config: &Path, wrap: &Wrap, timeout: Duration) -> Result<()> {
         });
         read_back
             .context("the node could not read the new file, so the old one stays; see --wrap")?;
-        anyhow::Ok(secret::write(file, &stored)?)
+        anyhow::Ok(secret::replace(file, &stored)?)
     };
     if !keys.is_rotating() {
         keys.begin_rotation(Key::random());
