@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, Tag, UnboundKey};
+use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use ring::hkdf::{HKDF_SHA256, KeyType, Prk};
 use ring::rand::{SecureRandom, SystemRandom};
 use serde::{Deserialize, Serialize};
@@ -117,7 +117,7 @@ impl OneTimeKey {
     /// Decrypts a message in place, and returns what follows its tag, unless it is not what was sealed.
     pub fn open(self, message: &mut [u8]) -> Option<&mut [u8]> {
         let (tag, text) = message.split_first_chunk_mut::<TAG_LEN>()?;
-        self.0.open_in_place_separate_tag(nonce(), Aad::empty(), Tag::from(*tag), text, 0..).ok()
+        self.0.open_in_place_separate_tag(nonce(), Aad::empty(), tag, text).ok()
     }
 }
 

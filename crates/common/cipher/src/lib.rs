@@ -3,7 +3,7 @@
 //! | For | Algorithm | From |
 //! |---|---|---|
 //! | Blocks, which have no room for a tag | AES-256-XTS | AWS-LC |
-//! | Everything else | AES-256-GCM, with a key that is used once | ring |
+//! | Everything else | AES-256-GCM, with a key that is used once | AWS-LC |
 //! | Deriving keys | HKDF-Expand with SHA-256 | ring |
 //!
 //! Only [`Key::random`] asks the system for anything, so the simulator can run all the rest.

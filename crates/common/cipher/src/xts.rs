@@ -1,4 +1,4 @@
-//! AES-256-XTS, which encrypts a block where it lies. It is the only code that calls AWS-LC.
+//! AES-256-XTS, which encrypts a block where it lies. AWS-LC offers it only in C.
 
 #![allow(unsafe_code)]
 

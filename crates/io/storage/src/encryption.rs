@@ -131,11 +131,12 @@ impl Protection {
 }
 
 #[test]
-fn the_format_is_pinned() {
-    let key = |seed| Key::from_seed(seed);
-    let store = Arc::new(StoreKeys::new(&key(1))).next([GroupId(5)].into(), &key(2));
-    let encoded = codec::to_vec(&Secrets { store, journal: key(3) });
-    assert_eq!((encoded.len(), checksum::of_bytes(0, &encoded)), (0, 0));
+fn the_secrets_keep_their_order() {
+    let [lane, fresh, journal] = [1, 2, 3].map(Key::from_seed);
+    let store = Arc::new(StoreKeys::new(&lane)).next([GroupId(5)].into(), &fresh);
+    let groups = vec![(GroupId(5), store.groups[&GroupId(5)])];
+    let expected = postcard::to_stdvec(&(store.index, store.chain, groups, journal)).unwrap();
+    assert_eq!(codec::to_vec(&Secrets { store, journal }), expected);
 }
 
 #[test]

@@ -4,7 +4,7 @@
 //! padding. It starts at the [`Cursor`] where the previous batch ended, in the ring or else in the
 //! spill file. The ring follows the [superblock](super::superblock) in its file.
 //!
-//! In an encrypted folder a tag precedes the records, and the checksum is that of the ciphertext.
+//! In an encrypted folder a tag precedes the records, and stands in for them in the checksum.
 //!
 //! The header contains that cursor and is checksummed with the [`Incarnation`]'s salt. A batch from
 //! an earlier lap of the ring or from another incarnation is therefore never mistaken for a current

@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use twinsite_cipher::Key;
+use twinsite_cipher::{Key, TAG_LEN};
 
 use super::format::Cursor;
 
@@ -20,10 +20,11 @@ impl BatchKeys {
         BatchKeys { used: VecDeque::new(), next: first }
     }
 
-    /// Encrypts the body of the next batch, which begins with room for its tag.
-    pub(super) fn seal(&mut self, cursor: Cursor, body: &mut [u8]) {
+    /// Encrypts the body of the next batch, which begins with room for its tag. Returns the tag.
+    pub(super) fn seal<'a>(&mut self, cursor: Cursor, body: &'a mut [u8]) -> &'a [u8] {
         self.used.push_back((cursor, self.next));
         self.next.advance().seal(body);
+        &body[..TAG_LEN]
     }
 
     /// Forgets the keys of the batches before `tail`, and returns the chain from there.

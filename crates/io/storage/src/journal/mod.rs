@@ -226,8 +226,11 @@ impl Journal {
         let place = self.next_place()?;
         let OpenBatch { mut bytes, last, replay_cost } = self.queue.pop_front()?;
         let body = &mut bytes[HEADER_LEN..];
-        self.keys.iter_mut().for_each(|keys| keys.seal(self.head, body));
-        let (body_len, body_sum) = (body.len() as u64, self.incarnation.checksum(body));
+        let body_len = body.len() as u64;
+        let body_sum = self.incarnation.checksum(match &mut self.keys {
+            Some(keys) => keys.seal(self.head, body),
+            None => body,
+        });
         let header = Header { cursor: self.head, after: self.durable, body_len, body_sum };
         bytes[..HEADER_LEN].copy_from_slice(&header.encode(&self.incarnation));
         bytes.resize(self.incarnation.batch_len(body_len) as usize, 0);

@@ -5,6 +5,8 @@
 //! Damage to the very last batch looks like a torn write, which is why an idle journal is
 //! [sealed](super::Journal::seal), and why [another file](super::end) says where the journal ends.
 
+use std::ops::Range;
+
 use bytes::{Buf, Bytes};
 use twinsite_cipher::{Key, TAG_LEN};
 use twinsite_protocol::mutants::{self, Mutant};
@@ -95,9 +97,6 @@ impl Replay {
             {
                 return Ok(None);
             }
-            if !self.decrypt() {
-                return Ok(Some(Err(Senseless::Batch)));
-            }
             let may_overlap =
                 std::mem::take(&mut self.at_start) || mutants::active(Mutant::PredictableSalt);
             if self.body_after > self.last || self.body_after < self.last && !may_overlap {
@@ -106,12 +105,15 @@ impl Replay {
         }
     }
 
-    /// Returns whether the batch that has just been loaded is the one that was sealed.
-    fn decrypt(&mut self) -> bool {
-        let Some(key) = &mut self.key else { return true };
-        let mut body = Vec::from(std::mem::take(&mut self.body));
-        let opened = key.advance().open(&mut body).is_some();
-        opened.then(|| self.body = Bytes::from(body).slice(TAG_LEN..)).is_some()
+    /// The records in a batch's body, unless that is torn or damaged.
+    fn open(&mut self, body: &mut [u8], sum: u64) -> Option<Range<usize>> {
+        let Some(mut key) = self.key else {
+            return (self.incarnation.checksum(body) == sum).then_some(0..body.len());
+        };
+        (self.incarnation.checksum(body.get(..TAG_LEN)?) == sum).then_some(())?;
+        key.advance().open(body)?;
+        self.key = Some(key);
+        Some(TAG_LEN..body.len())
     }
 
     fn take_record(&mut self) -> Option<Bytes> {
@@ -164,10 +166,9 @@ impl Replay {
         }
         let len = self.incarnation.batch_len(header.body_len);
         self.read_up_to(disk, place, &mut batch, len)?;
-        let body = Bytes::from(batch).slice(HEADER_LEN..HEADER_LEN + header.body_len as usize);
-        if self.incarnation.checksum(&body) != header.body_sum {
-            return Ok(false);
-        }
+        let body = &mut batch[HEADER_LEN..HEADER_LEN + header.body_len as usize];
+        let Some(records) = self.open(body, header.body_sum) else { return Ok(false) };
+        let body = Bytes::from(batch).slice(HEADER_LEN..).slice(records);
         (self.body, self.body_after) = (body, header.after);
         self.cursor = self.cursor.advanced(place, len);
         Ok(true)
