@@ -18,6 +18,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [far-write-without-early-acknowledgement](far-write-without-early-acknowledgement.md): the far site gets a write's number first, and journals once.
 - [writes-expire](writes-expire.md): why a write that failed can never land on top of a later one.
 - [contended-writes](contended-writes.md): one round trip for blocks that both sites rewrite, and for reads.
+- [reads-as-a-groups-setting](reads-as-a-groups-setting.md): the node decides, from its layout, whether a read needs its round trip.
 - [small-writes-pass-bulk](small-writes-pass-bulk.md): keeping a journal's writes fast beside large ones.
 - [bulk-on-a-noisy-path](bulk-on-a-noisy-path.md): telling a hiccup from a queue.
 - [one-way-delay](one-way-delay.md): large writes that fill the link both ways, and a base that all lanes measure together.

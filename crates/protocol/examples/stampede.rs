@@ -269,6 +269,7 @@ fn layout(group: GroupId, placements: &[Placement]) -> Layout {
         snapshots: Default::default(),
         fences: Vec::new(),
         verify: 0,
+        reads: Default::default(),
         scrub_period: twinsite_protocol::types::scrub::DEFAULT_PERIOD,
         resync: Default::default(),
     }

@@ -1,4 +1,4 @@
-//! Leases that are measured on a gateway's clock, for the gateways that ask for local reads.
+//! Leases that are measured on a gateway's clock, for the groups and gateways that have local reads.
 //!
 //! With each round of heartbeats a node begins a lease check, and notes the latest reading of each such
 //! gateway's clock. That reading came first, so once a peer has echoed the check, its lease lasts until

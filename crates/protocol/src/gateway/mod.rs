@@ -160,6 +160,7 @@ impl Gateway {
     /// Tells it the version that is in force. It sends nothing of a later one.
     pub fn set_version(&mut self, in_force: Version) {
         self.hosts.set_version(in_force);
+        self.router.set_version(in_force);
     }
 
     /// Whether the connection's announced request may be sent.

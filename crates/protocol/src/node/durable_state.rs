@@ -742,6 +742,7 @@ mod tests {
             snapshots: Default::default(),
             fences: Vec::new(),
             verify: 0,
+            reads: Default::default(),
             scrub_period: crate::types::scrub::DEFAULT_PERIOD,
             resync: Default::default(),
         }

@@ -21,9 +21,11 @@ impl TrafficCounter {
     }
 
     pub(super) fn count(&mut self, state: &DurableState, group: GroupId, request: &Request) {
-        let volume = match request {
-            Request::Write { write, .. } => write.volume,
-            Request::Read(volume, ..) | Request::LocalRead(volume, ..) => *volume,
+        let (volume, read) = match request {
+            Request::Write { write, .. } => (write.volume, None),
+            Request::Read(volume, extent, _)
+            | Request::LocalRead(volume, extent, ..)
+            | Request::DatedRead(volume, extent, ..) => (*volume, Some(extent)),
             _ => return,
         };
         let is_held =
@@ -36,7 +38,7 @@ impl TrafficCounter {
         if let Request::Write { write, .. } = request {
             counts.writes += u64::from(write.first);
             counts.written_bytes += write.piece.payload();
-        } else if let Request::Read(_, extent, ..) | Request::LocalRead(_, extent, ..) = request {
+        } else if let Some(extent) = read {
             counts.reads += 1;
             // The request has not been validated yet, so its length may be anything.
             counts.read_bytes = counts.read_bytes.saturating_add(extent.len);

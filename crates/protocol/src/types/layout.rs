@@ -11,6 +11,7 @@ use crate::types::fence::NameHash;
 use crate::types::ids::{GroupId, GroupKey, NodeId, ShardIndex, Site, VolumeId};
 use crate::types::snapshot::SnapshotOrders;
 use crate::types::time::WallTime;
+use crate::util::since_20;
 use crate::util::tables::SmallVec;
 
 /// The most shards in one group.
@@ -64,8 +65,10 @@ pub struct Layout {
     pub resync: ResyncPolicy,
     pub snapshots: Box<SnapshotOrders>,
     /// It is set, until the group is founded, if only one site's placements found it.
-    #[serde(default, with = "crate::util::since_20")]
+    #[serde(default, with = "since_20")]
     pub birth: Option<Birth>,
+    #[serde(default, with = "since_20")]
+    pub reads: Reads,
 }
 
 /// The founding of a group while one site is down. That site's copies start empty, and join by a resync.
@@ -73,6 +76,33 @@ pub struct Layout {
 pub struct Birth {
     pub site: Site,
     pub at: WallTime,
+}
+
+/// How a copy makes sure that what it reads is current.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
+#[serde(rename_all = "lowercase")]
+pub enum Reads {
+    /// By a round trip to the other site, or to the witness. No clock can make such a read stale.
+    #[default]
+    Checked,
+    // It spares a read that round trip, which is four fifths of its time. It is off because it relies on
+    // clocks. Turn it on if no hypervisor can pause a gateway together with a node. See
+    // `journal/reads-as-a-groups-setting.md`.
+    /// By its own clock and the gateway's. It assumes that clocks keep running, within 1% of each other.
+    Local,
+}
+
+impl Reads {
+    pub fn is_checked(&self) -> bool {
+        *self == Reads::Checked
+    }
+}
+
+impl std::fmt::Display for Reads {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(if self.is_checked() { "checked" } else { "local" })
+    }
 }
 
 /// The operator's settings for one group's resync.
@@ -157,8 +187,10 @@ pub struct LayoutSettings {
     pub verify: u64,
     pub scrub_period: Duration,
     pub resync: ResyncPolicy,
-    #[serde(default, with = "crate::util::since_20")]
+    #[serde(default, with = "since_20")]
     pub schedules: Option<BTreeSet<NameHash>>,
+    #[serde(default, with = "since_20")]
+    pub reads: Reads,
 }
 
 /// Why no node could carry out a layout.
@@ -229,6 +261,7 @@ impl Layout {
             verify,
             scrub_period,
             resync,
+            reads,
             group: _,
             key: _,
             revision: _,
@@ -251,6 +284,7 @@ impl Layout {
             verify,
             scrub_period,
             resync,
+            reads,
             schedules: snapshots.schedules.clone(),
         }
     }

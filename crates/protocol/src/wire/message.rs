@@ -253,6 +253,8 @@ pub enum Request {
     Flush(VolumeId, FencingToken),
     /// Asks for a report of the persistent reservations. It is as fresh as a read.
     Reservations(VolumeId, FencingToken),
+    /// A [`LocalRead`](Request::LocalRead) if the group's layout says so, and otherwise a plain read.
+    DatedRead(VolumeId, Extent, FencingToken, Instant),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -65,6 +65,7 @@ impl GroupMessage {
             GroupMessage::Request(_, request) => match request {
                 Request::Read(..)
                 | Request::LocalRead(..)
+| Request::DatedRead(..)
                 | Request::Map(..)
                 | Request::MapWritten(..)
                 | Request::Describe(_)
@@ -129,6 +130,7 @@ impl Validate for GroupMessage {
                 Request::MapWritten(_, _, _, bitmaps) => at_most(bitmaps.since.len(), Bitmaps::MAX),
                 Request::Read(_, _, _)
                 | Request::LocalRead(_, _, _, _)
+| Request::DatedRead(_, _, _, _)
                 | Request::Map(_, _, _)
                 | Request::Describe(_)
                 | Request::Date(_)

@@ -31,6 +31,7 @@ impl Rig {
             snapshots: Default::default(),
             fences: Vec::new(),
             verify: 0,
+            reads: Default::default(),
             scrub_period: Duration::MAX,
             resync: Default::default(),
         };

@@ -5,6 +5,7 @@ use std::time::Duration;
 use twinsite_protocol::gateway::Command;
 use twinsite_protocol::types::extent::Extent;
 use twinsite_protocol::types::ids::{Peer, Site, VolumeId};
+use twinsite_protocol::types::layout::Reads;
 use twinsite_protocol::types::position::RequestId;
 use twinsite_protocol::types::time::TICK;
 use twinsite_protocol::wire::message::{GroupMessage, Reply, Request};
@@ -78,6 +79,25 @@ fn a_local_read_needs_no_peer_until_the_leases_run_out() {
         let tag = cluster.request(Site::A, Command::Read(Extent::of_blocks(0..1), <_>::default()));
         cluster.run_for(50);
         assert_eq!(cluster.outcome(tag) == Some(true), is_answered);
+    }
+}
+
+#[test]
+fn a_groups_reads_need_a_peer_unless_its_latest_setting_is_local() {
+    use Reads::{Checked, Local};
+    for settings in [&[Checked][..], &[Local], &[Local, Checked], &[Local, Checked, Local]] {
+        let mut cluster = Cluster::in_sync();
+        let read = || Command::Read(Extent::of_blocks(0..1), <_>::default());
+        for reads in settings {
+            cluster.set_reads(*reads);
+            let tag = cluster.request(Site::A, read());
+            cluster.await_answer(tag).unwrap();
+            cluster.run_for(500);
+        }
+        cluster.cut(&[Peer::Node(A)], &[Peer::Node(B), WITNESS]);
+        let tag = cluster.request(Site::A, read());
+        cluster.run_for(50);
+        assert_eq!(cluster.outcome(tag), (settings.last() == Some(&Local)).then_some(true));
     }
 }
 

@@ -52,6 +52,7 @@ impl World {
             snapshots: Default::default(),
             verify: 0,
             fences: Vec::new(),
+            reads: Default::default(),
             scrub_period: twinsite_protocol::types::scrub::DEFAULT_PERIOD,
             vacating: Vec::new(),
             resync: Default::default(),

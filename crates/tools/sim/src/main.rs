@@ -60,7 +60,7 @@ struct Arguments {
     /// Give every node that setting. Two disks of a site that go back together may then lose writes.
     #[arg(long)]
     record_at_sibling: bool,
-    /// Give every gateway the setting local_reads, and never stop a gateway's clock.
+    /// Give every gateway or else every group local reads, and never stop a gateway's clock.
     // That setting says what it gains. It is off here because it is off there.
     #[arg(long)]
     local_reads: bool,

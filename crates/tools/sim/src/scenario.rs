@@ -558,6 +558,7 @@ pub(crate) fn draw_layout(rng: &mut Rng, group: u32, topology: Topology, shards:
         when_stale: if rng.chance(0.25) { WhenStale::Refuse } else { WhenStale::Forward },
         resume: if rng.chance(0.12) { manual } else { Resume::Auto },
         placements: topology.nodes().map(placement).collect(),
+        reads: Default::default(),
         scrub_period: rng.one_of(&[ms(2000), ms(12_000), ms(3_600_000)]),
         ..plain_layout(GroupId(group.into()))
     }
@@ -581,6 +582,7 @@ pub(crate) fn plain_layout(group: GroupId) -> Layout {
         snapshots: Default::default(),
         fences: Vec::new(),
         verify: 0,
+        reads: Default::default(),
         scrub_period: twinsite_protocol::types::scrub::DEFAULT_PERIOD,
         vacating: Vec::new(),
         resync: Default::default(),

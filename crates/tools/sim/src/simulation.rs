@@ -65,7 +65,12 @@ pub(crate) struct Simulation {
 impl Simulation {
     pub(crate) fn new(seed: u64, options: Options) -> Simulation {
         let mut rng = Rng::new(seed);
-        let scenario = options.family.draw(&mut rng).widened(options.lanes, &mut rng);
+        let mut scenario = options.family.draw(&mut rng).widened(options.lanes, &mut rng);
+        // The other seeds have the gateways' setting, which version 19 knows too.
+        let is_groups_setting = options.local_reads && !options.upgrade && seed % 2 == 1;
+        for layout in scenario.layouts.iter_mut().filter(|_| is_groups_setting) {
+            layout.reads = twinsite_protocol::types::layout::Reads::Local;
+        }
         let trace = Trace::new(options.trace);
         let mut world =
             World::new(scenario.topology, scenario.medium, scenario.times_bulk(), rng, trace);
@@ -73,6 +78,7 @@ impl Simulation {
         world.witness_lanes = options.lanes.of_witness.map_or(WitnessLanes::ONE, WitnessLanes);
         world.records_at_siblings = options.record_at_sibling;
         world.has_local_reads = options.local_reads;
+        world.gateways_read_locally = options.local_reads && !is_groups_setting;
         world.has_limits = options.limits;
         if options.starved && scenario.is_stormy() {
             world.starves_until = scenario.storm.end;

@@ -3,6 +3,7 @@
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
+use twinsite_protocol::types::layout::Reads;
 use twinsite_protocol::types::ids::{NodeId, Site};
 
 use super::Preference;
@@ -91,6 +92,9 @@ pub struct SetGroup {
     pub resync_paused: Option<bool>,
     /// How long one pass of the background scrub is to take, from a second to ten years.
     pub scrub_period_seconds: Option<u64>,
+    // The last release's manager refuses a field that it does not know.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reads: Option<Reads>,
 }
 
 /// The reply to a change of settings. The change is recorded, and every reachable node has applied

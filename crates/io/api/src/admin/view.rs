@@ -2,6 +2,7 @@
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
+use twinsite_protocol::types::layout::Reads;
 use twinsite_protocol::types::fence::Access;
 use twinsite_protocol::types::ids::Site;
 use twinsite_protocol::types::limit::IoLimit;
@@ -220,6 +221,8 @@ pub struct GroupView {
     pub diverged_bytes: u64,
     /// Groups with a higher priority resync first.
     pub priority: i32,
+    #[serde(default)]
+    pub reads: Reads,
     /// Whether this group's resync is paused individually, regardless of the setting for all
     /// resyncs.
     pub resync_paused: bool,

@@ -148,6 +148,7 @@ fn add_dirty_map(state: &mut DurableState, node: NodeId, group: GroupId, volumes
         given_up_volumes: Vec::new(),
         fences: Vec::new(),
         verify: 0,
+        reads: Default::default(),
         scrub_period: DEFAULT_PERIOD,
         resync: Default::default(),
     };

@@ -75,6 +75,7 @@ impl Survivor {
             snapshots: Default::default(),
             fences: Vec::new(),
             verify: 0,
+            reads: Default::default(),
             scrub_period: DEFAULT_PERIOD,
             resync: Default::default(),
         };

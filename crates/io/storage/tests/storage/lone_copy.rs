@@ -37,6 +37,7 @@ fn layout() -> Layout {
         snapshots: Default::default(),
         fences: Vec::new(),
         verify: 0,
+        reads: Default::default(),
         scrub_period: twinsite_protocol::types::scrub::DEFAULT_PERIOD,
         resync: Default::default(),
     }

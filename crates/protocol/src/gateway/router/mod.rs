@@ -54,6 +54,7 @@ use crate::types::snapshot::Bitmaps;
 use crate::types::stages::WriteTimes;
 use crate::types::time::{Instant, LEASE, REQUEST_LIFE, with_drift};
 use crate::types::validate::{Validity, require};
+use crate::types::version::Version;
 use crate::util::ready_queue::ReadyQueue;
 use crate::util::rng::Rng;
 use crate::wire::message::{Concern, GroupMessage, Reply, Route};
@@ -236,6 +237,7 @@ impl Router {
             removed: BTreeSet::new(),
             timelines: Timelines::default(),
             reads_locally: false,
+            in_force: Version::OLDEST,
             news: Vec::new(),
         };
         Router {
@@ -272,6 +274,11 @@ impl Router {
     /// from [`seal`](Router::seal). It must be called before any event.
     pub fn succeed(&mut self, now: Instant, live_for: Duration) {
         self.context.writes_from = now + live_for.min(with_drift(REQUEST_LIFE));
+    }
+
+    /// Tells it the version that is in force. It sends nothing of a later one.
+    pub fn set_version(&mut self, in_force: Version) {
+        self.context.in_force = in_force;
     }
 
     pub(super) fn sharing(mut self, timelines: Timelines) -> Router {

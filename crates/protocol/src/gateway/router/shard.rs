@@ -35,6 +35,7 @@ use crate::types::stages::NodeTimes;
 use crate::types::summed::{Summed, Sums};
 use crate::types::time::{Instant, LEASE, REQUEST_LIFE, with_drift};
 use crate::types::validate::PART_MAX;
+use crate::types::version::Version;
 use crate::util::codec;
 use crate::util::series::Series;
 use crate::util::tables::{SmallMap, SmallVec};
@@ -93,6 +94,7 @@ pub(super) struct Context {
     pub(super) removed: BTreeSet<NodeId>,
     pub(super) timelines: Timelines,
     pub(super) reads_locally: bool,
+    pub(super) in_force: Version,
     /// What the next poll tells the driver, before any answer.
     pub(super) news: Vec<RouterOutput>,
 }
@@ -680,6 +682,9 @@ impl Shard {
         let request = match pending.part.command.clone() {
             Command::Read(extent, token) if context.reads_locally => {
                 Request::LocalRead(volume, extent, token, now)
+            }
+            Command::Read(extent, token) if context.in_force >= Version::TAGGED => {
+                Request::DatedRead(volume, extent, token, now)
             }
             Command::Read(extent, token) => Request::Read(volume, extent, token),
             Command::Trim(..) => unreachable!("it has been split into writes"),

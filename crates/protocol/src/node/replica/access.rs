@@ -11,11 +11,11 @@ use crate::node::view::OpenView;
 use crate::types::config::{Config, ExposedShard};
 use crate::types::fence::FenceChange;
 use crate::types::ids::{GatewayId, Peer, ShardIndex, Site};
-use crate::types::layout::{Placement, WhenStale};
+use crate::types::layout::{Placement, Reads, WhenStale};
 use crate::types::status::{ReplicaState, ReplicaStatus, ScrubStatus, Wait};
 use crate::types::time::Instant;
 use crate::util::tables::SmallVec;
-use crate::wire::message::{Absence, CutOffIn, MemberState, Preference, QuorumState, Route};
+use crate::wire::message::{Absence, CutOffIn, MemberState, Preference, QuorumState, Request, Route};
 use crate::wire::version_19;
 
 /// How long a copy that reaches neither its peers nor a witness keeps hosts waiting before it
@@ -281,6 +281,15 @@ impl Replica {
             _ if absent.is_empty() || !self.proposer_client.is_confirmed() => Wait::Witness,
             _ => Wait::Members(absent),
         })
+    }
+}
+
+/// The gateway's clock, if the request is a read for which that may stand in for a lease check.
+pub(super) fn date_of_local_read(cx: &Cx, request: &Request) -> Option<Instant> {
+    match *request {
+        Request::LocalRead(.., clock) => Some(clock),
+        Request::DatedRead(.., clock) if cx.durable.layout.reads == Reads::Local => Some(clock),
+        _ => None,
     }
 }
 

@@ -494,8 +494,8 @@ impl Replica {
                 let Some(caller) = cx.shared.clients.caller(gateway, id) else { return };
                 let is_held = matches!(request, Request::Write { .. }) && access::holds_writes(cx);
                 let open = matches!(self.routes[caller.site.index()], Route::Open(_)) && !is_held;
-                let is_checked = matches!(request, Request::LocalRead(.., clock)
-                    if self.was_leased_at(cx, gateway, clock));
+                let is_checked = access::date_of_local_read(cx, &request)
+                    .is_some_and(|clock| self.was_leased_at(cx, gateway, clock));
                 match self.view.as_mut().filter(|view| open && view.is_established()) {
                     Some(view) => view.accept(cx, caller, request, is_checked),
                     None => cx.reply(caller, Reply::Retry),

@@ -48,6 +48,7 @@ fn as_survivor(test: impl FnOnce(&mut Cx, Config)) {
         snapshots: Default::default(),
         fences: Vec::new(),
         verify: 0,
+        reads: Default::default(),
         scrub_period: crate::types::scrub::DEFAULT_PERIOD,
         resync: Default::default(),
     };

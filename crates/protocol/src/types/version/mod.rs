@@ -62,6 +62,7 @@ pub const ADDITIONS: &[Addition] = &[
     (Version::TAGGED, "Failure", "SiteHeld"),
     (Version::TAGGED, "Failure", "BadReservation"),
     (Version::TAGGED, "ViewMessage", "Cut"),
+    (Version::TAGGED, "Request", "DatedRead"),
     (Version::TAGGED, "GroupMessage", "RollCall"),
     (Version::TAGGED, "FenceChange", "Join"),
     (Version::TAGGED, "FenceChange", "Acquire"),

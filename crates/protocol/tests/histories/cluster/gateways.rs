@@ -13,7 +13,9 @@ use twinsite_protocol::types::ids::{GatewayId, GroupId, NodeId, Peer, Site};
 use twinsite_protocol::types::outcome::{Failure, Outcome};
 use twinsite_protocol::types::position::RequestId;
 use twinsite_protocol::types::summed::{Summed, Sums};
+use twinsite_protocol::types::layout::Reads;
 use twinsite_protocol::types::time::{Instant, TICK};
+use twinsite_protocol::types::version::Version;
 use twinsite_protocol::wire::message::{GroupMessage, Message, Reply, Request};
 use twinsite_protocol::{Effect, Event, Machine};
 
@@ -40,6 +42,11 @@ impl Cluster {
 
     pub(crate) fn read_locally(&mut self, site: Site) {
         self.gateways[site.index()].set_local_reads(true);
+    }
+
+    pub(crate) fn set_reads(&mut self, reads: Reads) {
+        self.gateways.iter_mut().for_each(|it| it.set_version(Version::TAGGED));
+        self.change_layout(|layout| layout.reads = reads);
     }
 
     pub(crate) fn tell_gateway(&mut self, site: Site, input: RouterInput) {

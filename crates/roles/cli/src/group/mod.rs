@@ -20,8 +20,10 @@ use twinsite_api::admin::{
     Bulk, Client, CreateGroup, GroupState, GroupView, Preference, ResumeMode, ResumeSite, SetGroup,
 };
 use twinsite_protocol::types::ids::Site;
+use twinsite_protocol::types::layout::Reads;
 
 pub(crate) use self::options::Options;
+use self::options::ReadsOption;
 use crate::confirm::Confirmation;
 use crate::output::{Format, sites, table};
 use crate::selection::Selection;
@@ -75,6 +77,9 @@ enum Command {
         /// How long one pass of the background scrub takes, such as 7d. A new group has 14d.
         #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration, group = "change")]
         scrub_period: Option<Duration>,
+        /// How a copy makes sure that a read is current. A new group has checked.
+        #[arg(long, value_enum, group = "change")]
+        reads: Option<ReadsOption>,
     },
     /// Limit what the volumes of each of some groups may do together, through each gateway.
     ///
@@ -145,7 +150,7 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
         }
         Command::List { state } => list(client, &state, format),
         Command::Show { name } => show::run(client, &name, format),
-        Command::Set { selection, prefer, copies_per_site, priority, scrub_period } => {
+        Command::Set { selection, prefer, copies_per_site, priority, scrub_period, reads } => {
             let scrub_period_seconds = scrub_period.map(|period| period.as_secs());
             let request = SetGroup {
                 prefer,
@@ -153,6 +158,7 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
                 priority,
                 scrub_period_seconds,
                 resync_paused: None,
+                reads: reads.map(Reads::from),
             };
             set(client, &selection, request, format)
         }
@@ -199,8 +205,12 @@ fn set(
     let copies = request
         .copies_per_site
         .map(|it| format!("gets {it} {} a site", if it == 1 { "copy" } else { "copies" }));
-    let changes =
-        Vec::from_iter(prefer.into_iter().chain(copies).chain(priority).chain(scrub)).join(" and ");
+    let reads = request.reads.map(|it| match it {
+        Reads::Checked => "has checked reads".to_owned(),
+        Reads::Local => "has local reads (which assume that clocks keep running)".to_owned(),
+    });
+    let changes = [prefer, copies, priority, scrub, reads];
+    let changes = Vec::from_iter(changes.into_iter().flatten()).join(" and ");
     if let Some(name) = selection.only() {
         return format.print(&client.set_group(name, request)?, |ordered| {
             format!("Group {name} {changes}.{}", resync::unheard(ordered))

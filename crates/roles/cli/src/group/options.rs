@@ -1,7 +1,7 @@
-//! The flags that `group create` and `volume import` share.
+//! The flags that `group create` and `volume import` share, and the values of a group's settings.
 
 use twinsite_api::admin::{GroupOptions, ResumeMode};
-use twinsite_protocol::types::layout::WhenStale;
+use twinsite_protocol::types::layout::{Reads, WhenStale};
 
 /// The options of a new group.
 #[derive(Debug, clap::Args)]
@@ -35,6 +35,24 @@ enum ResumeOption {
     Auto,
     /// After `group resume`, so that you can first clear their stale caches.
     Manual,
+}
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub(super) enum ReadsOption {
+    /// By a round trip to the other site. No clock can make a read stale.
+    Checked,
+    /// With no round trip. This assumes that clocks keep running, within 1%: if a gateway and its node
+    /// are paused together, a read can be stale for up to 0.8 s after a failover.
+    Local,
+}
+
+impl From<ReadsOption> for Reads {
+    fn from(option: ReadsOption) -> Reads {
+        match option {
+            ReadsOption::Checked => Reads::Checked,
+            ReadsOption::Local => Reads::Local,
+        }
+    }
 }
 
 impl From<Options> for GroupOptions {

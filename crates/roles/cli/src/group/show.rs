@@ -96,10 +96,11 @@ fn policy(group: &GroupView) -> String {
         ResumeMode::Manual => "manual",
     };
     format!(
-        "prefer={} copies-per-site={} when-stale={when_stale} resume={resume} priority={}",
+        "prefer={} copies-per-site={} when-stale={when_stale} resume={resume} priority={} reads={}",
         super::preference(group),
         group.options.copies_per_site,
-        group.priority
+        group.priority,
+        group.reads
     )
 }
 

@@ -53,6 +53,7 @@ pub(crate) fn group(number: usize, state: GroupState, conditions: [Condition; 2]
         warnings: Vec::new(),
         diverged_bytes: 0,
         priority: 0,
+        reads: Default::default(),
         resync_paused: false,
         limit: Default::default(),
         scrub: Default::default(),

@@ -13,7 +13,7 @@ use twinsite_protocol::types::fence::{
 };
 use twinsite_protocol::types::ids::{GroupId, GroupKey, NodeId, ShardIndex, Site, VolumeId};
 use twinsite_protocol::types::layout::{
-    Birth, Layout, Placement, Resume, ResyncPolicy, VolumeSpec,
+    Birth, Layout, Placement, Reads, Resume, ResyncPolicy, VolumeSpec,
 };
 use twinsite_protocol::types::limit::IoLimit;
 use twinsite_protocol::types::restores::Restores;
@@ -82,6 +82,8 @@ pub(crate) struct Group {
     pub priority: i32,
     #[serde(default, skip_serializing_if = "IoLimit::is_unlimited")]
     pub limit: IoLimit,
+    #[serde(default, skip_serializing_if = "Reads::is_checked")]
+    pub reads: Reads,
     #[serde(default)]
     pub resync_paused: bool,
     /// How long one pass of the scrub should take. `None` means the default.
@@ -231,6 +233,7 @@ impl Group {
             snapshots: Vec::new(),
             recovered_at: None,
             priority: 0,
+            reads: Reads::Checked,
             limit: IoLimit::default(),
             resync_paused: false,
         }
@@ -388,6 +391,7 @@ impl Group {
             fences: fences.filter(|(_, fence)| !fence.is_default()).collect(),
             verify: self.verify,
             scrub_period: self.scrub_period(),
+            reads: self.reads,
             resync: ResyncPolicy { priority: self.priority, paused: self.resync_paused },
             vacating: self.vacating.clone(),
             snapshots: self.withholding_deferred(self.snapshot_orders()).into(),

@@ -5,6 +5,8 @@ use twinsite_api::admin::{
 };
 use twinsite_api::{Name, words};
 use twinsite_protocol::types::ids::NodeId;
+use twinsite_protocol::types::layout::Reads;
+use twinsite_protocol::types::version::Version;
 
 use super::preference::await_preference;
 use super::{await_members, await_witness, record};
@@ -64,6 +66,9 @@ pub(crate) async fn set_group(
     if request.scrub_period_seconds.is_some_and(|seconds| !SCRUB_SECONDS.contains(&seconds)) {
         return Err(Error::BadScrubPeriod);
     }
+    if request.reads == Some(Reads::Local) {
+        manager.state().versions.require(Version::TAGGED, "a group's local reads")?;
+    }
     await_members(&manager, &name).await;
     if request.copies_per_site.is_some() {
         await_witness(&manager, &name).await;
@@ -75,6 +80,7 @@ pub(crate) async fn set_group(
             copies::set(state, &mut group, count)?;
         }
         group.set_preference(request.prefer.unwrap_or(group.preference()));
+        group.reads = request.reads.unwrap_or(group.reads);
         group.priority = request.priority.unwrap_or(group.priority);
         group.resync_paused = request.resync_paused.unwrap_or(group.resync_paused);
         group.scrub_period_seconds = request.scrub_period_seconds.or(group.scrub_period_seconds);
@@ -86,7 +92,8 @@ pub(crate) async fn set_group(
     let prefer = request.prefer.map(|it| format!("preference set to {it}"));
     let scrub = request.scrub_period_seconds.map(|it| format!("scrub period set to {it} s"));
     let copies = request.copies_per_site.map(|it| format!("copies a site set to {it}"));
-    for message in [prefer, copies, priority, scrub, request.resync_paused.map(pause_message)]
+    let reads = request.reads.map(|it| format!("reads set to {it}"));
+    for message in [prefer, copies, priority, scrub, reads, request.resync_paused.map(pause_message)]
         .into_iter()
         .flatten()
     {

@@ -107,6 +107,7 @@ pub(super) fn with_layout_of(
         verify,
         scrub_period,
         resync,
+        reads,
         schedules,
     } = copy.settings.clone();
     let mut group = Group {
@@ -115,6 +116,7 @@ pub(super) fn with_layout_of(
         placements: placements.into_vec(),
         vacating: vacating.into_vec(),
         verify,
+        reads,
         priority: resync.priority,
         resync_paused: resync.paused,
         ..group.clone()

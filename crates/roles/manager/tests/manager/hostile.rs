@@ -326,6 +326,7 @@ fn invented(key: GroupKey, volume: VolumeId) -> Layout {
         snapshots: Default::default(),
         fences: Vec::new(),
         verify: 0,
+        reads: Default::default(),
         scrub_period: DEFAULT_PERIOD,
         resync: Default::default(),
     }

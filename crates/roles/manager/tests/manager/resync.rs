@@ -76,6 +76,18 @@ fn orders_outlive_the_manager_and_reach_a_node_that_was_away() {
 }
 
 #[test]
+fn a_groups_reads_are_local_at_its_nodes_once_the_command_has_returned() {
+    use twinsite_protocol::types::layout::Reads;
+    let lab = Deployment::with_volume(GroupOptions::default());
+    for reads in [Reads::Local, Reads::Checked] {
+        let change = SetGroup { reads: Some(reads), ..SetGroup::default() };
+        lab.client.set_group(&name("g"), change).unwrap();
+        let at = |node| lab.world().layouts[node].values().next().unwrap().reads;
+        assert_eq!([at(&A0), at(&B0), lab.client.status().unwrap().groups[0].reads], [reads; 3]);
+    }
+}
+
+#[test]
 fn bad_news_is_shown_while_it_lasts_and_recorded_once() {
     let mut lab = Deployment::with_volume(GroupOptions::default());
     lab.arbitrate(&[Site::A], Rule::Silence);

@@ -70,7 +70,7 @@ impl World {
         let mut gateway =
             Gateway::new(id, site_of_gateway(id), seed, now, saved, run.commons.clone());
         run.inherited.inspect(|live_for| gateway.succeed(now, *live_for));
-        gateway.set_local_reads(self.has_local_reads);
+        gateway.set_local_reads(self.gateways_read_locally);
         gateway.set_version(self.in_force());
         gateway
     }

@@ -60,6 +60,8 @@ pub(crate) struct World {
     pub(crate) witness_lanes: WitnessLanes,
     pub(crate) records_at_siblings: bool,
     pub(crate) has_local_reads: bool,
+    /// Whether that is the gateways' setting, and not the groups'.
+    pub(crate) gateways_read_locally: bool,
     pub(crate) has_limits: bool,
     pub(crate) starves_until: Time,
     /// Only a calm world has them.
@@ -183,6 +185,7 @@ impl World {
             witness_lanes: WitnessLanes::ONE,
             records_at_siblings: false,
             has_local_reads: false,
+            gateways_read_locally: false,
             has_limits: false,
             starves_until: Time::ZERO,
             turns: None,

@@ -66,6 +66,7 @@ pub(crate) fn layout(address: VolumeAddress, placements: Vec<Placement>) -> Layo
         snapshots: Default::default(),
         fences: Vec::new(),
         verify: 0,
+        reads: Default::default(),
         scrub_period: Duration::from_secs(2),
         resync: Default::default(),
     }

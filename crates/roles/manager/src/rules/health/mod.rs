@@ -214,6 +214,7 @@ impl<'a> GroupHealth<'a> {
             warnings: self.warnings(),
             diverged_bytes: self.diverged_bytes(),
             priority: group.priority,
+            reads: group.reads,
             resync_paused: group.resync_paused,
             limit: group.limit,
             scrub: self.scrub_progress(),
