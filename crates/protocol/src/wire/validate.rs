@@ -65,7 +65,7 @@ impl GroupMessage {
             GroupMessage::Request(_, request) => match request {
                 Request::Read(..)
                 | Request::LocalRead(..)
-| Request::DatedRead(..)
+                | Request::DatedRead(..)
                 | Request::Map(..)
                 | Request::MapWritten(..)
                 | Request::Describe(_)
@@ -130,7 +130,7 @@ impl Validate for GroupMessage {
                 Request::MapWritten(_, _, _, bitmaps) => at_most(bitmaps.since.len(), Bitmaps::MAX),
                 Request::Read(_, _, _)
                 | Request::LocalRead(_, _, _, _)
-| Request::DatedRead(_, _, _, _)
+                | Request::DatedRead(_, _, _, _)
                 | Request::Map(_, _, _)
                 | Request::Describe(_)
                 | Request::Date(_)

@@ -3,8 +3,8 @@
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use twinsite_protocol::types::layout::Reads;
 use twinsite_protocol::types::ids::{NodeId, Site};
+use twinsite_protocol::types::layout::Reads;
 
 use super::Preference;
 use crate::Name;

@@ -2,9 +2,9 @@
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use twinsite_protocol::types::layout::Reads;
 use twinsite_protocol::types::fence::Access;
 use twinsite_protocol::types::ids::Site;
+use twinsite_protocol::types::layout::Reads;
 use twinsite_protocol::types::limit::IoLimit;
 use twinsite_protocol::types::status::Rule;
 

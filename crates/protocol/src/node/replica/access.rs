@@ -15,7 +15,9 @@ use crate::types::layout::{Placement, Reads, WhenStale};
 use crate::types::status::{ReplicaState, ReplicaStatus, ScrubStatus, Wait};
 use crate::types::time::Instant;
 use crate::util::tables::SmallVec;
-use crate::wire::message::{Absence, CutOffIn, MemberState, Preference, QuorumState, Request, Route};
+use crate::wire::message::{
+    Absence, CutOffIn, MemberState, Preference, QuorumState, Request, Route,
+};
 use crate::wire::version_19;
 
 /// How long a copy that reaches neither its peers nor a witness keeps hosts waiting before it

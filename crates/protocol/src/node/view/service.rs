@@ -304,7 +304,7 @@ impl OpenView {
             // These go on while they are checked.
             Request::Read(..)
             | Request::LocalRead(..)
-| Request::DatedRead(..)
+            | Request::DatedRead(..)
             | Request::Map(..)
             | Request::MapWritten(..)
             | Request::Describe(_)
@@ -378,7 +378,9 @@ impl OpenView {
                     Setbacks::default(),
                 );
             }
-            Request::Read(volume, extent, token) | Request::LocalRead(volume, extent, token, _) | Request::DatedRead(volume, extent, token, _) => {
+            Request::Read(volume, extent, token)
+            | Request::LocalRead(volume, extent, token, _)
+            | Request::DatedRead(volume, extent, token, _) => {
                 self.accept_read(cx, caller, volume, Wanted::Data(extent, token), is_checked)
             }
             Request::Map(volume, extent, token) => {

@@ -10,10 +10,10 @@ use twinsite_protocol::gateway::{
 use twinsite_protocol::types::extent::{Content, Piece, SECTOR};
 use twinsite_protocol::types::fence::FencingToken;
 use twinsite_protocol::types::ids::{GatewayId, GroupId, NodeId, Peer, Site};
+use twinsite_protocol::types::layout::Reads;
 use twinsite_protocol::types::outcome::{Failure, Outcome};
 use twinsite_protocol::types::position::RequestId;
 use twinsite_protocol::types::summed::{Summed, Sums};
-use twinsite_protocol::types::layout::Reads;
 use twinsite_protocol::types::time::{Instant, TICK};
 use twinsite_protocol::types::version::Version;
 use twinsite_protocol::wire::message::{GroupMessage, Message, Reply, Request};

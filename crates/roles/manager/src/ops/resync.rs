@@ -93,9 +93,10 @@ pub(crate) async fn set_group(
     let scrub = request.scrub_period_seconds.map(|it| format!("scrub period set to {it} s"));
     let copies = request.copies_per_site.map(|it| format!("copies a site set to {it}"));
     let reads = request.reads.map(|it| format!("reads set to {it}"));
-    for message in [prefer, copies, priority, scrub, reads, request.resync_paused.map(pause_message)]
-        .into_iter()
-        .flatten()
+    for message in
+        [prefer, copies, priority, scrub, reads, request.resync_paused.map(pause_message)]
+            .into_iter()
+            .flatten()
     {
         record(&manager, Some(&name), message);
     }

@@ -315,6 +315,7 @@ fn check_that_nothing_is_undone(go_back: impl FnOnce(&mut Deployment, &[u8], &Va
         priority: Some(3),
         resync_paused: Some(true),
         scrub_period_seconds: Some(3600),
+        reads: Some(twinsite_protocol::types::layout::Reads::Local),
     };
     lab.client.set_group(&name("g"), change).unwrap();
     let settings = |lab: &Deployment| lab.world().layouts[&A0].values().next().unwrap().settings();

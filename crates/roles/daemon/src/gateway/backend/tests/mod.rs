@@ -246,7 +246,10 @@ async fn a_deletion_fails_old_connections_although_another_volume_has_the_name()
         drop(old);
         let mut new = scene.connect(described(512)).await.unwrap();
         new.send(READ).await;
-        assert!(matches!(scene.next_request().await.1, Request::Read(VolumeId(2), ..) | Request::DatedRead(VolumeId(2), ..)));
+        assert!(matches!(
+            scene.next_request().await.1,
+            Request::Read(VolumeId(2), ..) | Request::DatedRead(VolumeId(2), ..)
+        ));
         assert!(scene.backend.volumes.open().values().eq([&VolumeId(2)]));
     })
     .await;
