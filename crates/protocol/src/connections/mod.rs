@@ -209,6 +209,10 @@ impl Connections {
         std::mem::take(&mut self.rejections)
     }
 
+    pub(crate) fn unflushed(&self) -> usize {
+        self.outgoing.len()
+    }
+
     pub(crate) fn flush<O>(&mut self, effects: &mut Vec<Effect<O>>) {
         effects.extend(self.outgoing.drain(..).map(|outgoing| match outgoing {
             Outgoing::Dial(peer) => Effect::Dial(peer),

@@ -339,6 +339,18 @@ impl DurableState {
         self.replicas.get(&group).map(Arc::as_ref)
     }
 
+    /// Spares the search if the copy has this `place` among the others.
+    pub(super) fn replica_near(
+        &mut self,
+        place: usize,
+        group: GroupId,
+    ) -> Option<&mut DurableReplica> {
+        match self.replicas.get_index(place).is_some_and(|(it, _)| *it == group) {
+            true => Some(Arc::make_mut(&mut self.replicas[place])),
+            false => self.replica_mut(group),
+        }
+    }
+
     pub(super) fn replica_mut(&mut self, group: GroupId) -> Option<&mut DurableReplica> {
         self.replicas.get_mut(&group).map(Arc::make_mut)
     }
@@ -568,14 +580,9 @@ impl DurableReplica {
         }
         self.at_risk.note_applied(&applied);
         match applied {
+            Applied::Write(_, write, None) => self.write(write.volume, write.piece, changes),
             Applied::Write(..) | Applied::Grown(..) => {
-                for (volume, piece) in applied.pieces() {
-                    self.lacking.note_written(volume, piece.extent(), self.log.snapshots());
-                    if let Some(staging) = &mut self.staging {
-                        staging.unchanged.remove(volume, piece.extent());
-                    }
-                    changes.push(Change::Write { volume: self.image(volume), piece });
-                }
+                applied.pieces().for_each(|(volume, piece)| self.write(volume, piece, changes))
             }
             Applied::Moved(moves) => {
                 // After a rollback, a repair of the image that takes a layer over may not reach all that share it.
@@ -617,6 +624,14 @@ impl DurableReplica {
             }
             Applied::Repeat(..) | Applied::Created(_) | Applied::Rescrub(_) => {}
         }
+    }
+
+    fn write(&mut self, volume: VolumeId, piece: Summed, changes: &mut Vec<Change>) {
+        self.lacking.note_written(volume, piece.extent(), self.log.snapshots());
+        if let Some(staging) = &mut self.staging {
+            staging.unchanged.remove(volume, piece.extent());
+        }
+        changes.push(Change::Write { volume: self.image(volume), piece });
     }
 
     /// A copy that has released the image gets the volume's sectors from the members that have not.

@@ -114,6 +114,10 @@ impl Node {
         let mut report =
             begun.unwrap_or_else(|| Report::of(now, std::mem::take(&mut self.changed)));
         for group in report.next_step(now) {
+            self.replicas
+                .get_mut(&group)
+                .into_iter()
+                .for_each(|it| it.is_listed_as_changed = false);
             let status = self.status_of(now, group);
             // These statuses can change with nothing but the passing of time.
             let restless = |it: &ReplicaStatus| {
@@ -182,9 +186,24 @@ impl Node {
         group: GroupId,
         act: impl FnOnce(&mut Replica, &mut Cx) -> T,
     ) -> Option<T> {
-        let (replica, durable) =
-            (self.replicas.get_mut(&group)?, self.durable_state.replica_mut(group)?);
-        self.changed.insert(group);
+        self.with_traffic(now, group, |replica, cx| {
+            replica.unsettle();
+            act(replica, cx)
+        })
+    }
+
+    /// The same for the hosts' traffic, after which a replica that was steady still is.
+    fn with_traffic<T>(
+        &mut self,
+        now: Instant,
+        group: GroupId,
+        act: impl FnOnce(&mut Replica, &mut Cx) -> T,
+    ) -> Option<T> {
+        let (place, _, replica) = self.replicas.get_full_mut(&group)?;
+        let durable = self.durable_state.replica_near(place, group)?;
+        if !std::mem::replace(&mut replica.is_listed_as_changed, true) {
+            self.changed.insert(group);
+        }
         Some(act(replica, &mut Cx { now, group, durable, shared: &mut self.shared }))
     }
 
@@ -245,6 +264,10 @@ impl Node {
         }
         let known = self.replicas.contains_key(&group);
         match (peer, message) {
+            (_, message) if known && replica::is_traffic(&message) => {
+                self.shared.touched.push(group);
+                self.with_traffic(now, group, |it, cx| it.handle_message(cx, peer, message));
+            }
             (Peer::Gateway(gateway), GroupMessage::Watch { .. })
                 if self.shared.clients.watches_too_many(gateway) =>
             {
@@ -370,11 +393,16 @@ impl Node {
             }
             NodeInput::Answer(id, answer) => {
                 if let Some((group, purpose)) = self.shared.queries.finish(id) {
-                    let written = match answer.lost_span() {
+                    let lost = answer.lost_span();
+                    let written = match lost {
                         Some(span) => self.shared.queries.written_since(id, group, span),
                         None => Default::default(),
                     };
-                    self.touch(now, group, |replica, cx| {
+                    self.shared.touched.push(group);
+                    self.with_traffic(now, group, |replica, cx| {
+                        if lost.is_some() || !purpose.is_traffic() {
+                            replica.unsettle();
+                        }
                         replica.handle_answer(cx, purpose, answer, &written)
                     });
                 }
@@ -499,11 +527,13 @@ impl Node {
     }
 
     fn advance(&mut self, now: Instant, group: GroupId) {
-        let redundant = self.with(now, group, |replica, cx| {
+        let redundant = self.with_traffic(now, group, |replica, cx| {
             replica.advance(cx);
-            replica.may_be_dropped(cx).then(|| cx.durable.layout.clone())
+            !replica.is_steady(cx) && replica.may_be_dropped(cx)
         });
-        if let Some(layout) = redundant.flatten() {
+        if redundant == Some(true)
+            && let Some(layout) = self.durable_state.replica(group).map(|it| it.layout.clone())
+        {
             self.with(now, group, Replica::dissolve);
             self.replicas.swap_remove(&group);
             self.record(Record::DropReplica(group));
@@ -575,7 +605,7 @@ impl Machine for Node {
         }
         self.shared.writes.bulk.begin_turn();
         while let Some((group, class)) = self.shared.writes.next_turn(now) {
-            self.with(now, group, |replica, cx| replica.admit_writes(cx, class));
+            self.with_traffic(now, group, |replica, cx| replica.admit_writes(cx, class));
         }
         while let Some(group) = self.shared.resync.next_turn(now) {
             self.with(now, group, Replica::take_resync_turn);

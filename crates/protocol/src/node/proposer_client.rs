@@ -395,6 +395,12 @@ impl ProposerClient {
         }
     }
 
+    /// When the commits since the last report of progress are to be reported, if that is not yet.
+    pub(super) fn next_report_of_progress(&self, cx: &Cx) -> Option<Instant> {
+        let has_news = self.progress?.committed? != cx.durable.log.committed().index;
+        (has_news && cx.now < self.next_progress).then_some(self.next_progress)
+    }
+
     /// As an intact copy that is out, tells the witnesses that it has not been promoted. A survivor that has
     /// restarted needs them all, and only one gets this copy's reports.
     fn vouch_for_survivor(&mut self, cx: &mut Cx) {

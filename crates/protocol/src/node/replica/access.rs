@@ -35,43 +35,60 @@ impl Replica {
     pub(super) fn holds_leases(&self, cx: &Cx) -> bool {
         let ignore = mutants::active(Mutant::IgnoreLeases);
         let leased = |peer| cx.shared.connections.holds_lease(cx.now, peer) || ignore;
-        cx.membership()
-            .is_some_and(|config| self.is_backed(config, cx.durable.placement.shard, leased))
+        self.is_backed_now(cx, leased)
     }
 
     /// Whether the leases hold by this node's clock, and held when `gateway` read its `clock`.
     pub(super) fn was_leased_at(&self, cx: &mut Cx, gateway: GatewayId, clock: Instant) -> bool {
         let check = cx.shared.connections.check_for(gateway, clock);
-        let Some((check, config)) = check.zip(cx.membership()) else { return false };
+        let Some(check) = check else { return false };
         let has_passed = |peer| cx.shared.connections.has_passed_check(peer, check);
-        self.may_serve(cx) && self.is_backed(config, cx.durable.placement.shard, has_passed)
+        self.may_serve(cx) && self.is_backed_now(cx, has_passed)
     }
 
     /// Lets the requests go on whose lease check every needed peer has echoed, and sends the check of
     /// the others.
     pub(super) fn check_leases(&mut self, cx: &mut Cx) {
-        let Placement { shard, site, .. } = cx.durable.placement;
         while let Some((check, newest)) = self.view.as_ref().and_then(OpenView::awaited_checks) {
-            let Some(config) = cx.membership() else { return };
             let has_passed = |peer| {
                 cx.shared.connections.has_passed_check(peer, check)
                     || mutants::active(Mutant::IgnoreLeases)
             };
-            if !self.needs_reconcile && self.is_backed(config, shard, has_passed) {
+            if !self.needs_reconcile && self.is_backed_now(cx, has_passed) {
                 self.view.iter_mut().for_each(|view| view.pass_check(cx));
                 continue;
             }
-            let mut peers: SmallVec<_, 4> = self.participants(config).map(|it| it.id()).collect();
-            if config.exposure_of(shard).is_some() {
-                let witness = self.proposer_client.announcement_on(config);
-                peers.extend(witness.map(|it| Peer::Witness(it.term.witness)));
-                peers.extend(self.other_site(site));
-            }
+            let Some(peers) = self.grantors(cx) else { return };
             peers
                 .into_iter()
                 .for_each(|peer| cx.shared.connections.send_check(cx.now, peer, newest));
             return cx.shared.connections.await_echo(check, cx.group);
         }
+    }
+
+    /// The peers whose leases could count, if this copy is a member.
+    fn grantors(&self, cx: &Cx) -> Option<SmallVec<Peer, 4>> {
+        if let Some(peers) = self.steady_peers(cx.now) {
+            return Some(peers.iter().copied().map(Peer::Node).collect());
+        }
+        let (config, Placement { shard, site, .. }) = (cx.membership()?, cx.durable.placement);
+        let mut peers: SmallVec<_, 4> = self.participants(config).map(|it| it.id()).collect();
+        if config.exposure_of(shard).is_some() {
+            let witness = self.proposer_client.announcement_on(config);
+            peers.extend(witness.map(|it| Peer::Witness(it.term.witness)));
+            peers.extend(self.other_site(site));
+        }
+        Some(peers)
+    }
+
+    /// [`is_backed`](Replica::is_backed) under the configuration that is active.
+    fn is_backed_now(&self, cx: &Cx, behind: impl Fn(Peer) -> bool) -> bool {
+        let shard = cx.durable.placement.shard;
+        let in_full = || cx.membership().is_some_and(|it| self.is_backed(it, shard, &behind));
+        let Some(peers) = self.steady_peers(cx.now) else { return in_full() };
+        let is_backed = peers.iter().all(|it| behind(Peer::Node(*it)));
+        debug_assert_eq!(is_backed, in_full(), "a steady copy needs other leases");
+        is_backed
     }
 
     /// Whether this copy is trusted and in an established view, and `behind` holds for every peer

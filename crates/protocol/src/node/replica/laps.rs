@@ -64,6 +64,10 @@ impl Laps {
         is_news
     }
 
+    pub(super) fn is_idle(&self) -> bool {
+        self.begun.iter().all(|lap| lap.is_complete)
+    }
+
     pub(super) fn is_running(&self) -> bool {
         self.begun.iter().any(|lap| lap.is_wanted && !lap.is_complete)
     }

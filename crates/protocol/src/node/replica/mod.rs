@@ -3,7 +3,7 @@
 //! Requests and acknowledgements take a short path through the open view. Any other event, such as
 //! an announcement, a peer's status or a lost connection, sets `needs_reconcile`. The replica then
 //! works out its whole position again from its current state, in `reconcile`, and sends whatever
-//! has changed. It serves nothing while that flag is set.
+//! has changed. It serves nothing while that flag is set. One that is [`steady`] only serves.
 
 mod access;
 mod cuts;
@@ -15,6 +15,7 @@ mod recording;
 mod set_aside;
 mod slowness;
 mod space;
+mod steady;
 mod trust;
 mod watermark;
 
@@ -25,6 +26,7 @@ use self::recording::Recording;
 use self::set_aside::SetAside;
 use self::slowness::Dispute;
 use self::space::WritePolicy;
+pub(super) use self::steady::is_traffic;
 use self::watermark::Recorders;
 use super::durable_state::DurableReplica;
 use super::other_shards::OtherShards;
@@ -39,7 +41,7 @@ use crate::types::claim::Claim;
 use crate::types::class::Class;
 use crate::types::config::{Config, ConfigId, LogPoint};
 use crate::types::ids::{GatewayId, Lsn, NodeId, Peer, Site, WitnessId};
-use crate::types::position::View;
+use crate::types::position::{Index, View};
 use crate::types::resync::Attempt;
 use crate::types::scrub::{Completeness, Rescrub};
 use crate::types::status::Exposure;
@@ -68,6 +70,10 @@ pub(super) enum Purpose {
 }
 
 impl Purpose {
+    pub(super) fn is_traffic(&self) -> bool {
+        matches!(self, Purpose::Client(_))
+    }
+
     pub(super) fn is_scrub_step(&self) -> bool {
         matches!(self, Purpose::View(_, ViewQuery::Compare(..)))
     }
@@ -77,12 +83,21 @@ impl Purpose {
     }
 }
 
+/// What a request needs comes first, so that it lies in few lines of the cache.
+#[repr(C)]
 pub(super) struct Replica {
+    steady_until: Instant,
     /// Whether something has happened that is not part of the steady flow of requests.
     needs_reconcile: bool,
+    /// Whether the node knows that the status may have changed.
+    pub(super) is_listed_as_changed: bool,
+    /// The route that is announced to the gateways of each site.
+    routes: [Route; 2],
+    peers: PeerReplicas,
+    allowances: Allowances,
+    view: Option<OpenView>,
     /// The journal record that must be durable before the next report to the witness.
     report_due: Option<Lsn>,
-    peers: PeerReplicas,
     /// Whether this copy's last report named a suspect.
     suspects_a_peer: bool,
     dispute: Dispute,
@@ -110,7 +125,6 @@ pub(super) struct Replica {
     view_nonce: ViewNonce,
     /// The status that was last sent to the peers.
     peer_status: Option<PeerStatus>,
-    view: Option<OpenView>,
     left_view_unannounced: bool,
     /// Whether the tail that this run began with has yet to be applied by a view. A write is
     /// answered before its commit is durable, so any write in that tail may have been acknowledged.
@@ -127,10 +141,7 @@ pub(super) struct Replica {
     unlogged_cuts: cuts::UnloggedCuts,
     /// Whether the node is shutting down, and it is this copy's turn to say so.
     shutting_down: bool,
-    /// The route that is announced to the gateways of each site.
-    routes: [Route; 2],
     sources: Sources,
-    allowances: Allowances,
     joiner: Joiner,
     laps: Laps,
     /// The damage that earlier views had no time to repair.
@@ -145,7 +156,9 @@ pub(super) struct Replica {
 impl Replica {
     pub(super) fn new(shared: &mut Shared, shutting_down: bool) -> Replica {
         Replica {
+            steady_until: Instant(0),
             needs_reconcile: true,
+            is_listed_as_changed: false,
             report_due: None,
             peers: PeerReplicas::default(),
             suspects_a_peer: false,
@@ -197,13 +210,25 @@ impl Replica {
     }
 
     pub(super) fn advance(&mut self, cx: &mut Cx) {
+        if self.is_steady(cx) {
+            self.advance_view(cx, true);
+        }
+        if !self.is_steady(cx) {
+            self.advance_fully(cx);
+        } else if cfg!(debug_assertions) {
+            self.check_steadiness(cx);
+        }
+    }
+
+    fn advance_fully(&mut self, cx: &mut Cx) {
+        self.unsettle();
         self.needs_reconcile |= self.report_due.take_if(|lsn| cx.is_synced(*lsn)).is_some();
         for round in 0.. {
             assert!(round < ROUNDS_MAX, "a copy does not settle on a position");
             if std::mem::take(&mut self.needs_reconcile) {
                 self.reconcile(cx);
             }
-            self.advance_view(cx);
+            self.advance_view(cx, false);
             self.needs_reconcile |= self.sources.advance(cx);
             self.needs_reconcile |= self.laps.advance(cx.durable);
             self.needs_reconcile |= self.lack(cx.durable) != self.reconciled_lack;
@@ -226,6 +251,7 @@ impl Replica {
         }
         self.ask_recorders(cx);
         self.recording.send_answers(cx);
+        self.settle(cx);
     }
 
     fn completeness(&self, durable: &DurableReplica) -> Completeness {
@@ -303,23 +329,38 @@ impl Replica {
         );
     }
 
-    fn advance_view(&mut self, cx: &mut Cx) {
+    fn advance_view(&mut self, cx: &mut Cx, is_steady: bool) {
         self.check_leases(cx);
         let may_serve = self.may_serve(cx);
         // A copy that has accepted a proposal commits nothing until a newer configuration is
         // active, or it has set the proposal aside.
-        let bound = self.is_bound(cx);
+        let bound = !is_steady && self.is_bound(cx);
         let Some(view) = self.view.as_mut().filter(|_| !bound) else { return };
         let was_established = view.is_established();
         let quorum = cx.durable.log.quorums().next();
-        let recorded = self.recorders.commit_limit(cx, may_serve);
+        let recorded =
+            if is_steady { Index(u64::MAX) } else { self.recorders.commit_limit(cx, may_serve) };
         let everywhere = view.commit(cx, &self.peers, recorded);
         self.recorders.note_durable_everywhere(everywhere);
-        self.needs_reconcile |= view.is_established() != was_established;
-        if view.is_established() && !was_established {
-            self.peers.forget_rival_runs(self.omission.member);
+        if is_steady {
+            view.serve(cx, may_serve);
+        } else {
+            self.needs_reconcile |= view.is_established() != was_established;
+            if view.is_established() && !was_established {
+                self.peers.forget_rival_runs(self.omission.member);
+            }
+            self.needs_reconcile |= cx.durable.log.quorums().next() != quorum;
+            self.serve_and_tend_view(cx, may_serve);
         }
-        self.needs_reconcile |= cx.durable.log.quorums().next() != quorum;
+        let is_empty_handed =
+            self.view.as_ref().is_some_and(OpenView::has_no_small_write_in_flight);
+        if may_serve && is_empty_handed && !cx.shared.writes.small.has_room() {
+            self.admit_writes(cx, Class::Small);
+        }
+    }
+
+    fn serve_and_tend_view(&mut self, cx: &mut Cx, may_serve: bool) {
+        let Some(view) = &mut self.view else { return };
         if self.tail_in_doubt && view.is_established() {
             let next = cx.durable.log.unapplied().next();
             self.tail_in_doubt = next.is_some_and(|(position, _)| position.view < view.id());
@@ -327,6 +368,7 @@ impl Replica {
         view.follow_pause(cx);
         view.end_overdue_hold(cx);
         view.serve(cx, may_serve);
+        view.forget_in_time(cx);
         view.repair_in_background(cx, |cx| {
             self.unrepaired.pop().or_else(|| self.sources.next_unconfirmed(cx))
         });
@@ -339,9 +381,6 @@ impl Replica {
         }
         self.needs_reconcile |= self.unlogged_cuts.advance(cx, view, may_serve);
         view.verify(cx, may_serve, self.laps.is_running());
-        if may_serve && view.has_no_small_write_in_flight() && !cx.shared.writes.small.has_room() {
-            self.admit_writes(cx, Class::Small);
-        }
     }
 
     /// Takes this shard's turn at the node's write window, or at its bulk window.
@@ -353,8 +392,11 @@ impl Replica {
         if policy == WritePolicy::Wait || self.allowances.block_writes(cx) {
             return;
         }
-        if let Some(view) =
-            self.view.as_mut().filter(|view| !self.sources.blocks_writes(cx, view.uncommitted()))
+        let is_steady = self.steady_peers(cx.now).is_some();
+        if let Some(view) = self
+            .view
+            .as_mut()
+            .filter(|view| is_steady || !self.sources.blocks_writes(cx, view.uncommitted()))
         {
             let before = view.uncommitted();
             view.admit_writes(cx, class, policy == WritePolicy::RefuseData);

@@ -29,6 +29,10 @@ impl Recording {
         }
     }
 
+    pub(super) fn is_idle(&self) -> bool {
+        self.0.keys().next().is_none()
+    }
+
     pub(super) fn send_answers(&mut self, cx: &mut Cx) {
         while let Some((node, Asker { answer, next, .. })) = self.take_durable(cx) {
             cx.send(node, GroupMessage::Watermark(Box::new(answer)));

@@ -35,6 +35,9 @@ impl Replica {
             let has_waited = cx.has_passed(cx.shared.space.room_expected_by);
             return if has_waited { WritePolicy::RefuseData } else { WritePolicy::Wait };
         }
+        if self.steady_peers(cx.now).is_some() {
+            return WritePolicy::Admit;
+        }
         let members = cx.membership().into_iter().flat_map(|config| self.participants(config));
         match members.filter_map(|peer| peer.full_since).min() {
             _ if mutants::active(Mutant::FillReserve) => WritePolicy::Admit,

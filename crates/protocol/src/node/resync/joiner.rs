@@ -228,6 +228,10 @@ impl Joiner {
         all.chain(current).flatten().find(|(ours, _)| *ours == attempt).map(|(_, it)| it)
     }
 
+    pub(in crate::node) fn is_idle(&self) -> bool {
+        self.current.is_none() && self.postponed.is_none() && self.discarding.is_none()
+    }
+
     pub(in crate::node) fn advance(&mut self, cx: &mut Cx) {
         // An export that began for a drop has kept nothing of what it could not read.
         self.whole_export.take_if(|(_, it)| self.postponed.is_some() && it.has_failed_read());

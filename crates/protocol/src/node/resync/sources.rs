@@ -238,6 +238,10 @@ impl Sources {
 
     /// Whether auto-converge requires new writes to wait. Only data counts towards its ceiling, so
     /// that a large trim does not delay writes.
+    pub(in crate::node) fn is_idle(&self) -> bool {
+        self.running.is_empty()
+    }
+
     pub(in crate::node) fn blocks_writes(&self, cx: &mut Cx, uncommitted: u64) -> bool {
         self.running.values().any(|source| {
             let until = source

@@ -80,6 +80,10 @@ impl Journal {
         lsn <= self.synced
     }
 
+    pub(super) fn unflushed(&self) -> usize {
+        self.records.len() + self.store_ops.len()
+    }
+
     /// Hands the driver the new records, and the store operations whose records are durable.
     pub(in crate::node) fn flush(&mut self, effects: &mut Vec<Effect<NodeOutput>>) {
         let records = self.records.drain(..).map(|(lsn, record)| NodeOutput::Journal(lsn, record));

@@ -149,6 +149,11 @@ impl Shared {
         ViewNonce { incarnation: self.incarnation, serial: self.view_nonces }
     }
 
+    /// Counts that grow with whatever a replica sends, records or asks for within a poll.
+    pub(super) fn work_done(&self) -> [usize; 3] {
+        [self.connections.unflushed(), self.journal.unflushed(), self.outputs.len()]
+    }
+
     pub(super) fn reaches_a_witness(&self) -> bool {
         self.witnesses.iter().any(|witness| self.connections.is_up(Peer::Witness(*witness)))
     }

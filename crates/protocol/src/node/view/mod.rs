@@ -60,6 +60,7 @@ use crate::types::scrub::Rescrub;
 use crate::types::store::{Answer, Digests};
 use crate::types::version::Version;
 use crate::util::prefetch::prefetch;
+use crate::util::tables::SmallVec;
 use crate::wire::message::{FetchId, GroupMessage, Reached, Reply, Serial, ViewMessage};
 
 /// The tail is measured whenever it has grown by this many entries.
@@ -86,11 +87,11 @@ pub(super) struct OpenView {
     id: View,
     sequencer: NodeId,
     /// The other members, those of this site first.
-    others: Vec<NodeId>,
+    others: SmallVec<NodeId>,
     /// The member that sends this replica its entries. At the sequencer it is the sequencer itself.
     upstream: NodeId,
     /// The members that this replica sends entries to.
-    downstream: Vec<NodeId>,
+    downstream: SmallVec<NodeId>,
     /// Whether every member is known to have entered the view durably.
     established: bool,
     /// The last index that is durable here, once the entry into the view is.
@@ -101,6 +102,8 @@ pub(super) struct OpenView {
     /// order sent.
     forwarded: VecDeque<(Serial, Author, Entry)>,
     last_serial: Serial,
+    /// The last entry that may be no gateway's. Applying it can give the replica other work.
+    last_own_entry: Index,
     /// The last bulk write that another member has admitted.
     last_foreign_bulk: Index,
     /// Whether [`OpenView::follow_layout`] has run for the current layout.
@@ -159,6 +162,7 @@ impl OpenView {
             unsynced: VecDeque::from([(lsn, cx.durable.log.end().index)]),
             forwarded: VecDeque::new(),
             last_serial: Serial(0),
+            last_own_entry: cx.durable.log.end().index,
             last_foreign_bulk: Index(0),
             follows_layout: false,
             order: Order::new(cx.now, cx.durable.log.end().index, sequencer == me.node),
@@ -197,6 +201,33 @@ impl OpenView {
 
     pub(super) fn is_established(&self) -> bool {
         self.established
+    }
+
+    pub(super) fn others(&self) -> &[NodeId] {
+        &self.others
+    }
+
+    pub(super) fn awaits_own_entry(&self, cx: &Cx) -> bool {
+        self.last_own_entry > cx.durable.log.committed().index
+    }
+
+    pub(super) fn holds_writes_in_order(&self) -> bool {
+        self.order.waiting() > 0
+    }
+
+    /// Whether it has nothing to do but serve the gateways.
+    pub(super) fn is_idle(&self, cx: &Cx) -> bool {
+        self.established
+            && self.follows_layout
+            && !self.awaits_own_entry(cx)
+            && self.date().is_none()
+            && self.taking.is_none()
+            && cx.durable.layout.snapshots.take.is_none()
+            && cx.durable.log.rollbacks().prepared().is_none()
+            && self.writing_back.is_none()
+            && self.repairer.is_idle()
+            && self.unsent_digests.is_none()
+            && (self.sequencer != cx.shared.id || self.verifier.is_idle())
     }
 
     fn send(&self, cx: &mut Cx, to: NodeId, message: ViewMessage) {
@@ -244,6 +275,8 @@ impl OpenView {
             self.order.note_logged(cx.now, index, write, entered);
             self.pauses.note_write();
             place = &write.place;
+        } else if !matches!(entry, Entry::Change(_)) {
+            self.last_own_entry = index;
         }
         for node in &self.downstream {
             let message = match forwarded_by.filter(|(author, _)| author == node) {

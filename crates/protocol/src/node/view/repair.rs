@@ -117,6 +117,10 @@ pub(super) struct Repairer {
 }
 
 impl Repairer {
+    pub(super) fn is_idle(&self) -> bool {
+        self.jobs().next().is_none()
+    }
+
     fn jobs(&self) -> impl Iterator<Item = &Job> {
         self.in_progress.iter().map(|(_, job)| job).chain(&self.waiting)
     }

@@ -413,11 +413,8 @@ impl OpenView {
     /// Answers the writes that have committed, and starts the reads whose barriers have. New
     /// requests proceed only if `may_serve`, which requires the leases.
     pub(in crate::node) fn serve(&mut self, cx: &mut Cx, may_serve: bool) {
-        // Without the delay, all the busy groups would wake in the same tick.
-        let delay = Duration::from_millis(cx.group.0 as u64 % 1000);
         self.release_writes(cx);
-        let due = self.order.forget_old(cx.now, cx.durable.log.committed().index);
-        due.into_iter().for_each(|due| cx.wake_at(due + delay));
+        self.order.forget_numbered(cx.now, cx.durable.log.committed().index);
         self.service.acknowledge(cx, &self.others);
         self.drop_given_up(cx);
         let service = &self.service;
@@ -427,19 +424,32 @@ impl OpenView {
                 cx.shared.writes.waiting[class].push(cx.group);
             }
         }
+        if !may_serve && self.established {
+            self.await_leases(cx);
+        }
+        self.start_reads(cx);
+    }
+
+    fn await_leases(&self, cx: &mut Cx) {
         // A lease is renewed for all groups at once, without waking them, so this one must poll.
-        let wanted = !service.new_writes.iter().all(FairQueue::is_empty)
+        let wanted = !self.service.new_writes.iter().all(FairQueue::is_empty)
             || self.reads.has_new()
             || cx.durable.log.rollbacks().prepared().is_some()
             || cx.durable.layout.snapshots.take.is_some();
         let has_changes_to_log = self.sequencer == cx.shared.id
             || !cx.durable.log.deleted_early().is_empty()
             || cx.durable.rescrub == Rescrub::Wanted;
-        if !may_serve && self.established && (wanted || !self.follows_layout && has_changes_to_log)
-        {
+        if wanted || !self.follows_layout && has_changes_to_log {
             cx.wake_at(cx.now + TICK);
         }
-        self.start_reads(cx);
+    }
+
+    /// Forgets old writes, and has the replica woken to forget the rest.
+    pub(in crate::node) fn forget_in_time(&mut self, cx: &mut Cx) {
+        // Without the delay, all the busy groups would wake in the same tick.
+        let delay = Duration::from_millis(cx.group.0 as u64 % 1000);
+        let due = self.order.forget_old(cx.now, cx.durable.log.committed().index);
+        due.into_iter().for_each(|due| cx.wake_at(due + delay));
     }
 
     pub(in crate::node) fn uncommitted(&self) -> u64 {

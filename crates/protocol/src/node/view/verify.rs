@@ -98,6 +98,13 @@ pub(super) struct Verifier {
 }
 
 impl Verifier {
+    /// Whether its next step waits for the schedule.
+    pub(super) fn is_idle(&self) -> bool {
+        self.comparison.is_none()
+            && self.damaged.is_empty()
+            && !(self.state.is_urgent() || self.is_in_lap || self.needs_whole_image)
+    }
+
     /// Starts from the state at the end of the log, whose tail may restart the pass or take it back.
     pub(super) fn resume(log: &Log) -> Verifier {
         let mut verifier = Verifier::new(log.scrub());

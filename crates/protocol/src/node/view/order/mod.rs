@@ -279,9 +279,14 @@ impl<A> Order<A> {
         self.numbered.iter_mut().for_each(|it| it.note(index, write, entered));
     }
 
+    /// The part of [`forget_old`](Order::forget_old) that new writes do not see to.
+    pub(super) fn forget_numbered(&mut self, now: Instant, committed: Index) {
+        self.numbered.iter_mut().for_each(|it| it.forget_old(now, committed));
+    }
+
     /// Forgets what no write is likely to ask about. Returns when it would have forgotten the rest.
     pub(super) fn forget_old(&mut self, now: Instant, committed: Index) -> Option<Instant> {
-        self.numbered.iter_mut().for_each(|it| it.forget_old(now, committed));
+        self.forget_numbered(now, committed);
         let due = self.recent.forget_old(now);
         if due.is_none() {
             self.numbered.iter_mut().for_each(|it| it.forget_up_to(committed));
