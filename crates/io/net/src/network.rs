@@ -258,7 +258,7 @@ impl<P: Payload> Network<P> {
         if !stream.has_queued() {
             self.unflushed.push(peer);
         }
-        stream.queue(message);
+        stream.queue(message, self.oldest);
         if message.is_timed() && !self.endpoint.mutes.has(peer) {
             stream.flush();
         }

@@ -61,6 +61,7 @@ impl Stream {
         if let Some(error) = self.send_failure.take() {
             return Err(error);
         }
+        self.inbox.set_newest(newest);
         let mut allowance = budget * EXPANSION_MAX;
         while allowance > 0 {
             if let Some(len) = self.deliver_frame(site, newest, &mut deliver)? {
@@ -118,7 +119,10 @@ impl Stream {
         self.socket.certificate.is_trusted()
     }
 
-    pub(crate) fn queue(&mut self, message: &impl Payload) {
+    pub(crate) fn queue(&mut self, message: &impl Payload, in_force: Version) {
+        // Records that are still sealed show that the socket is full.
+        let is_prompt = in_force >= Version::TAGGED && self.socket.sealed() == 0;
+        self.outbox.set_prompt(if is_prompt { WRITE_BATCH } else { 0 });
         if self.outbox.len() > BACKLOG_MAX {
             self.fail(Error::Backlog(self.outbox.len()));
         }

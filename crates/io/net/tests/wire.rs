@@ -268,3 +268,24 @@ fn a_message_cannot_take_much_more_memory_than_the_longest_frame() {
     assert_eq!(decode::<Message>(Channel::Data, &frame(1 << 18), 1 << 20).1, Ok(()));
     assert!(decode::<Message>(Channel::Data, &frame(1 << 21), 1 << 20).1.is_err());
 }
+
+#[test]
+fn only_a_short_frame_that_is_sealed_at_once_goes_without_a_checksum() {
+    // The bytes that are queued ahead of it, its own, and those that the cipher takes.
+    let cases = [(0, 100, 0), (0, 100, 1000), (40_000, 100, 1000), (0, 100_000, 1 << 20)];
+    let is_guarded = cases.map(|(ahead, len, prompt)| {
+        let mut outbox = Outbox::default();
+        outbox.set_prompt(prompt);
+        [ahead, len].into_iter().for_each(|len| outbox.push(&Blob(vec![1; len].into())));
+        let mut bytes = outbox.chunks().last().unwrap().to_vec();
+        assert_eq!(decode::<Blob>(Channel::Data, &bytes, 7).0.last().unwrap().0.len(), len);
+        let mut older = Inbox::new(Channel::Data);
+        older.set_newest(Version(19));
+        let is_known_to_older = older.deliver_frame(&mut &bytes[..], |_: Blob| {}).is_ok();
+        *bytes.last_mut().unwrap() ^= 1;
+        let is_guarded = decode::<Blob>(Channel::Data, &bytes, 7).1 == Err(FrameError::Checksum);
+        assert_eq!(is_known_to_older, is_guarded);
+        is_guarded
+    });
+    assert_eq!(is_guarded, [true, false, true, true]);
+}

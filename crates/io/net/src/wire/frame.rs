@@ -4,10 +4,15 @@
 //! body's checksum) and a body of encoded messages laid end to end. The complement exposes a
 //! damaged length at once; without it the reader would wait for a body that never comes.
 //! The length's top bit says that the body is compressed.
+//!
+//! TLS authenticates the bytes on their way, so the checksum guards only a frame that waits in memory outside
+//! the cipher: one that is long, or lies behind a backlog. From version 20 on any other has none, which the
+//! length's next bit says. A write's data has checksums of its own all the same.
 
 use std::collections::VecDeque;
 
 use bytes::{Buf, BufMut, BytesMut};
+use twinsite_protocol::types::version::Version;
 use twinsite_protocol::util::codec;
 use twinsite_protocol::wire::message::{Channel, Message};
 use twox_hash::XxHash3_64;
@@ -18,6 +23,10 @@ use super::compress::{Compressor, decompress};
 const HEADER_LEN: usize = 12;
 
 const COMPRESSED: u32 = 1 << 31;
+const UNCHECKED: u32 = 1 << 30;
+
+/// A longer frame waits at its receiver for the rest to arrive.
+const UNCHECKED_LEN_MAX: usize = 2 * FRAME_FULL + (1 << 10);
 
 /// A frame of this many bytes takes no more messages, because none can be delivered until the whole
 /// frame has arrived.
@@ -58,12 +67,19 @@ pub struct Outbox {
     open: usize,
     outgrown: bool,
     compressor: Option<Compressor>,
+    /// The frames within so many bytes need no checksum.
+    prompt: usize,
 }
 
 impl Outbox {
     /// One that compresses its frames while that pays.
     pub fn compressing() -> Outbox {
         Outbox { compressor: Some(Compressor::default()), ..Outbox::default() }
+    }
+
+    /// Says how many bytes the cipher will take at once, if the peer knows frames without a checksum.
+    pub fn set_prompt(&mut self, len: usize) {
+        self.prompt = len;
     }
 
     pub fn push(&mut self, message: &impl Payload) {
@@ -122,10 +138,12 @@ impl Outbox {
             self.bytes.truncate(start + HEADER_LEN);
             self.bytes.put_slice(body);
         }
+        let is_prompt = self.bytes.len() <= self.prompt.min(start + UNCHECKED_LEN_MAX);
+        len |= if is_prompt { UNCHECKED } else { 0 };
         let (mut header, body) = self.bytes[start..].split_at_mut(HEADER_LEN);
         header.put_u32_le(len);
         header.put_u32_le(!len);
-        header.put_u32_le(checksum(body));
+        header.put_u32_le(if is_prompt { 0 } else { checksum(body) });
         self.closed.push_back(self.bytes.len() - start);
     }
 }
@@ -134,11 +152,18 @@ impl Outbox {
 pub struct Inbox {
     channel: Channel,
     decompressed: Vec<u8>,
+    /// The bits of a length that are flags.
+    flags: u32,
 }
 
 impl Inbox {
     pub fn new(channel: Channel) -> Inbox {
-        Inbox { channel, decompressed: Vec::new() }
+        Inbox { channel, decompressed: Vec::new(), flags: COMPRESSED | UNCHECKED }
+    }
+
+    /// Has it refuse what a build that knows no later version would.
+    pub fn set_newest(&mut self, newest: Version) {
+        self.flags = COMPRESSED | if newest >= Version::TAGGED { UNCHECKED } else { 0 };
     }
 
     /// Takes the first frame off `bytes`, if all of it is there. Delivers its messages, and returns
@@ -148,7 +173,9 @@ impl Inbox {
         bytes: &mut &[u8],
         mut deliver: impl FnMut(P),
     ) -> Result<Option<usize>, FrameError> {
-        let Some(Frame { body, compressed }) = first_frame(bytes)? else { return Ok(None) };
+        let Some(Frame { body, compressed }) = first_frame(bytes, self.flags)? else {
+            return Ok(None);
+        };
         let mut plain = if compressed { decompress(body, &mut self.decompressed)? } else { body };
         let (frame_len, plain_len) = (HEADER_LEN + body.len(), plain.len());
         while !plain.is_empty() {
@@ -174,18 +201,21 @@ struct Frame<'a> {
 }
 
 /// The frame at the start of `bytes`, if all of it is there.
-fn first_frame(bytes: &[u8]) -> Result<Option<Frame<'_>>, FrameError> {
+fn first_frame(bytes: &[u8], known_flags: u32) -> Result<Option<Frame<'_>>, FrameError> {
     let Some((mut header, rest)) = bytes.split_at_checked(HEADER_LEN) else { return Ok(None) };
     let len = header.get_u32_le();
     if header.get_u32_le() != !len {
         return Err(FrameError::Header);
     }
-    let (len, compressed) = ((len & !COMPRESSED) as usize, len & COMPRESSED != 0);
-    if len > BODY_LEN_MAX {
+    let (len, flags) = ((len & !known_flags) as usize, len & known_flags);
+    let (compressed, is_checked) = (flags & COMPRESSED != 0, flags & UNCHECKED == 0);
+    if len > if is_checked { BODY_LEN_MAX } else { UNCHECKED_LEN_MAX } {
         return Err(FrameError::TooLong(len));
     }
     match rest.get(..len) {
-        Some(body) if checksum(body) != header.get_u32_le() => Err(FrameError::Checksum),
+        Some(body) if header.get_u32_le() != if is_checked { checksum(body) } else { 0 } => {
+            Err(FrameError::Checksum)
+        }
         body => Ok(body.map(|body| Frame { body, compressed })),
     }
 }
