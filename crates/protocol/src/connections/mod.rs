@@ -131,16 +131,19 @@ impl Connections {
                 self.handle_heartbeat(now, peer, heartbeat);
             }
             Event::Message(peer, Message::Group(group, message)) => {
-                self.connection_mut(peer)?.count_message();
+                let state = self.peers.get_mut(&peer)?;
+                let connection = state.connection.as_mut()?;
+                connection.count_message();
                 if let Err(invalid) = message.validate_from(peer) {
                     self.reject(peer, group, invalid);
                     return None;
                 }
-                let counted = std::mem::take(&mut self.connection_mut(peer)?.partly_received);
-                let bytes = bytes_of(&message).saturating_sub(counted);
-                self.peers.get_mut(&peer)?.pace.note_arrival(bytes);
+                let counted = std::mem::take(&mut connection.partly_received);
+                state.pace.note_arrival(bytes_of(&message).saturating_sub(counted));
                 // The peer sends messages only once it has heard us.
-                self.mark_up(peer);
+                if !connection.up {
+                    self.mark_up(peer);
+                }
                 return Some(Heard::Group(peer, group, message));
             }
             Event::Message(peer, Message::Padding(padding)) => {
