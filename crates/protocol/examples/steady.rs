@@ -22,7 +22,7 @@ use twinsite_protocol::types::ids::{
     GatewayId, GroupId, Lsn, NodeId, Peer, ShardIndex, Site, VolumeId, WitnessId,
 };
 use twinsite_protocol::types::layout::{Layout, Placement, Resume, VolumeSpec, WhenStale};
-use twinsite_protocol::types::store::{Answer, Change, Query, StoreOp};
+use twinsite_protocol::types::store::{Answer, Change, Digests, Query, StoreOp};
 use twinsite_protocol::types::time::{Instant, TICK};
 use twinsite_protocol::types::version::Version;
 use twinsite_protocol::util::codec;
@@ -183,6 +183,10 @@ impl NodeLane {
                         let piece = Piece { offset: extents[0].offset, content };
                         self.inputs.push(NodeInput::Answer(id, Answer::Read(vec![piece])));
                     }
+                    NodeOutput::Store(StoreOp::Query(id, ..)) => {
+                        let digests = Digests { blocks: Vec::new(), next: Digests::END };
+                        self.inputs.push(NodeInput::Answer(id, Answer::Digest(digests)));
+                    }
                     _ => {}
                 }
             }
@@ -329,7 +333,7 @@ impl Deployment {
     }
 
     fn settle(&mut self) {
-        (0..1000).for_each(|_| self.step(TICK / 4, 0));
+        (0..300).for_each(|_| self.step(TICK, 0));
     }
 
     fn draw_request(&mut self, is_read: bool) -> HostRequest {
