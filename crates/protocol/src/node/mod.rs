@@ -265,8 +265,7 @@ impl Node {
         let known = self.replicas.contains_key(&group);
         match (peer, message) {
             (_, message) if known && replica::is_traffic(&message) => {
-                self.shared.touched.push(group);
-                self.with_traffic(now, group, |it, cx| it.handle_message(cx, peer, message));
+                self.with_traffic(now, group, |it, cx| it.handle_traffic(cx, peer, message));
             }
             (Peer::Gateway(gateway), GroupMessage::Watch { .. })
                 if self.shared.clients.watches_too_many(gateway) =>

@@ -4,13 +4,11 @@ use std::collections::VecDeque;
 
 use crate::types::ids::VolumeId;
 
-/// An empty queue is kept for its volume's next item, unless there are more queues than this or it has
-/// room for more items.
-const KEPT_MAX: usize = 32;
-
 /// A first-in, first-out queue for each volume. The volumes are served in turn.
 pub(super) struct FairQueue<T> {
-    /// In the order of the volumes.
+    /// The item of a queue that has had only one since it was empty. That then touches no other memory.
+    only: Option<(VolumeId, T)>,
+    /// In the order of the volumes. None is empty.
     queues: Vec<(VolumeId, VecDeque<T>)>,
     len: usize,
     served_last: VolumeId,
@@ -18,7 +16,7 @@ pub(super) struct FairQueue<T> {
 
 impl<T> Default for FairQueue<T> {
     fn default() -> FairQueue<T> {
-        FairQueue { queues: Vec::new(), len: 0, served_last: VolumeId::default() }
+        FairQueue { only: None, queues: Vec::new(), len: 0, served_last: VolumeId::default() }
     }
 }
 
@@ -36,42 +34,46 @@ impl<T> FairQueue<T> {
     }
 
     pub(super) fn push(&mut self, volume: VolumeId, item: T) {
-        let at = self.find(volume).unwrap_or_else(|at| {
-            self.queues.insert(at, (volume, VecDeque::with_capacity(1)));
-            at
-        });
-        self.queues[at].1.push_back(item);
         self.len += 1;
+        if self.len == 1 {
+            self.only = Some((volume, item));
+            return;
+        }
+        for (volume, item) in self.only.take().into_iter().chain([(volume, item)]) {
+            let at = self.find(volume).unwrap_or_else(|at| {
+                self.queues.insert(at, (volume, VecDeque::with_capacity(1)));
+                at
+            });
+            self.queues[at].1.push_back(item);
+        }
     }
 
     pub(super) fn pop(&mut self) -> Option<T> {
         let later = self.queues.partition_point(|(volume, _)| *volume <= self.served_last);
-        let mut in_turn = (later..self.queues.len()).chain(0..later);
-        let at = in_turn.find(|at| !self.queues[*at].1.is_empty())?;
-        self.served_last = self.queues[at].0;
-        self.pop_from(at)
+        let next = self.queues.get(later).or(self.queues.first()).map(|(volume, _)| *volume);
+        self.served_last = next.or(self.only.as_ref().map(|(volume, _)| *volume))?;
+        self.pop_again()
     }
 
     /// Pops another item of the volume that was served last, without moving on to the next volume.
     pub(super) fn pop_again(&mut self) -> Option<T> {
-        self.pop_from(self.find(self.served_last).ok()?)
-    }
-
-    fn pop_from(&mut self, at: usize) -> Option<T> {
-        let (count, (_, queue)) = (self.queues.len(), &mut self.queues[at]);
-        let item = queue.pop_front()?;
+        let item = match self.only.take_if(|(volume, _)| *volume == self.served_last) {
+            Some((_, item)) => item,
+            None => {
+                let at = self.find(self.served_last).ok()?;
+                let item = self.queues[at].1.pop_front()?;
+                if self.queues[at].1.is_empty() {
+                    self.queues.remove(at);
+                }
+                item
+            }
+        };
         self.len -= 1;
-        match queue.is_empty() {
-            true if count.max(queue.capacity()) > KEPT_MAX => _ = self.queues.remove(at),
-            // The next item then goes to the start, which is the likeliest to be in the cache.
-            true => queue.clear(),
-            false => {}
-        }
         Some(item)
     }
 
     pub(super) fn extract_if(&mut self, leaves: impl Fn(&T) -> bool) -> Vec<T> {
-        let mut left = Vec::new();
+        let mut left = Vec::from_iter(self.only.take_if(|(_, it)| leaves(it)).map(|(_, it)| it));
         self.queues.retain_mut(|(_, queue)| {
             let (leaving, staying) = queue.drain(..).partition(&leaves);
             *queue = staying;
@@ -83,7 +85,8 @@ impl<T> FairQueue<T> {
     }
 
     pub(super) fn into_items(self) -> impl Iterator<Item = T> {
-        self.queues.into_iter().flat_map(|(_, queue)| queue)
+        let only = self.only.into_iter().map(|(_, item)| item);
+        only.chain(self.queues.into_iter().flat_map(|(_, queue)| queue))
     }
 }
 
