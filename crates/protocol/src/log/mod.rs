@@ -39,6 +39,7 @@ use crate::types::time::WallTime;
 use crate::types::validate::{self, RECORD_LEN_MAX, VOLUMES_MAX, Validate, Validity, at_most};
 use crate::types::version::Version;
 use crate::util::codec;
+use crate::util::prefetch::prefetch;
 use crate::util::since_20;
 
 pub use self::version::LogVersion;
@@ -798,6 +799,7 @@ impl Log {
         }
         let (fits, version) = (extent.fits(*size), self.version());
         let fences = Fences::of(&mut self.fences, volume, (version, &self.splits));
+        prefetch(fences);
         let is_seated = fences.check_writer(now, origin.gateway, token)?;
         let history = self.request_histories.of(origin);
         let new = match history.is_new(origin) {

@@ -143,6 +143,7 @@ impl Hosts {
         change: impl FnOnce(&mut Connection, &mut Shared),
     ) {
         if let Some(connection) = self.connections.get_mut(&id) {
+            crate::util::prefetch::prefetch(connection);
             change(connection, &mut self.shared);
             connection.advance(now, &mut self.shared);
         }

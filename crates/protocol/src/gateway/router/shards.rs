@@ -3,6 +3,7 @@
 use super::ShardId;
 use super::shard::Shard;
 use crate::types::ids::{GroupId, ShardIndex};
+use crate::util::prefetch::prefetch;
 use crate::util::tables::{Map, SmallMap};
 
 #[derive(Default)]
@@ -18,11 +19,14 @@ impl Shards {
         (group, index): ShardId,
         new: impl FnOnce() -> Shard,
     ) -> &mut Shard {
-        self.0.entry(group).or_default().get_or_insert_with(index, new)
+        let shards = self.0.entry(group).or_default();
+        prefetch(shards);
+        shards.get_or_insert_with(index, new)
     }
 
     pub(super) fn of(&mut self, group: GroupId) -> impl Iterator<Item = (ShardId, &mut Shard)> {
-        self.0.get_mut(&group).into_iter().flat_map(move |shards| with_ids(group, shards))
+        let shards = self.0.get_mut(&group).inspect(|it| prefetch(&**it));
+        shards.into_iter().flat_map(move |shards| with_ids(group, shards))
     }
 
     pub(super) fn all(&mut self) -> impl Iterator<Item = (ShardId, &mut Shard)> {

@@ -17,6 +17,7 @@ use crate::types::class::Class;
 use crate::types::ids::{NodeId, Peer};
 use crate::types::scrub::Rescrub;
 use crate::types::time::Instant;
+use crate::util::prefetch::prefetch;
 use crate::wire::message::{GroupMessage, Request, ViewMessage};
 
 /// Whether a message leaves a steady copy steady. The view notices by itself if it logs an entry of its own.
@@ -65,6 +66,8 @@ impl Replica {
         from: Peer,
         message: GroupMessage,
     ) {
+        self.view.iter().for_each(prefetch);
+        prefetch(&cx.durable.log);
         let brings_entry = match &message {
             GroupMessage::Request(_, request) => matches!(request, Request::Write { .. }),
             other => !matches!(other, GroupMessage::InView(_, ViewMessage::Reached(_))),
