@@ -110,7 +110,7 @@ mod tests {
         assert!(queue.extract_if(|item| item % 2 == 1).into_iter().eq((1..1000).step_by(2)));
         assert_eq!(queue.len(), 500);
         assert!(std::iter::from_fn(|| queue.pop()).eq((0..1000).step_by(2)));
-        assert!(queue.is_empty() && queue.queues.len() <= KEPT_MAX);
+        assert!(queue.is_empty() && queue.queues.is_empty());
     }
 
     #[test]
