@@ -22,7 +22,7 @@ struct Outcome {
 }
 
 /// The load is `usual` times what the queue carries, and from the second second on `surge` times, for that `span`.
-fn carry(usual: f64, surge: f64, span: f64) -> Outcome {
+fn carry((usual, surge, span): (f64, f64, f64), has_relief: bool) -> Outcome {
     let (mut admission, mut running) = (Admission::default(), VecDeque::new());
     let mut queues = vec![VecDeque::new(); GROUPS as usize];
     let (mut offered, mut arrived, mut busy_until, mut ideal) = (0.0, 0_u64, 0, 0);
@@ -66,6 +66,7 @@ fn carry(usual: f64, surge: f64, span: f64) -> Outcome {
         }
         if now.0.is_multiple_of(TICK.as_micros() as u64) {
             admission.tick(now);
+            admission.flows.values_mut().for_each(|it| it.relief *= u64::from(has_relief));
         }
         admission.advance(now, &mut permits);
         while let Some((ConnectionId(group), permit)) = permits.pop() {
@@ -81,13 +82,14 @@ fn carry(usual: f64, surge: f64, span: f64) -> Outcome {
 }
 
 #[test]
-fn a_surge_that_can_be_carried_in_time_is_even_for_the_busiest_group() {
+fn the_busiest_group_is_served_in_time_if_a_surge_can_be() {
     let cases =
         [(0.0, 2.0, 6.0), (0.0, 5.0, 1.5), (0.6, 2.0, 5.0), (0.6, 5.0, 1.25), (0.8, 2.0, 5.0)];
-    let outcomes = cases.map(|(usual, surge, span)| carry(usual, surge, span));
+    let outcomes = cases.map(|case| [true, false].map(|has_relief| carry(case, has_relief)));
     cases.iter().zip(&outcomes).for_each(|(case, outcome)| println!("{case:?}: {outcome:?}"));
-    for Outcome { longest, quiet, in_order } in outcomes {
-        assert!(in_order > ADMISSION_DEADLINE / 2 && longest < ADMISSION_DEADLINE);
-        assert!(quiet < Duration::from_secs(1));
+    for [Outcome { longest, quiet, in_order }, equal_shares] in &outcomes {
+        assert!(*in_order > ADMISSION_DEADLINE / 2 && *longest < ADMISSION_DEADLINE);
+        assert!(*quiet < 2 * equal_shares.quiet);
     }
+    assert!(outcomes.iter().any(|[_, equal_shares]| equal_shares.longest > ADMISSION_DEADLINE));
 }
