@@ -26,8 +26,6 @@ mod queue_limit;
 mod queue_timeout;
 mod rate_limits;
 #[cfg(test)]
-mod surges;
-#[cfg(test)]
 mod tests;
 
 use std::cmp::Reverse;
@@ -124,8 +122,6 @@ struct FlowState {
     aging: Aging,
     /// Its part of [`Admission::unhindered`].
     unhindered: u64,
-    /// What it may queue beyond its allowance, as of the last tick.
-    relief: u64,
 }
 
 impl FlowState {
@@ -136,7 +132,6 @@ impl FlowState {
             queue_timeout,
             aging,
             unhindered: 0,
-            relief: 0,
         }
     }
 
@@ -317,17 +312,10 @@ impl Admission {
 
     pub(super) fn tick(&mut self, now: Instant) {
         self.rate_limits.tick(now);
-        let mut waits = Vec::new();
         self.queues.retain(|flow, queue| {
-            let (state, oldest) =
-                (&mut self.flows[*flow], queue.iter().map(|it| it.request.since).min());
-            state.relief = 0;
-            waits.extend(oldest.map(|since| now.since(since)));
-            oldest.inspect(|since| state.aging.see(now, *since)).is_some()
+            let oldest = queue.iter().map(|waiter| waiter.request.since).min();
+            oldest.inspect(|since| self.flows[*flow].aging.see(now, *since)).is_some()
         });
-        for (flow, relief) in self.queues.keys().zip(queue_limit::reliefs(&waits)) {
-            self.flows[*flow].relief = relief;
-        }
         self.ticks = self.ticks.wrapping_add(1);
         let period = self.queues.len().div_ceil(FLOWS_PER_TICK).next_power_of_two();
         let is_due = |flow: &usize| flow % period == self.ticks % period;
@@ -484,13 +472,12 @@ impl Admission {
             self.memory_budget.drop_set_aside(request.bytes);
         } else {
             self.memory_budget.release(request.address.group, request.bytes);
-            let FlowState { inflight_limit, queue_timeout, unhindered, relief, .. } =
+            let FlowState { inflight_limit, queue_timeout, unhindered, .. } =
                 &mut self.flows[request.flow];
             let surroundings = peer_wait.map(|_| Surroundings {
                 common_time: Instant(now.0.wrapping_add(self.common_offset)),
                 is_alone: self.recent_groups.is_alone(now, request.address.group),
                 unhindered: self.unhindered - *unhindered,
-                relief: *relief,
                 waiting_flows: self.queues.len() as u64,
             });
             inflight_limit.release(now, surroundings, request.bytes, admitted);

@@ -5,8 +5,7 @@
 //!
 //! A flow may have in flight what its [`Path`] holds without a queue, and an **allowance** beyond that.
 //! The rule is the same for every flow at all times. Those with a backlog all queue their allowance, so
-//! they get equal rates. But a busy group needs more than an equal rate to clear its part of a surge in time,
-//! so those that have waited for seconds share a **relief** too. See `journal/relief-for-long-waits.md`.
+//! they get equal rates.
 //!
 //! A flow may also go on at twice its **usual rate**, which is what it carries while it is within its
 //! limit. So its bursts and the backlog of a stall pass, and a flood gains nothing. Nor is the busiest
@@ -29,10 +28,6 @@ const ALLOWANCE_ALONE: u64 = 512 << 10;
 /// a bound. If each might, their queue would raise what those have in flight, and so itself.
 const LIMIT_IN_UNHINDERED: u64 = 2;
 const MINORITY_LIMIT_MAX: u64 = 2 << 20;
-
-/// A flow gets no relief until a request has waited for the first time. Alone it gets all of it after the second.
-const RELIEF_FROM: Duration = Duration::from_secs(2);
-const RELIEF_FULL: Duration = Duration::from_secs(4);
 
 /// The least limit of a flow that does not reach it.
 const LIMIT_AT_REST: u64 = 256 << 10;
@@ -63,18 +58,6 @@ pub(super) struct Surroundings {
     pub(super) unhindered: u64,
     /// How many of the lane's flows have lately had a request wait.
     pub(super) waiting_flows: u64,
-    /// This flow's share of the [relief](reliefs).
-    pub(super) relief: u64,
-}
-
-/// The bytes that each of a lane's waiting flows may queue beyond its allowance, from the longest wait in each.
-/// Together that is one allowance for each flow but one. So a flood on its own gains nothing, and no flow loses
-/// over half its rate.
-pub(super) fn reliefs(waits: &[Duration]) -> impl Iterator<Item = u64> {
-    let urgency = |wait: &Duration| wait.saturating_sub(RELIEF_FROM).as_secs_f64().powi(2);
-    let all = waits.iter().map(urgency).sum::<f64>().max(urgency(&RELIEF_FULL));
-    let bytes = (ALLOWANCE * waits.len().saturating_sub(1) as u64) as f64;
-    waits.iter().map(move |wait| (bytes * urgency(wait) / all) as u64)
 }
 
 /// A request that has been served.
@@ -183,7 +166,7 @@ impl QueueLimit {
 
     /// Moves the limit half of the way to what the path holds and the allowance.
     fn adjust(&mut self, now: Instant, surroundings: Surroundings) {
-        let Surroundings { is_alone, unhindered, waiting_flows, relief, .. } = surroundings;
+        let Surroundings { is_alone, unhindered, waiting_flows, .. } = surroundings;
         let Round { began, most_in_flight, count, bytes, latency, peer_wait, .. } = self.round;
         let (latency, peer_wait) = (latency / count, peer_wait / count);
         let rate = bytes as f64 / latency.max(micros(now.since(began))) as f64;
@@ -191,7 +174,7 @@ impl QueueLimit {
         let is_full = most_in_flight >= self.limit;
         self.path.note_round(latency, rate, is_full, queued > ALLOWANCE as f64);
         let allowance = if is_alone { ALLOWANCE_ALONE } else { ALLOWANCE };
-        let wanted = (self.path.capacity(peer_wait) + allowance + relief)
+        let wanted = (self.path.capacity(peer_wait) + allowance)
             .max((LIMIT_IN_UNHINDERED * unhindered).min(MINORITY_LIMIT_MAX) / waiting_flows.max(1))
             .min(self.path.carries_in((micros(STAY_MAX) + peer_wait) as f64) + ALLOWANCE);
         let least = match is_full {

@@ -128,8 +128,7 @@ fn the_flows_that_wait_share_what_a_busy_lane_lets_them_queue() {
         let (mut limit, mut stamps) = (InflightLimit::new(false), Vec::new());
         for now in (0..450).map(|round| Instant(2000 * round)) {
             let (common_time, is_alone, unhindered) = (now, false, 1 << 20);
-            let surroundings =
-                Surroundings { common_time, is_alone, unhindered, waiting_flows, relief: 0 };
+            let surroundings = Surroundings { common_time, is_alone, unhindered, waiting_flows };
             // The path serves eight in a round, so the rest are a queue.
             for stamp in stamps.drain(..stamps.len().min(8)) {
                 limit.release(now, Some(surroundings), BLOCK, stamp);
