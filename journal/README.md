@@ -38,6 +38,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [full-lanes](full-lanes.md): skew, more lanes, prefetching and handing work over, of which only an assistant for the store paid.
 - [cuts-in-a-lane](cuts-in-a-lane.md): small savings in a node's lane, whose time goes to the kernel and to misses of the cache.
 - [what-a-write-costs](what-a-write-costs.md): the calls, copies and stages of a write, and seven changes that were each timed within one run.
+- [a-steady-path](a-steady-path.md): why 12,000 volumes carry less, and a copy that only serves.
 - [a-lone-write](a-lone-write.md): waking just before a reply or a request is due, and why quiet lanes do not share a core.
 - [the-order-of-a-turn](the-order-of-a-turn.md): where a write's time goes under load, and the remedies that failed.
 - [polling-through-stalls](polling-through-stalls.md): why one lost time slice no longer ends the polling.
@@ -48,6 +49,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [one-flow-control](one-flow-control.md): **An attempt that did not ship.** One flow control in place of 21 mechanisms.
 - [floods-and-limits](floods-and-limits.md): a flood waits in its own sockets, and an operator's limits fail nothing.
 - [short-queues](short-queues.md): one rule for what a flow has in flight, and how it tells noise from a queue.
+- [relief-for-long-waits](relief-for-long-waits.md): **An attempt that did not ship.** What an overload carries, and more than an equal share for the busiest group.
 - [a-convoy-at-the-pool](a-convoy-at-the-pool.md): why a survivor carried little after a backlog, and collapsed in 12,000 groups.
 - [floods-and-storms](floods-and-storms.md): thousands of handshakes, overload, and a short window that did not ship.
 - [lanes-in-one-process](lanes-in-one-process.md): a node runs several whole state machines behind one port.

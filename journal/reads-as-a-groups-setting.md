@@ -13,3 +13,5 @@ So the setting has one owner. It follows the rule that the nodes outrank the cat
 A gateway's own `local_reads` stays, since 0.4.1 has it.
 
 Half the seeds of the simulator's sweep of local reads use the group's setting. All its other sweeps send the new request to groups that are `checked`, with clocks that stop.
+
+In a lab with a round trip of 1.5 ms, one read at a time had a median of 2.16 ms, 0.19 after `--reads local`, and 2.06 after `--reads checked`. That was a development build on a busy machine.
