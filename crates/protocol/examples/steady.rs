@@ -91,18 +91,22 @@ fn layout(group: u64, founded: bool) -> Layout {
             .map(|it| (spec(it).id, auto.clone()))
             .collect(),
         verify: 0,
+        birth: None,
         reads: Default::default(),
         scrub_period: twinsite_protocol::types::scrub::DEFAULT_PERIOD,
         resync: Default::default(),
     }
 }
 
+/// Frames on their way, and when each arrives.
+type Path = VecDeque<(Instant, Vec<u8>)>;
+
 #[derive(Default)]
 struct Network {
     now: Instant,
     ticks: bool,
     /// By receiver and sender, with the times at which they arrive.
-    paths: BTreeMap<(Peer, Peer), VecDeque<(Instant, Vec<u8>)>>,
+    paths: BTreeMap<(Peer, Peer), Path>,
     opened: Vec<(Peer, Peer)>,
     spare: Vec<Vec<u8>>,
     messages: u64,

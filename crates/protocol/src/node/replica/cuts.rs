@@ -35,6 +35,10 @@ impl UnloggedCuts {
         self.0[site.index()].is_some()
     }
 
+    pub(super) fn is_idle(&self) -> bool {
+        self.0.iter().all(Option::is_none)
+    }
+
     /// Says whether one has just been found in the log.
     pub(super) fn advance(&mut self, cx: &mut Cx, view: &mut OpenView, may_serve: bool) -> bool {
         let mut has_ended = false;

@@ -113,6 +113,7 @@ impl Replica {
             && self.sources.is_idle()
             && self.joiner.is_idle()
             && self.laps.is_idle()
+            && self.unlogged_cuts.is_idle()
             && self.recording.is_idle()
     }
 
