@@ -6,6 +6,7 @@ use twinsite_api::admin::{AttachmentCounts, ChangeHostSet, Client, HostSetChange
 
 use crate::confirm::Confirmation;
 use crate::output::{Format, count, some_of, table};
+use crate::registration;
 use crate::selection::Selection;
 
 #[derive(Debug, clap::Args)]
@@ -34,16 +35,18 @@ enum Command {
         #[command(flatten)]
         confirmation: Confirmation,
     },
-    /// List the sets.
+    /// List the sets, and the registered hosts.
     List,
     /// Delete a set that has no hosts, or no groups.
     Delete { set: Name },
+    #[command(flatten)]
+    Registration(registration::Command),
 }
 
 #[derive(Debug, clap::Args)]
 struct Members {
     set: Name,
-    /// Gateways' names, or the names in clients' certificates.
+    /// The names of gateways or registered hosts, or the names in clients' certificates.
     #[arg(required = true)]
     hosts: Vec<Name>,
     /// Say what would be done, and change nothing.
@@ -73,8 +76,17 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
         }
         Command::List => {
             let sets = client.host_sets()?;
-            format.print(&json!({"host_sets": sets}), |_| list(&sets))
+            let hosts = match client.hosts() {
+                // A manager of 0.4 has no such route.
+                Err(twinsite_api::admin::Error::Refused { status: 404, .. }) => Vec::new(),
+                hosts => hosts?,
+            };
+            format.print(&json!({"host_sets": sets, "hosts": hosts}), |_| match hosts.is_empty() {
+                true => list(&sets),
+                false => format!("{}\n\n{}", registration::list(&hosts), list(&sets)),
+            })
         }
+        Command::Registration(command) => registration::run(client, command, format),
         Command::Delete { set } => {
             client.delete_host_set(&set)?;
             format.print(&json!({"deleted": set}), |_| format!("Deleted host set {set}."))

@@ -21,6 +21,7 @@ mod maintenance;
 pub mod node;
 mod output;
 mod progress;
+mod registration;
 mod resync;
 mod schedule;
 mod selection;
@@ -60,7 +61,7 @@ pub enum Command {
     Snapshot(snapshot::Args),
     /// Keep copies of a group in a folder, each with only what has changed, and restore them.
     Backup(backup::Args),
-    /// Manage named sets of hosts, to which whole groups are attached.
+    /// Register hosts for NVMe/TCP, and manage named sets of hosts, to which whole groups are attached.
     Hosts(hosts::Args),
     /// Take a node, a site or the witness out for planned work, and put it back.
     Maintenance(maintenance::Args),

@@ -2,7 +2,9 @@
 
 use serde::Serialize;
 use twinsite_api::Name;
-use twinsite_api::admin::{Client, GroupState, GroupView, SnapshotView, VolumeTraffic, VolumeView};
+use twinsite_api::admin::{
+    Client, GroupState, GroupView, NamespaceView, SnapshotView, VolumeTraffic, VolumeView,
+};
 
 use crate::output::{Format, count, milliseconds, sites};
 use crate::text_block::{TermSize, TextBlock};
@@ -57,6 +59,12 @@ fn describe(Report { volume, traffic, group_snapshots, .. }: &Report, group: &Gr
     text.field("access", [volume::access(volume)]);
     let hosts = Vec::from_iter(volume.hosts.iter().map(Name::as_str)).join(", ");
     text.field("hosts", [if hosts.is_empty() { "attached to none".to_owned() } else { hosts }]);
+    if let Some(NamespaceView { nqn, nsid, nguid }) = &volume.nvme {
+        text.field(
+            "nvme",
+            [format!("namespace {nsid} of {nqn}"), format!("/dev/disk/by-id/nvme-eui.{nguid}")],
+        );
+    }
     let rates = traffic.as_ref().map_or("none lately".to_owned(), rates);
     text.field("traffic", [rates].into_iter().chain(traffic.iter().flat_map(latencies)));
     text.field("limit", [limit::show_both(volume.limit, group.limit)]);

@@ -35,6 +35,12 @@ pub(crate) enum Error {
         "groups are attached to host set {0}; run `twinsite group detach --all --hosts {0}` first"
     )]
     HostSetInUse(Name),
+    #[error("no host {0} is registered; see `twinsite hosts list`")]
+    NoSuchHost(Name),
+    #[error("host {host} cannot be registered: {why}")]
+    CannotRegister { host: Name, why: String },
+    #[error("host {host} {how} first")]
+    HostInUse { host: Name, how: String },
     #[error("{caller} may not {act}")]
     Forbidden { caller: twinsite_identity::Identity, act: &'static str },
     #[error("this credential may only look; repeat the command with an admin's")]

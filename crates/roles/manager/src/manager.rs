@@ -21,7 +21,7 @@ use crate::COMMAND_TIMEOUT;
 use crate::catalog::{COMMIT_TIMEOUT, Catalog, CatalogError, Edit, Group, Record};
 use crate::command::Command;
 use crate::error::Error;
-use crate::rules::{attachments, reconcile};
+use crate::rules::{attachments, nvme, reconcile};
 use crate::state::{Moment, State};
 
 /// The shortest interval at which a waiting command checks the state.
@@ -209,6 +209,7 @@ impl Manager {
                     command.begin(manager.now())?;
                     manager.state().history.begin(command.record(only_group(&edits)));
                 }
+                nvme::complete_groups(&manager.state(), &mut edits);
                 let sets = Vec::from_iter(attachments::unsaved_exclusions(&manager.state()));
                 edits.splice(..0, sets.into_iter().map(|set| Edit::Put(Record::HostSet(set))));
                 manager.state().save_commands_with(&mut edits);

@@ -456,6 +456,9 @@ pub struct VolumeView {
     /// Whether it is a clone that a promotion has given up. It is not served, and can only be deleted.
     #[serde(default)]
     pub given_up: bool,
+    /// Null until an upgrade from 0.4 has been finalised.
+    #[serde(default)]
+    pub nvme: Option<super::NamespaceView>,
 }
 
 /// The client whose grant may write a volume, or one of its seats.

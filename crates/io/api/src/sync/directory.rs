@@ -9,8 +9,10 @@ use twinsite_protocol::types::ids::{GroupId, VolumeId};
 use twinsite_protocol::types::layout::Placement;
 use twinsite_protocol::types::limit::VolumeLimits;
 use twinsite_protocol::types::snapshot::SnapshotId;
+use twinsite_protocol::util::since_20;
 
 use super::wire::GatewayOrder;
+use super::{Admission, Namespace, NvmeDirectory};
 use crate::Name;
 
 /// The volumes that a gateway can serve. The gateway saves it, so that it can start while the
@@ -24,6 +26,8 @@ pub struct Directory {
     pub deleted: BTreeSet<(GroupId, VolumeId)>,
     /// For the groups that have any. A name that is out of date does no harm, since the shard refuses it.
     pub snapshots: BTreeMap<GroupId, SnapshotNames>,
+    #[serde(default, with = "since_20")]
+    pub nvme: NvmeDirectory,
 }
 
 /// A group's snapshots, as of one revision of its layout.
@@ -53,6 +57,11 @@ pub struct Listing {
     pub limits: VolumeLimits,
     /// The name that the volume's log has, if it has been renamed or undeleted. The catalog may have lost it.
     pub logged_name: Option<NameHash>,
+    #[serde(default, with = "since_20")]
+    pub namespace: Option<Namespace>,
+    /// For those of its `hosts` that are registered.
+    #[serde(default, with = "since_20")]
+    pub admissions: BTreeMap<Name, Admission>,
 }
 
 impl Listing {
@@ -135,6 +144,10 @@ impl Directory {
                     changed.snapshots |= self.apply(order);
                     continue;
                 }
+                GatewayOrder::Host(..) | GatewayOrder::Portals(_) => {
+                    changed.volumes |= self.apply(order);
+                    continue;
+                }
             };
             // A volume never changes its group, so the catalog has adopted a false claim.
             let mut known = names.get(&volume).into_iter().flatten();
@@ -172,10 +185,23 @@ impl Directory {
                 false
             }
             GatewayOrder::Publish(name, mut listing) => {
+                let VolumeAddress { group, volume, .. } = listing.address;
+                let known = self.volumes.get(&name).filter(|it| it.address == listing.address);
+                let known = known.and_then(|it| it.namespace);
+                listing.namespace = self.nvme.settle((group, volume), known, listing.namespace);
                 if let Some(known) = self.volumes.get_mut(&name) {
                     if known.address == listing.address {
                         listing.revoked.merge(&known.revoked);
                         follow_revocations(&mut listing.hosts, &listing.revoked);
+                        // A catalog that has gone back must not renew a grant that a promotion has ended.
+                        for (host, admission) in &known.admissions {
+                            let ordered =
+                                listing.admissions.entry(host.clone()).or_insert(*admission);
+                            if ordered.serial <= admission.serial {
+                                *ordered = *admission;
+                            }
+                        }
+                        listing.admissions.retain(|host, _| listing.hosts.contains_key(host));
                         if known.revision > listing.revision {
                             (listing.placements, listing.revision) =
                                 (known.placements.clone(), known.revision);
@@ -220,6 +246,10 @@ impl Directory {
                 }
                 self.deleted.insert((group, volume)) || is_listed
             }
+            GatewayOrder::Host(name, registration) => self.nvme.register(name, registration),
+            GatewayOrder::Portals(portals) => {
+                std::mem::replace(&mut self.nvme.portals, portals) != self.nvme.portals
+            }
             GatewayOrder::Snapshots(group, snapshots) => match self.snapshots.get(&group) {
                 Some(known) if known.revision > snapshots.revision || *known == snapshots => false,
                 _ if snapshots.names.is_empty() => self.snapshots.remove(&group).is_some(),
@@ -252,6 +282,8 @@ mod tests {
             revision,
             hosts: BTreeMap::new(),
             logged_name: None,
+            namespace: None,
+            admissions: BTreeMap::new(),
             revoked: Revocations::default(),
             limits: VolumeLimits::default(),
         }
@@ -334,6 +366,8 @@ mod tests {
         let [volume, detached, other] = ["v", "h", "other"].map(|it| it.parse::<Name>().unwrap());
         let mut listing = Listing {
             logged_name: None,
+            namespace: None,
+            admissions: BTreeMap::new(),
             address: VolumeAddress { group: GroupId(1), shard: ShardIndex(0), volume: VolumeId(1) },
             placements: Vec::new(),
             revision: 1,

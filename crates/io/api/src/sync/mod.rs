@@ -13,6 +13,7 @@ mod exchange;
 mod figures;
 mod introduction;
 mod metrics;
+mod nvme;
 mod removals;
 mod roles;
 mod tracker;
@@ -40,6 +41,7 @@ pub use introduction::{
     AnonymousWrites, INTRODUCTION_HEADER, Introducer, Introduction, RETURNING_HEADER,
 };
 pub use metrics::{Connectivity, MetricsCell, ProcessMetrics, Requests};
+pub use nvme::*;
 pub use removals::{KnownRemovals, REVOKED_MAX, Removal, Removals, SavedRemovals, SignedRemovals};
 pub use roles::{LaneStatus, NodeStatus, WitnessSync, gateway, node, witness};
 pub use tracker::Update;

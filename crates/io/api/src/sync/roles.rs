@@ -205,7 +205,8 @@ impl Role for Gateway {
     fn collect(&mut self, full: bool) -> Option<GatewayReport> {
         let listings = self.directory.volumes.iter().take_while(|_| full);
         let directory = listings.map(|(name, listing)| (name.clone(), listing.clone())).collect();
-        Some(GatewayReport { directory, status: (self.status)()? })
+        let namespaces = if full { self.directory.nvme.ids.clone() } else { Default::default() };
+        Some(GatewayReport { directory, status: (self.status)()?, namespaces })
     }
 
     fn confirm(&mut self) {}

@@ -21,8 +21,8 @@ use twinsite_protocol::types::traffic::TrafficSample;
 use twinsite_protocol::witness::{Promotion, PromotionRefused, Recollection};
 
 use super::{
-    DivergedSetId, DivergedStatus, Listing, OrderId, ProcessMetrics, Removals, SignedRemovals,
-    SnapshotNames,
+    DivergedSetId, DivergedStatus, Listing, NamespaceIds, OrderId, Portals, ProcessMetrics,
+    Registration, Removals, SignedRemovals, SnapshotNames,
 };
 use crate::Name;
 
@@ -154,6 +154,9 @@ pub struct GatewayReport {
     /// any names and detachments that its catalog has lost.
     pub directory: Vec<(Name, Listing)>,
     pub status: GatewayStatus,
+    /// As the directory, for the ids that the catalog has lost.
+    #[serde(default, with = "twinsite_protocol::util::since_20")]
+    pub namespaces: NamespaceIds,
 }
 
 /// What a gateway offers its hosts, and what they use.
@@ -166,6 +169,9 @@ pub struct GatewayStatus {
     pub serves_unattached: bool,
     /// For the volumes that have had requests in the last few seconds. It is sent only when it is new.
     pub latencies: Option<BTreeMap<VolumeId, VolumeLatency>>,
+    /// Where it listens for NVMe/TCP.
+    #[serde(default, with = "twinsite_protocol::util::since_20")]
+    pub nvme: Option<std::net::SocketAddr>,
 }
 
 /// How long a volume's successful requests have taken at one gateway.
@@ -237,6 +243,9 @@ pub enum GatewayOrder {
     /// Stands in for `Publish` once a volume has been undeleted or renamed. It undoes a `Withdraw`, but
     /// takes no name from another volume.
     Revive(Name, Listing),
+    Host(Name, Registration),
+    /// Those of all gateways.
+    Portals(Portals),
 }
 
 /// An instruction from the manager to a witness.

@@ -71,6 +71,8 @@ pub const ADDITIONS: &[Addition] = &[
     (Version::TAGGED, "FenceChange", "EndHandovers"),
     (Version::TAGGED, "Entry", "GroupSnapshot"),
     (Version::TAGGED, "NodeOrder", "WriteBack"),
+    (Version::TAGGED, "GatewayOrder", "Host"),
+    (Version::TAGGED, "GatewayOrder", "Portals"),
     (Version::TAGGED, "Resume", "AutoAfter"),
     (Version::TAGGED, "PromotionRefused", "OtherImages"),
 ];

@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use twinsite_api::Name;
 use twinsite_api::admin::{GroupOptions, Preference, ResumeMode};
+use twinsite_api::sync::Admission;
 use twinsite_identity::group_id_of;
 use twinsite_protocol::types::fence::{
     Access, AccessEpoch, AccessSetting, AttachmentEpoch, FencePolicy, NameHash, Presence, Release,
@@ -107,6 +108,13 @@ pub(crate) struct Group {
     /// Set if it was restored or adopted: the count then, and the last date that is known to have come.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub recovered_at: Option<Reading>,
+    /// The highest id of a namespace that any of its volumes has had.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub last_namespace: u32,
+}
+
+fn is_zero(number: &u32) -> bool {
+    *number == 0
 }
 
 /// The wanted state of a volume, and how much of it the shard has committed.
@@ -163,6 +171,12 @@ pub(crate) struct Volume {
     /// Such a deletion, until it is committed. It is never saved, so a restart withdraws it.
     #[serde(skip)]
     pub ordered_deletion: Option<Presence>,
+    /// Its id for NVMe/TCP. See [`crate::rules::nvme`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub namespace: Option<u32>,
+    /// For those of its `hosts` that are registered.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub admissions: BTreeMap<Name, Admission>,
 }
 
 /// The record of a deleted group. Nodes are ordered to delete a group only if it has a tombstone,
@@ -232,6 +246,7 @@ impl Group {
             schedules: BTreeMap::new(),
             snapshots: Vec::new(),
             recovered_at: None,
+            last_namespace: 0,
             priority: 0,
             reads: Reads::Checked,
             limit: IoLimit::default(),
@@ -423,6 +438,8 @@ impl Volume {
             deleted: None,
             is_purge_deferred: false,
             ordered_deletion: None,
+            namespace: None,
+            admissions: BTreeMap::new(),
             has_returned: false,
             unconfirmed: false,
             hosts: BTreeMap::new(),
@@ -455,7 +472,7 @@ impl Volume {
 
     /// Returns an epoch higher than any in this record. It is at least the wall-clock time in
     /// milliseconds, so that a catalog that was rolled back does not reuse an epoch.
-    pub(super) fn next_epoch(&self) -> AttachmentEpoch {
+    pub(crate) fn next_epoch(&self) -> AttachmentEpoch {
         let unused = self.hosts.values().map(|epoch| epoch.0.saturating_add(1));
         AttachmentEpoch(
             unused.fold(self.fence.revoked.bound().0.max(clock::wall_time().0), u64::max),

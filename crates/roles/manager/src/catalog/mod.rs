@@ -39,6 +39,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use snapshot::{LOCK_MAX, Phase, Snapshot};
 use twinsite_api::Name;
 use twinsite_api::admin::{Event, LoadBalancing, ResyncControl};
+use twinsite_api::sync::{Portals, Registration};
 use twinsite_protocol::types::ids::{GroupId, NodeId, Site};
 use twinsite_protocol::types::version::Version;
 
@@ -80,6 +81,9 @@ pub(crate) enum Record {
     LoadBalancing(LoadBalancing),
     HostSet(HostSet),
     Maintenance(Maintenance),
+    /// It stays once the host has been unregistered, so that no backup brings that back.
+    Host(Name, Registration),
+    Portals(Portals),
 }
 
 /// Why a group is disregarded.
@@ -107,6 +111,8 @@ pub(crate) enum Key {
     LoadBalancing,
     HostSet(Name),
     Maintenance,
+    Host(Name),
+    Portals,
 }
 
 /// One change to the catalog.
@@ -133,6 +139,8 @@ impl Record {
             Record::Gateways(_) => Key::Gateways,
             Record::LoadBalancing(_) => Key::LoadBalancing,
             Record::HostSet(set) => Key::HostSet(set.name.clone()),
+            Record::Host(name, _) => Key::Host(name.clone()),
+            Record::Portals(_) => Key::Portals,
         }
     }
 }
@@ -151,6 +159,8 @@ impl std::fmt::Display for Key {
             Key::Gateways => f.write_str("gateways"),
             Key::LoadBalancing => f.write_str("load-balancing"),
             Key::HostSet(name) => write!(f, "hosts/{name}"),
+            Key::Host(name) => write!(f, "host/{name}"),
+            Key::Portals => f.write_str("portals"),
         }
     }
 }

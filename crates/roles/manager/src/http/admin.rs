@@ -22,8 +22,8 @@ use crate::manager::{Manager, joined};
 use crate::ops::backup::{self, Backup};
 use crate::ops::{
     adoption, bulk, commands, credentials, deletion, diverged, groups, host_sets, hosts, import,
-    inspect, limits, maintenance, nodes, recovery, restores, resync, schedules, snapshots, traffic,
-    upgrade, verify, volumes,
+    inspect, limits, maintenance, nodes, recovery, registrations, restores, resync, schedules,
+    snapshots, traffic, upgrade, verify, volumes,
 };
 
 // Handlers receive the extractors' rejections, so that those get the same JSON body as other
@@ -93,6 +93,10 @@ pub(super) fn routes_that_need_reports() -> ApiRouter<Manager> {
         get_with "/host-sets" list_host_sets (Look, Sifted): "List the sets of hosts",
         post_with "/host-sets/{set}" change_host_set (Operate, HostSet): "Change a set's hosts, or the groups that are attached to it",
         delete_with "/host-sets/{set}" delete_host_set (Operate, Cluster): "Delete a set that has no hosts or no groups",
+        get_with "/hosts" list_hosts (Look, NoGroup): "List the hosts that are registered for NVMe/TCP",
+        post_with "/hosts/{host}" register_host (Administer, Cluster): "Register a host for NVMe/TCP, or change its registration",
+        delete_with "/hosts/{host}" unregister_host (Administer, Cluster): "Forget a registered host that has no volumes",
+        get_with "/hosts/{host}/access" host_access (Export, Cluster): "A registered host's secret, and the gateways that it is to use",
         get_with "/capacity" capacity (Look, Cluster): "The space of each site, node and group",
         get_with "/nodes" list_nodes (Look, Cluster): "List the nodes",
         post_with "/nodes" add_node (Administer, Cluster): "Let a new node take copies",
@@ -417,6 +421,26 @@ async fn change_host_set(
 
 async fn delete_host_set(Acting(manager): Acting, name: NamePath) -> Answer<()> {
     run_detached(host_sets::delete(manager, name?.0)).await
+}
+
+async fn list_hosts(State(manager): State<Manager>) -> Json<Vec<HostView>> {
+    Json(registrations::list(&manager.state()))
+}
+
+async fn register_host(
+    Acting(manager): Acting,
+    name: NamePath,
+    body: Body<RegisterHost>,
+) -> Answer<HostAccess> {
+    run_detached(registrations::register(manager, name?.0, body?.0)).await
+}
+
+async fn unregister_host(Acting(manager): Acting, name: NamePath) -> Answer<()> {
+    run_detached(registrations::unregister(manager, name?.0)).await
+}
+
+async fn host_access(State(manager): State<Manager>, name: NamePath) -> Answer<HostAccess> {
+    registrations::access(&manager.state(), &name?.0).map(Json)
 }
 
 async fn capacity(State(manager): State<Manager>) -> Json<Capacity> {

@@ -132,6 +132,7 @@ fn status_of(error: &Error) -> StatusCode {
         | NoSuchSnapshot { .. }
         | NotInSnapshot { .. }
         | NoSuchHostSet(_)
+        | NoSuchHost(_)
         | NotInHostSet { .. }
         | UnheardHost(_)
         | MisspeltHost { .. }
@@ -149,6 +150,8 @@ fn status_of(error: &Error) -> StatusCode {
         | GroupNotEmpty { .. }
         | GatewayInUse(_)
         | HostSetInUse(_)
+        | CannotRegister { .. }
+        | HostInUse { .. }
         | UnlistedVolumes(_)
         | NotAdopted { .. }
         | UnvouchedSurvivor(_)

@@ -10,7 +10,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use twinsite_api::admin::{AdminState, EventKind, Restored, ResyncControl};
-use twinsite_api::sync::follow_revocations;
+use twinsite_api::sync::{Registration, follow_revocations};
 use twinsite_api::{Name, words};
 use twinsite_protocol::types::config::{Config, Timeline};
 use twinsite_protocol::types::fence::FencePolicy;
@@ -268,6 +268,12 @@ fn check(records: &[Record]) -> Result<(), String> {
         match record {
             Record::Group(group) => {
                 group.check().map_err(|why| format!("group {} is invalid: {why}", group.name))?;
+                let mut ids = group.volumes.iter().filter_map(|it| it.namespace);
+                if group.last_namespace >= 1 << 31
+                    || ids.any(|it| it == 0 || it > group.last_namespace)
+                {
+                    return Err(format!("the namespaces of group {} are out of range", group.name));
+                }
                 if group.founded && !group_names.insert(&group.name) {
                     return Err(format!("it has two groups called {}", group.name));
                 }
@@ -295,7 +301,15 @@ fn check(records: &[Record]) -> Result<(), String> {
                 return Err(format!("the removal of node {} is out of range", node.name));
             }
             Record::Node(node) => drop(node.name.parse::<Name>().map_err(|why| why.to_string())?),
+            Record::Host(name, Registration { revision, host }) => {
+                let invalid = |why| format!("host {name} is invalid: {why}");
+                host.iter().try_for_each(super::registrations::check).map_err(invalid)?;
+                if !can_rise(*revision) {
+                    return Err(format!("the revision of host {name} is out of range"));
+                }
+            }
             Record::ResyncControl(_)
+            | Record::Portals(_)
             | Record::LoadBalancing(_)
             | Record::HostSet(_)
             | Record::Maintenance(_)
@@ -376,6 +390,7 @@ fn plan(
                         add_fences_of(&mut group, &saved);
                         add_names_of(state, &mut group, &saved);
                         group.volumes.extend(volumes);
+                        group.last_namespace = group.last_namespace.max(saved.last_namespace);
                         edits.extend((group != *current).then(|| group.into()));
                     }
                     None if state.wanted.find(&saved.name).is_some() => {
@@ -402,6 +417,11 @@ fn plan(
                 gateways.extend(state.saved_gateways.clone());
                 edits.push(Edit::Put(Record::Gateways(gateways)));
             }
+            Record::Host(name, saved) => {
+                if state.registrations.get(&name).is_none_or(|it| it.revision < saved.revision) {
+                    edits.push(Edit::Put(Record::Host(name, saved)));
+                }
+            }
             other if present.contains(&other.key().to_string()) => {}
             Record::Tombstone(tombstone) => {
                 if state.reports.has_live_volume(tombstone.id, &tombstone.volume_ids()) {
@@ -412,7 +432,7 @@ fn plan(
                 }
                 edits.push(tombstone.into());
             }
-            record @ (Record::LoadBalancing(_) | Record::HostSet(_)) => {
+            record @ (Record::LoadBalancing(_) | Record::HostSet(_) | Record::Portals(_)) => {
                 edits.push(Edit::Put(record))
             }
             // Never restore a pause: it may have been ended since, and would leave groups on one

@@ -13,7 +13,7 @@ use super::volumes::await_commit;
 use crate::catalog::{Edit, Group, HostSet, Key, Record};
 use crate::error::Error;
 use crate::manager::Manager;
-use crate::rules::{attachments, fences, gateways};
+use crate::rules::{attachments, fences, gateways, nvme};
 use crate::state::State;
 
 /// Each host is stored with each of its volumes.
@@ -123,8 +123,11 @@ fn apply(
     match change {
         HostSetChange::Add { hosts, unheard } => {
             let gateways = gateways::sites(state);
-            let is_new =
-                |it: &&Name| !gateways.contains_key(it.as_str()) && !before.hosts.contains(*it);
+            let is_new = |it: &&Name| {
+                !gateways.contains_key(it.as_str())
+                    && !before.hosts.contains(*it)
+                    && nvme::host(state, it).is_none()
+            };
             if let Some(host) = hosts.iter().find(is_new).filter(|_| !unheard) {
                 return Err(Error::UnheardHost(host.clone()));
             }

@@ -20,7 +20,7 @@ use super::{await_service, inspect, reason, record};
 use crate::catalog::{Group, Volume};
 use crate::error::Error;
 use crate::manager::Manager;
-use crate::rules::{attachments, fences, gateways};
+use crate::rules::{attachments, fences, gateways, nvme};
 use crate::state::{REPORT_TTL, State};
 
 pub(crate) async fn attach(
@@ -29,6 +29,7 @@ pub(crate) async fn attach(
     host: Name,
     Attach { unheard }: Attach,
 ) -> Result<VolumeView, Error> {
+    let unheard = unheard || nvme::host(&manager.state(), &host).is_some();
     if let Some(gateway) = gateways::misspelt_as(&manager.state(), &host).filter(|_| !unheard) {
         return Err(Error::MisspeltHost { host, gateway });
     }

@@ -6,10 +6,11 @@ use std::time::Duration;
 use twinsite_api::Name;
 use twinsite_api::admin::{
     AdminState, CertificateView, ConnectivityView, Event, GroupView, Holder, Loss, MetricsView,
-    RoleKind, RoleView, Roles, Status, VolumeView,
+    NamespaceView, RoleKind, RoleView, Roles, Status, VolumeView,
 };
-use twinsite_api::sync::Connectivity;
+use twinsite_api::sync::{Connectivity, namespace_guid, subsystem_name};
 use twinsite_identity::{Credential, Identity, Role};
+use twinsite_protocol::gateway::VolumeAddress;
 use twinsite_protocol::types::fence::{Client, FenceStatus, SeatStatus, Tenant};
 use twinsite_protocol::types::ids::{Peer, Site, VolumeId};
 use twinsite_protocol::types::layout::Placement;
@@ -293,6 +294,8 @@ fn volume_view(
         let gateway = if is_any { "any gateway".to_owned() } else { name(*gateway) };
         format!("{host}{gateway}: it was fenced before the upgrade to 0.4")
     });
+    let address =
+        VolumeAddress { group: group.id, shard: volume.spec.shard, volume: volume.spec.id };
     VolumeView {
         name: volume.name.clone(),
         id: format!("{:016x}", volume.spec.id.0),
@@ -311,5 +314,10 @@ fn volume_view(
         limit: volume.limit,
         pending: volume.is_pending(),
         given_up: restores::is_given_up(state, group, volume),
+        nvme: volume.namespace.map(|nsid| NamespaceView {
+            nqn: subsystem_name(address.group, address.shard),
+            nsid,
+            nguid: format!("{:032x}", namespace_guid(address)),
+        }),
     }
 }

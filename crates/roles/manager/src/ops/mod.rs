@@ -24,6 +24,7 @@ pub(crate) mod mover;
 pub(crate) mod nodes;
 pub(crate) mod preference;
 pub(crate) mod recovery;
+pub(crate) mod registrations;
 pub(crate) mod restores;
 pub(crate) mod resync;
 pub(crate) mod schedules;

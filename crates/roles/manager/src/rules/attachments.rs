@@ -12,6 +12,7 @@ use crate::state::State;
 pub(crate) fn attach(state: &State, volume: &mut Volume, host: &Name) {
     follow_gateways(state, volume, host);
     volume.attach(host.clone());
+    super::nvme::readmit(state, volume, host);
 }
 
 /// Returns false if `host` is neither attached nor being detached.

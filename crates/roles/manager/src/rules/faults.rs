@@ -80,7 +80,9 @@ pub(crate) fn attached_at_one_site(state: &State) -> (Vec<Name>, Vec<Name>) {
     let sites = super::gateways::sites(state);
     let (mut certain, mut unknown) = (Vec::new(), Vec::new());
     for volume in state.wanted.groups().flat_map(|group| &group.volumes) {
-        let at = Vec::from_iter(volume.hosts.keys().map(|it| sites.get(it.as_str()).copied()));
+        // A registered host has paths to both sites.
+        let hosts = volume.hosts.keys().filter(|it| super::nvme::host(state, it).is_none());
+        let at = Vec::from_iter(hosts.map(|it| sites.get(it.as_str()).copied()));
         if !at.is_empty() && Site::BOTH.into_iter().any(|site| !at.contains(&Some(site))) {
             let list = if at.contains(&None) { &mut unknown } else { &mut certain };
             list.push(volume.name.clone());

@@ -15,6 +15,7 @@ pub(crate) mod guests;
 pub(crate) mod health;
 pub(crate) mod maintenance;
 pub(crate) mod names;
+pub(crate) mod nvme;
 pub(crate) mod placement;
 pub(crate) mod places;
 pub(crate) mod preference;

@@ -199,6 +199,8 @@ fn a_gateway_that_has_missed_a_forgotten_renaming_keeps_no_name_in_use() {
         revoked: volume.fence.revoked.clone(),
         limits: Default::default(),
         logged_name: None,
+        namespace: None,
+        admissions: Default::default(),
     };
     let stale = listing(volume);
     volume.rename(name("w"), twinsite_protocol::types::version::Version::NEWEST);

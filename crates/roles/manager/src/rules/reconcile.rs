@@ -9,8 +9,8 @@ use std::time::Duration;
 use twinsite_protocol::types::ids::GroupId;
 
 use super::{
-    deleted, fences, gateways, relocation, restores, revisions, rollback, snapshots, versions,
-    volumes,
+    deleted, fences, gateways, nvme, relocation, restores, revisions, rollback, snapshots,
+    versions, volumes,
 };
 use crate::catalog::{Edit, Group, Key, LastKnown, Record};
 use crate::state::State;
@@ -24,6 +24,7 @@ pub(crate) fn edits(state: &State) -> Vec<Edit> {
         .chain(removals(state))
         .chain(versions::edits(state))
         .chain(gateways::edit(state))
+        .chain(nvme::portals(state))
         .chain(last_known_states(state))
         .chain(state.history.edits())
         .collect();
@@ -58,6 +59,7 @@ fn advance(state: &State, group: &Group) -> Option<Group> {
         .or_else(|| restores::follow(state, group))
         .or_else(|| relocation::forget_cancelled(state, group))
         .or_else(|| super::attachments::recover(state, group))
+        .or_else(|| nvme::completed(state, group))
 }
 
 /// Gateways are told of a volume once it is confirmed. Its fences are taken from the reports in the

@@ -1,10 +1,10 @@
 //! Keeps the entries of the gateways' directories that the catalog lacks. Nodes know no names and
 //! no attachments, so without a backup only the gateways have them.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use twinsite_api::Name;
-use twinsite_api::sync::Listing;
+use twinsite_api::sync::{Listing, NamespaceIds};
 use twinsite_protocol::types::fence::{AttachmentEpoch, Detachment, NameHash, Revocations};
 use twinsite_protocol::types::ids::{GatewayId, GroupId, VolumeId};
 
@@ -13,6 +13,9 @@ use super::wanted::Wanted;
 /// No attachment with this epoch or a higher one is adopted. Detachments raise the epoch, and a
 /// copy's status is valid only below twice this value.
 const EPOCH_BOUND: AttachmentEpoch = AttachmentEpoch(1 << 61);
+
+/// Nor is such an id of a namespace. Linux takes time for every id below the highest.
+const NAMESPACE_BOUND: u32 = 1 << 22;
 
 /// Each gateway is asked for its directory when it first calls, and again for an adoption.
 #[derive(Default)]
@@ -27,6 +30,8 @@ pub(crate) struct Directories {
     attached: BTreeMap<GatewayId, HashMap<VolumeId, Hosts>>,
     /// From the same answers, the ended attachments of each volume that has any.
     revoked: BTreeMap<GatewayId, HashMap<VolumeId, Revocations>>,
+    /// From the same answers, the ids of namespaces that the catalog lacked.
+    namespaces: BTreeMap<GatewayId, NamespaceIds>,
 }
 
 /// The same entries, by volume.
@@ -48,10 +53,17 @@ impl Directories {
         self.unlisted.is_empty()
     }
 
-    pub(super) fn hear(&mut self, gateway: GatewayId, all: Vec<(Name, Listing)>, wanted: &Wanted) {
+    pub(super) fn hear(
+        &mut self,
+        gateway: GatewayId,
+        all: Vec<(Name, Listing)>,
+        ids: NamespaceIds,
+        wanted: &Wanted,
+    ) {
         if !self.answered.insert(gateway) {
             return;
         }
+        self.hear_namespaces(gateway, ids, wanted);
         let revoked = all.iter().filter(|(_, it)| it.revoked != Revocations::default());
         let revoked = revoked.map(|(_, it)| (it.address.volume, it.revoked.clone()));
         self.revoked.insert(gateway, revoked.collect());
@@ -71,6 +83,27 @@ impl Directories {
         }
         self.unlisted.insert(gateway, unlisted);
         self.attached.extend((!attached.is_empty()).then_some((gateway, attached)));
+    }
+
+    fn hear_namespaces(&mut self, gateway: GatewayId, mut all: NamespaceIds, wanted: &Wanted) {
+        all.retain(|group, ids| {
+            ids.retain(|id, _| (1..NAMESPACE_BOUND).contains(id));
+            if let Some(group) = wanted.get(*group) {
+                let numbered = group.volumes.iter().filter(|it| it.namespace.is_some());
+                let deleted = group.deleted_volumes.iter().map(|it| it.0);
+                let known = HashSet::<_>::from_iter(numbered.map(|it| it.spec.id).chain(deleted));
+                ids.retain(|id, volume| *id > group.last_namespace || !known.contains(volume));
+            }
+            !ids.is_empty()
+        });
+        self.namespaces.remove(&gateway);
+        self.namespaces.extend((!all.is_empty()).then_some((gateway, all)));
+    }
+
+    /// The ids that gateways have seen in the group while the catalog did not have them.
+    pub(crate) fn namespaces(&self, group: GroupId) -> impl Iterator<Item = (VolumeId, u32)> {
+        let ids = self.namespaces.values().filter_map(move |it| it.get(&group)).flatten();
+        ids.map(|(id, volume)| (*volume, *id))
     }
 
     /// The volume's attachments that gateways had while the catalog did not.

@@ -182,16 +182,20 @@ impl Role for Gateways {
             true => state.directories.awaited.insert(call.id),
             false => state.directories.awaited.remove(&call.id),
         };
+        let mut has_other_portal = false;
         if let Some(Report { gathered_after, full, body }) = call.report {
             if full {
-                state.directories.hear(call.id, body.directory, &state.wanted);
+                state.directories.hear(call.id, body.directory, body.namespaces, &state.wanted);
             }
             if gathered_after.manager == state.run {
+                let listed = state.portals.get(&*state.name_of(Peer::Gateway(call.id)));
+                has_other_portal = listed.map(|it| it.address) != body.status.nvme;
                 state.reports.hear_gateway(call.id, gathered_after.elapsed, body.status);
             }
         }
         let has_answered = state.directories.has_answered(call.id);
-        Ok(CallOutcome { wants_full: !has_answered, had_changes: has_answered && !had_answered })
+        let had_changes = has_answered && !had_answered || has_other_portal;
+        Ok(CallOutcome { wants_full: !has_answered, had_changes })
     }
 
     fn orders(state: &State, id: GatewayId, version: u64) -> (Vec<GatewayOrder>, u64) {

@@ -44,8 +44,8 @@ pub(crate) use resync::{is_moving, reading};
 pub(crate) use traffic_history::Point;
 use twinsite_api::Name;
 use twinsite_api::admin::{AdminState, Event, EventKind, LoadBalancing, ResyncControl};
-use twinsite_api::sync::Removals;
 use twinsite_api::sync::wire::RunId;
+use twinsite_api::sync::{Portals, Registration, Removals};
 use twinsite_identity::Revoked;
 use twinsite_protocol::types::ids::{GatewayId, GroupId, NodeId, Peer, Site};
 use twinsite_protocol::types::snapshot::LogDate;
@@ -89,6 +89,8 @@ pub(crate) struct State {
     pub saved_gateways: BTreeMap<Name, Site>,
     introductions: BTreeMap<GatewayId, introductions::Introduced>,
     pub host_sets: BTreeMap<Name, HostSet>,
+    pub registrations: BTreeMap<Name, Registration>,
+    pub portals: Portals,
     pub maintenance: Maintenance,
     pub reports: Reports,
     pub orders: orders::Orders,
@@ -140,6 +142,8 @@ impl State {
             saved_gateways: BTreeMap::new(),
             introductions: BTreeMap::new(),
             host_sets: BTreeMap::new(),
+            registrations: BTreeMap::new(),
+            portals: Portals::new(),
             maintenance: Maintenance::default(),
             reports: Default::default(),
             orders: Default::default(),
@@ -251,7 +255,17 @@ impl State {
                 self.revoked.add(&roster.revoked);
                 self.set_roster(roster);
             }
-            Edit::Remove(Key::Version | Key::Roster) => unreachable!("these are only replaced"),
+            Edit::Put(Record::Host(name, registration)) => {
+                self.orders.register(&name, &registration);
+                self.registrations.insert(name, registration);
+            }
+            Edit::Put(Record::Portals(portals)) => {
+                self.orders.list_portals(&portals);
+                self.portals = portals;
+            }
+            Edit::Remove(Key::Version | Key::Roster | Key::Host(_) | Key::Portals) => {
+                unreachable!("these are only replaced")
+            }
             Edit::Put(Record::Gateways(gateways)) => self.set_gateways(gateways),
             Edit::Remove(Key::Gateways) => self.saved_gateways.clear(),
             // Node records are never deleted: a removed node keeps its record, which overrides the

@@ -8,7 +8,9 @@ use std::collections::{BTreeSet, HashMap};
 
 use twinsite_api::Name;
 use twinsite_api::sync::wire::{GatewayOrder, NodeOrder, WitnessOrder};
-use twinsite_api::sync::{ExportChunk, Listing, OrderId, SnapshotNames, Upload};
+use twinsite_api::sync::{
+    ExportChunk, Listing, Namespace, OrderId, Portals, Registration, SnapshotNames, Upload,
+};
 use twinsite_protocol::gateway::VolumeAddress;
 use twinsite_protocol::types::config::ConfigId;
 use twinsite_protocol::types::ids::{GroupId, Lane, NodeId, ShardIndex, VolumeId, WitnessId};
@@ -28,6 +30,15 @@ pub(super) enum Subject {
     OrderId(OrderId),
 }
 
+/// The same for an order to the gateways.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(super) enum Entry {
+    Volume(GroupId, VolumeId),
+    Snapshots(GroupId),
+    Host(Name),
+    Portals,
+}
+
 type NodeFeed = Feed<(Lane, Subject), (Lane, NodeOrder)>;
 
 /// One feed of orders for each node, one for all gateways, and one for all witnesses.
@@ -36,8 +47,7 @@ pub(crate) struct Orders {
     pub(super) nodes: HashMap<NodeId, NodeFeed>,
     /// The highest lane of any node that has been given an order.
     last_lane: Lane,
-    /// An order that names no volume is about the group's snapshots.
-    pub(super) gateways: Feed<(GroupId, Option<VolumeId>), GatewayOrder>,
+    pub(super) gateways: Feed<Entry, GatewayOrder>,
     /// An order that names no witness is for them all.
     pub(super) witnesses: Feed<GroupId, (Option<WitnessId>, WitnessOrder)>,
     /// A witness is sent the last known states unless it has applied more than this version.
@@ -80,8 +90,10 @@ impl Orders {
         }
         self.withdraw(group.id, &group.deleted_volumes);
         if !group.snapshots.is_empty() {
-            self.gateways
-                .set((group.id, None), GatewayOrder::Snapshots(group.id, group.snapshot_names()));
+            self.gateways.set(
+                Entry::Snapshots(group.id),
+                GatewayOrder::Snapshots(group.id, group.snapshot_names()),
+            );
         }
     }
 
@@ -92,9 +104,7 @@ impl Orders {
     pub(super) fn list(&mut self, group: &Group, volumes: &[Volume]) {
         let placements = Vec::from_iter(group.possible_members().copied());
         for volume in volumes {
-            if volume.committed.is_none() {
-                continue;
-            }
+            let Some(size) = volume.committed else { continue };
             let (id, shard) = (volume.spec.id, volume.spec.shard);
             let address = VolumeAddress { group: group.id, shard, volume: id };
             let listing = Listing {
@@ -105,6 +115,8 @@ impl Orders {
                 revoked: volume.fence.revoked.clone(),
                 limits: VolumeLimits { own: volume.limit, group: group.limit },
                 logged_name: volume.fence.presence.named,
+                namespace: volume.namespace.map(|id| Namespace { id, size }),
+                admissions: volume.admissions.clone(),
             };
             let order = match self.is_listed(group.id, shard) && volume.former_names.is_empty() {
                 _ if volume.fence.presence.is_deleted() => {
@@ -119,8 +131,17 @@ impl Orders {
                 true => GatewayOrder::Publish(volume.name.clone(), listing),
                 false => GatewayOrder::Refresh(volume.name.clone(), listing),
             };
-            self.gateways.set((group.id, Some(id)), order);
+            self.gateways.set(Entry::Volume(group.id, id), order);
         }
+    }
+
+    pub(super) fn register(&mut self, host: &Name, registration: &Registration) {
+        let order = GatewayOrder::Host(host.clone(), registration.clone());
+        self.gateways.set(Entry::Host(host.clone()), order);
+    }
+
+    pub(super) fn list_portals(&mut self, portals: &Portals) {
+        self.gateways.set(Entry::Portals, GatewayOrder::Portals(portals.clone()));
     }
 
     /// Whether the gateways are sent the whole listings of the shard's volumes.
@@ -144,9 +165,9 @@ impl Orders {
         }
         self.deleted.insert(group, volumes);
         self.withdraw(group, &tombstone.deleted_volumes);
-        if self.gateways.get(&(group, None)).is_some() {
+        if self.gateways.get(&Entry::Snapshots(group)).is_some() {
             let none = SnapshotNames { revision: u64::MAX, ..SnapshotNames::default() };
-            self.gateways.set((group, None), GatewayOrder::Snapshots(group, none));
+            self.gateways.set(Entry::Snapshots(group), GatewayOrder::Snapshots(group, none));
         }
         self.seen_serving.remove(&group);
         self.promotions.remove(&group);
@@ -165,7 +186,7 @@ impl Orders {
 
     /// Stops listing a volume to the gateways that have yet to hear of it, and deletes nothing.
     pub(super) fn unlist(&mut self, group: GroupId, volume: VolumeId) {
-        self.gateways.remove(&(group, Some(volume)));
+        self.gateways.remove(&Entry::Volume(group, volume));
     }
 
     /// The volumes that a deleted group's tombstone names. None if the group has no tombstone.
@@ -271,7 +292,8 @@ impl Orders {
 
     fn withdraw(&mut self, group: GroupId, volumes: &[(VolumeId, Name)]) {
         for (id, name) in volumes {
-            self.gateways.set((group, Some(*id)), GatewayOrder::Withdraw(name.clone(), group, *id));
+            self.gateways
+                .set(Entry::Volume(group, *id), GatewayOrder::Withdraw(name.clone(), group, *id));
         }
     }
 }

@@ -199,6 +199,22 @@ impl Client {
         self.delete(&format!("host-sets/{set}"))
     }
 
+    pub fn hosts(&self) -> Result<Vec<HostView>, Error> {
+        self.get("hosts")
+    }
+
+    pub fn register_host(&self, host: &Name, request: &RegisterHost) -> Result<HostAccess, Error> {
+        self.post(&format!("hosts/{host}"), request, None)
+    }
+
+    pub fn unregister_host(&self, host: &Name) -> Result<(), Error> {
+        self.delete(&format!("hosts/{host}"))
+    }
+
+    pub fn host_access(&self, host: &Name) -> Result<HostAccess, Error> {
+        self.get(&format!("hosts/{host}/access"))
+    }
+
     pub fn capacity(&self) -> Result<Capacity, Error> {
         self.get("capacity")
     }
