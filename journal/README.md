@@ -29,7 +29,8 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [answers-in-time](answers-in-time.md): knowing how long a request has waited, when nothing in it says so.
 - [nbd-on-the-gateways-thread](nbd-on-the-gateways-thread.md): an NBD server with no task for each request.
 - [a-seam-for-front-ends](a-seam-for-front-ends.md): several protocols on one lane, and many payloads on their way at once.
-- [nvme-without-sockets](nvme-without-sockets.md): NVMe/TCP as state machines, what Linux made of them, and what a gateway still needs.
+- [nvme-without-sockets](nvme-without-sockets.md): NVMe/TCP as state machines, and what Linux made of them.
+- [serving-nvme](serving-nvme.md): Registered hosts, the ids and sizes of namespaces, the listener, and what it costs.
 - [one-task-owns-the-sockets](one-task-owns-the-sockets.md): what a hop between threads costs, and how it is avoided.
 - [keeping-vigil](keeping-vigil.md): polling between steady writes, without robbing other threads.
 - [slabs](slabs.md): why the data of small writes lies end to end.

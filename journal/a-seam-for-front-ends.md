@@ -35,4 +35,4 @@ A front end keeps its own timers, since `poll` has the lane's waker, as NBD's ta
 
 The first test of it hung. Its scripted node refused a write with `NoSpace`, and the router holds that answer until the write has expired, which takes ticks that the scene does not have.
 
-No driver says `Fetching` yet, and nor does the simulator. [nvme-without-sockets](nvme-without-sockets.md) lists what remains.
+[serving-nvme](serving-nvme.md) has the front end that uses it.

@@ -30,22 +30,4 @@ its search stops at the first group that *differs*. So the run used a copy of th
 
 The guests are emulated, so none of this says anything about speed. The story of bad callers in `tests/target/hostile.rs` is both a property test and the fuzz target. It has not yet run under libFuzzer.
 
-## What remains
-In the log and the gateway's state machine, under the simulator:
-1. The rule for late writes. `Connection::fetch` must fix the write's mark and its stamp, which `send` still reads when the payload has come. A refused write is bounced, and never renewed.
-2. An identity for a registered host, with one grant for each attachment, whose paths are controllers. Such a connection needs no `Check`.
-3. A simulated driver that says `Fetching` and `Unfetched`. `finish_earlier_writes` sees only the writes that have been sent.
-4. Reservations as changes of fences. The crate only parses and reports them, and has no log page or event for their notifications.
-5. A way to tell the front end that a shard serves again while no request comes, and the hold of `--resume manual`.
-
-In the manager: registered hosts with their NQNs, sites and secrets; namespace ids that are never reused; each gateway's portal and its range of controller ids. All of those go into the directory.
-
-In the daemon:
-1. A listener that is off by default. It bounds its `Greeting`s with `handshakes`, finds the shard and the host, and moves the socket by `Inbox::spawn`. Discovery stays on the main thread.
-2. A `FrontEnd` that owns the sockets and one `Subsystem` for each shard. It polls all that has arrived before it ticks. It keeps a queue of requests for each namespace, and opens that by `Backend::connect` at its first use.
-   `Request` leads to `announce`, `Admitted` to both `fetch`es, `Payload` to `submit`, and `Failed` to `drop_fetch`. A deallocation is one request for each range.
-3. The crate waits 30 s for a payload, which is too long to hold a lane's room. The front end must fail such a write sooner, and must ask `is_overdue` for those that wait.
-4. Replies that a host does not read are outside the lane's budget: up to 33 MiB for each queue. NBD's `Budgets` has to cover them.
-5. Views from the directory and from the shard's state, and statuses for each `Failure`.
-
-Fused commands, TLS, Diffie-Hellman groups and aborting an I/O command are not built. `bench` and the audit do not use the initiator yet.
+[serving-nvme](serving-nvme.md) says how the gateways came to serve it. A keep-alive of zero is accepted since then.

@@ -40,6 +40,8 @@ pub enum Problem {
         "other machines could reach nbd = {0:?}; if they should, set nbd_beyond_loopback = true"
     )]
     NbdExposed(String),
+    #[error("nvme = \"{0}\" is told to hosts, so it must name one address and one port")]
+    VagueNvme(SocketAddr),
     #[error("nbd_socket = {0:?} is not an absolute path")]
     RelativeSocket(PathBuf),
     #[error("[local] carries its token in the clear, so it cannot listen on {0}, beyond loopback")]
@@ -83,6 +85,9 @@ impl Check for GatewaySettings {
         lanes(self.lanes)?;
         if let Some(socket) = self.nbd_socket.as_ref().filter(|socket| socket.is_relative()) {
             return Err(Problem::RelativeSocket(socket.clone()));
+        }
+        if let Some(vague) = self.nvme.filter(|it| it.ip().is_unspecified() || it.port() == 0) {
+            return Err(Problem::VagueNvme(vague));
         }
         if let Some(NbdAddress::Tcp(address)) = self.nbd.as_deref().map(NbdAddress::from) {
             let (host, _) = split("nbd", address)?;

@@ -145,6 +145,10 @@ pub struct GatewaySettings {
     /// for hosts that cannot claim. If it is not given, it is on in a lab, and until an upgrade from 0.4 has
     /// been finalised. See `journal/no-write-without-a-grant.md`.
     pub anonymous_writes: Option<bool>,
+    /// Where it listens for NVMe/TCP, as the `IP:PORT` that hosts are to use. That gives any Linux host several
+    /// paths. It is off unless it is given, because that data is not encrypted. Turn it on in a network that only
+    /// your hosts reach. See `journal/serving-nvme.md`.
+    pub nvme: Option<SocketAddr>,
     /// The manager's `HOST:PORT`, or several with commas between them.
     pub manager: String,
     /// Off unless it is given, as [for a node](NodeSettings::metrics).
@@ -192,6 +196,9 @@ pub enum NbdAddress<'a> {
     Unix(&'a Path),
 }
 
+/// In the environment of a lab's gateway, it has the address for NVMe/TCP.
+pub const LAB_NVME_VARIABLE: &str = "TWINSITE_LAB_NVME";
+
 /// Where a gateway listens, and where `twinsite claim` looks for one, unless they are told otherwise.
 pub const DEFAULT_SOCKET: &str = "/run/twinsite/nbd";
 
@@ -213,6 +220,13 @@ impl GatewaySettings {
     /// releases would refuse it.
     pub fn allows_anonymous_writes(&self) -> Option<bool> {
         self.anonymous_writes.or(self.cuts_file.is_some().then_some(true))
+    }
+
+    /// The choice of `nvme`. A lab makes it by [`LAB_NVME_VARIABLE`], since older releases would refuse the key.
+    pub fn nvme_address(&self) -> Option<SocketAddr> {
+        self.nvme.or_else(|| {
+            self.cuts_file.as_ref().and(std::env::var(LAB_NVME_VARIABLE).ok())?.parse().ok()
+        })
     }
 
     /// The Unix socket beside which the grants of local processes are recorded.

@@ -44,6 +44,9 @@ pub(crate) struct State {
     #[serde(default)]
     pub(crate) encrypted: BTreeSet<String>,
     pub(crate) first_port: u16,
+    /// A lab that an earlier release has started has not claimed them.
+    #[serde(default)]
+    pub(crate) has_nvme_ports: bool,
     pub(crate) cuts: CutList,
     /// Drawn by `up` and cleared by `down`.
     pub(crate) session: Option<u32>,
@@ -113,6 +116,7 @@ impl Lab {
     pub(crate) fn begin_session(&mut self) -> anyhow::Result<()> {
         let State { topology, first_port, .. } = self.state;
         self.state.first_port = ports::claim(&self.folder, topology.ports_needed(), first_port)?;
+        self.state.has_nvme_ports = true;
         self.state.cuts = CutList::default();
         self.state.session = Some(rand::random());
         self.write_configs()?;
@@ -122,6 +126,16 @@ impl Lab {
             replace_json(&self.folder.disk_faults(node), &DiskFaults::default())?;
         }
         self.save()
+    }
+
+    /// Lets a lab that an earlier release has started serve NVMe/TCP, if the ports that follow its own are free.
+    pub(crate) fn claim_nvme_ports(&mut self) -> anyhow::Result<()> {
+        let State { topology, first_port, has_nvme_ports: false, .. } = self.state else {
+            return Ok(());
+        };
+        let ports = first_port..first_port + topology.ports_needed();
+        self.state.has_nvme_ports = ports::extend(&self.folder, ports, topology.nvme_ports())?;
+        self.save_state()
     }
 
     /// Gives a master key to each node that is to begin to encrypt.
@@ -185,6 +199,7 @@ impl Lab {
             log: self.folder.log(member),
             nbd: (member.role == Role::Gateway).then_some(member.address),
             nbd_socket: self.sockets().of(member),
+            nvme: plan.nvme_address(member).filter(|_| self.state.has_nvme_ports),
             metrics: member.metrics(),
         };
         Manifest {
@@ -216,6 +231,7 @@ impl State {
             encrypt: false,
             encrypted: BTreeSet::new(),
             first_port: 0,
+            has_nvme_ports: false,
             cuts: CutList::default(),
             session: None,
             runs: BTreeMap::new(),

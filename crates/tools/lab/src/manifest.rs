@@ -42,6 +42,8 @@ pub(crate) struct ProcessEntry {
     pub(crate) nbd: Option<SocketAddr>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) nbd_socket: Option<PathBuf>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) nvme: Option<SocketAddr>,
     /// Serves `/metrics`, `/healthz` and `/readyz`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) metrics: Option<SocketAddr>,

@@ -20,6 +20,24 @@ const ATTEMPTS: usize = 2000;
 
 /// Returns the first of `count` ports: `former` again if those are still to be had.
 pub(crate) fn claim(lab: &Folder, count: u16, former: u16) -> anyhow::Result<u16> {
+    let pool = pool();
+    let drawn = (0..ATTEMPTS).map(|_| rand::random_range(pool.start..pool.end - count));
+    let candidates = Some(former).filter(|first| pool.contains(first)).into_iter().chain(drawn);
+    claim_any(lab, candidates.map(|first| first..first + count), count)?
+        .with_context(|| format!("cannot find {count} free ports in a row; delete some old labs"))
+}
+
+/// Makes `ports` those of a lab that has all but the last `more` already. Returns false if they are taken.
+pub(crate) fn extend(lab: &Folder, ports: Range<u16>, more: u16) -> anyhow::Result<bool> {
+    claim_any(lab, [ports].into_iter(), more).map(|it| it.is_some())
+}
+
+/// Takes the first range that no other lab has, and whose last `new` ports are free.
+fn claim_any(
+    lab: &Folder,
+    candidates: impl Iterator<Item = Range<u16>>,
+    new: u16,
+) -> anyhow::Result<Option<u16>> {
     let (path, _lock) = lock_register().context("cannot use the list of the labs' ports")?;
     let listed = fs::read(&path).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok());
     let mut claims: BTreeMap<PathBuf, Range<u16>> = listed.unwrap_or_default();
@@ -27,24 +45,17 @@ pub(crate) fn claim(lab: &Folder, count: u16, former: u16) -> anyhow::Result<u16
         dir != lab.path() && Folder::at(dir).is_ok_and(|dir| dir.state().exists())
     });
 
-    let pool = pool();
-    let drawn = (0..ATTEMPTS).map(|_| rand::random_range(pool.start..pool.end - count));
-    let candidates = Some(former).filter(|first| pool.contains(first)).into_iter().chain(drawn);
+    let is_free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
     let ports = candidates
-        .map(|first| first..first + count)
         .filter(|ports| {
             claims.values().all(|other| other.end <= ports.start || ports.end <= other.start)
         })
-        .find(|ports| {
-            ports.clone().all(|port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok())
-        })
-        .with_context(|| {
-            format!("cannot find {count} free ports in a row; delete some old labs")
-        })?;
+        .find(|ports| (ports.end - new..ports.end).all(is_free));
+    let Some(ports) = ports else { return Ok(None) };
 
     claims.insert(lab.path().to_owned(), ports.clone());
     replace_json(&path, &claims)?;
-    Ok(ports.start)
+    Ok(Some(ports.start))
 }
 
 /// Not under `TMPDIR`, on which two labs may disagree.

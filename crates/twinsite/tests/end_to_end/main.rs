@@ -28,6 +28,7 @@ mod late_writes;
 mod limits;
 mod maintenance;
 mod monitoring;
+mod nvme;
 mod on_call;
 mod openapi;
 mod operators;

@@ -20,7 +20,7 @@ const CAPABILITIES: u64 = (QUEUE_SIZE_MAX as u64 - 1) | 1 << 16 | 15 << 24 | 1 <
 pub(super) const KEEP_ALIVE_SLACK: Duration = Duration::from_secs(1);
 const KEEP_ALIVE_MAX: Duration = Duration::from_secs(600);
 
-/// Only a discovery controller may do without keep-alives. It then ends after so long without a command.
+/// A discovery controller that gets no keep-alives ends after so long without a command.
 const DISCOVERY_IDLE_MAX: Duration = Duration::from_secs(120);
 
 /// How many ids the log of changed namespaces holds.
@@ -51,10 +51,9 @@ fn check_view(view: &View) {
     assert!(view.namespaces.len() <= NAMESPACES_MAX, "a view has too many namespaces");
 }
 
-/// Without keep-alives, a controller would outlive a host that has died.
-pub(super) fn check_keep_alive(connect: &Connect, time: Duration) -> Result<(), Status> {
-    let is_valid = time <= KEEP_ALIVE_MAX && (!time.is_zero() || connect.subsystem.is_discovery());
-    is_valid.then_some(()).ok_or(Status::INVALID_KEEP_ALIVE)
+/// If it is zero, only the driver's socket shows that the host has died.
+pub(super) fn check_keep_alive(time: Duration) -> Result<(), Status> {
+    (time <= KEEP_ALIVE_MAX).then_some(()).ok_or(Status::INVALID_KEEP_ALIVE)
 }
 
 impl Controller {
@@ -90,7 +89,8 @@ impl Controller {
 
     pub(super) fn has_expired(&self, now: Duration) -> bool {
         let time = Some(self.connect.keep_alive).filter(|it| !it.is_zero());
-        now >= self.last_heard + time.unwrap_or(DISCOVERY_IDLE_MAX) + KEEP_ALIVE_SLACK
+        let time = time.or(self.is_discovery().then_some(DISCOVERY_IDLE_MAX));
+        time.is_some_and(|time| now >= self.last_heard + time + KEEP_ALIVE_SLACK)
     }
 
     pub(super) fn set_view(&mut self, view: Arc<View>, wire: &mut Wire) {
@@ -205,7 +205,7 @@ impl Controller {
             (feature::EVENTS, _) => self.events.enabled = value & self.notices(),
             (feature::KEEP_ALIVE, _) => {
                 let time = Duration::from_millis(value.into());
-                check_keep_alive(&self.connect, time)?;
+                check_keep_alive(time)?;
                 self.connect.keep_alive = time;
             }
             (feature::QUEUES, false) if self.has_had_io_queue => {

@@ -15,7 +15,7 @@ use crate::{Nqn, Status, TRANSFER_MAX};
 /// The driver bounds their number.
 pub struct Greeting {
     pub(super) wire: Wire,
-    pub(super) deadline: Duration,
+    deadline: Duration,
     has_said_hello: bool,
     /// The id of the Connect command, which has not been answered.
     pub(super) command: u16,

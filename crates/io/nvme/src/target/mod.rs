@@ -47,7 +47,7 @@ pub const CONTROLLERS_MAX: usize = 32;
 /// The most queues of a subsystem that have yet to prove a secret. One more ends the oldest.
 pub const UNPROVEN_MAX: usize = 64;
 
-/// How long a caller has to connect and prove its secret.
+/// How long a caller has to connect, and then to prove its secret.
 pub const GREETING_TIME: Duration = Duration::from_secs(10);
 
 /// How long a host has to send data that it is asked for, or to read an excess of output.

@@ -114,7 +114,7 @@ impl Subsystem {
             wire: greeting.wire,
             controller: controller.unwrap_or_default(),
             verifier: secrets.map(|secrets| Verifier::new(Parties { host, subsystem, secrets })),
-            greeting_deadline: Some(greeting.deadline),
+            greeting_deadline: Some(now + GREETING_TIME),
             congested_since: None,
             requests: Requests::default(),
             is_ending_reported: false,
@@ -147,7 +147,7 @@ impl Subsystem {
         connect: &Connect,
         view: Arc<View>,
     ) -> Result<u16, Rejection> {
-        check_keep_alive(connect, connect.keep_alive)?;
+        check_keep_alive(connect.keep_alive)?;
         let mut in_turn = (self.last_id + 1..self.ids.end).chain(self.ids.start..=self.last_id);
         let free = in_turn.find(|id| !self.controllers.contains_key(id));
         let id = free.filter(|_| self.has_room_for(&connect.host)).ok_or(Status::CONNECT_BUSY)?;
@@ -189,6 +189,16 @@ impl Subsystem {
 
     pub fn link(&mut self, id: QueueId) -> &mut Link {
         &mut self.queues.get_mut(&id).expect("the queue has been removed").wire.link
+    }
+
+    /// The controller of a queue that has not ended.
+    pub fn controller_of(&self, id: QueueId) -> Option<u16> {
+        Some(&self.queues[&id]).filter(|it| it.wire.ending.is_none()).map(|it| it.controller)
+    }
+
+    /// Whether the queue goes on, and its host has proved its secret on it, or has none.
+    pub fn is_proven(&self, id: QueueId) -> bool {
+        self.controller_of(id).is_some() && self.queues[&id].greeting_deadline.is_none()
     }
 
     /// Returns a queue that has got output, or has ended, other than by a poll of its own.

@@ -35,7 +35,7 @@ fn a_connect_is_refused_with_a_status_that_says_why() {
     assert_eq!(status(rig.admin(&stranger)), Status::CONNECT_INVALID_HOST);
     let unknown = Session::admin(rig.pipe(), &host, &stranger.name);
     assert_eq!(status(unknown), Status::CONNECT_INVALID_PARAMETER);
-    let silent = Host { keep_alive: Default::default(), ..host.clone() };
+    let silent = Host { keep_alive: std::time::Duration::from_secs(601), ..host.clone() };
     assert_eq!(status(rig.admin(&silent)), Status::INVALID_KEEP_ALIVE);
     let too_large = rig.admin(&host).unwrap().io_queue(rig.pipe(), QUEUE_SIZE_MAX + 1);
     assert_eq!(status(too_large), Status::CONNECT_INVALID_PARAMETER);

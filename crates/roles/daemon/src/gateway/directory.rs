@@ -14,6 +14,7 @@ use twinsite_api::sync::{
 use twinsite_protocol::gateway::{ConnectionId, VolumeAddress, Voucher};
 use twinsite_protocol::types::ids::VolumeId;
 use twinsite_protocol::types::snapshot::SnapshotId;
+use twinsite_protocol::types::version::Version;
 use twinsite_settings::GatewaySettings;
 
 use super::cache::Cache;
@@ -73,12 +74,14 @@ impl Volumes {
         let volumes = Volumes::new(directory, Arc::new(move |volume| vouchers.ask(volume)));
         let (has_socket, serves_unattached) =
             (settings.socket().is_some(), settings.serve_unattached);
-        let reported = volumes.clone();
+        let (reported, nvme, in_force) =
+            (volumes.clone(), settings.nvme_address(), manager.in_force.clone());
         let status = move || {
             reported.reports.send_modify(|count| *count += 1);
             let open = reported.open().values().copied().collect();
             let latencies = reported.latencies().collect(std::time::Instant::now());
-            Some(GatewayStatus { open, latencies, has_socket, serves_unattached })
+            let nvme = nvme.filter(|_| in_force.get() >= Version::TAGGED);
+            Some(GatewayStatus { open, latencies, has_socket, serves_unattached, nvme })
         };
         Ok((volumes, sync::gateway(manager, settings.id, cached, introducer, publish, status)))
     }
@@ -195,6 +198,8 @@ pub(super) mod tests {
                     revoked: Default::default(),
                     limits: Default::default(),
                     logged_name: None,
+                    namespace: None,
+                    admissions: [].into(),
                 },
             )
         };

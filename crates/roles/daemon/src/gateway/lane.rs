@@ -20,6 +20,7 @@ use twinsite_settings::GatewaySettings;
 use super::backend::{Backend, Orders, Services};
 use super::compression;
 use super::nbd::Nbd;
+use super::nvme::Nvme;
 use crate::monitor::Monitor;
 use crate::process;
 
@@ -84,6 +85,7 @@ pub(super) async fn run(
     }
     let backend = Rc::new(Backend::new(lane, gateway, services, monitor.for_lane(lane)));
     backend.add_front_end(Nbd::new(budgets));
+    backend.add_front_end(Nvme::default());
     backend.follow_groups_of(&points);
     spawn_on_lane(backend.clone().follow_directory());
     spawn_on_lane(backend.clone().follow_limits());

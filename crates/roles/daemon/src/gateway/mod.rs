@@ -1,4 +1,4 @@
-//! `twinsite gateway`: serves volumes to hosts over NBD, and sends their requests to the nodes.
+//! `twinsite gateway`: serves volumes to hosts over NBD and NVMe/TCP, and sends their requests to the nodes.
 //!
 //! The main thread's `reception` answers a host's handshake, and gives its connection to the `lane` that
 //! owns the volume's shard. A write then takes these steps, all in that lane:
@@ -23,6 +23,7 @@ mod lane;
 mod latencies;
 mod listen;
 mod nbd;
+mod nvme;
 mod points;
 mod reception;
 mod records;
@@ -141,6 +142,10 @@ async fn serve(
     if old_writes_live_for.is_some() {
         tracing::info!("took over the sockets of the last run, which has stopped cleanly");
     }
+    let nvme = match settings.nvme_address() {
+        Some(address) => Some(process::listen(&address.to_string()).await?),
+        None => None,
+    };
     let records = settings
         .socket()
         .map(|socket| Records::open(socket, &settings.dir, folder_past, introducer.is_returning))
@@ -208,6 +213,11 @@ async fn serve(
         in_force,
     });
     spawn_local(reception.clone().report_departures());
+    if let Some(socket) = nvme {
+        let (revoked, own) =
+            (manager.credential.revoked().clone(), (setup.settings.id, setup.settings.site));
+        nvme::Listener::start(socket, reception.clone(), revoked, own);
+    }
     let accept = twinsite_nbd::accept(listener, Some(tls), reception.clone(), Limits::default());
     let accepting = spawn_local(accept).abort_handle();
     started.set(Some(Running { reception, accepting, sockets, caretaker }));

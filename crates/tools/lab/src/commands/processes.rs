@@ -128,6 +128,7 @@ impl Launch {
             // The processes inherit this. With huge pages even a keeper takes 9 MB.
             let _ = rustix::thread::disable_transparent_huge_pages(true);
         }
+        lab.claim_nvme_ports()?;
         let mut started = Vec::new();
         let outcome = members.iter().try_for_each(|&member| {
             if lab.process(member).is_none() {

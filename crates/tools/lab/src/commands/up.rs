@@ -201,6 +201,9 @@ fn summary(folder: &Folder, manifest: &Manifest) -> String {
         if let Some(nbd) = process.nbd {
             writeln!(text, "  {:<14}nbd://{nbd}", process.name).expect("a string takes anything");
         }
+        if let Some(nvme) = process.nvme {
+            writeln!(text, "  {:<14}NVMe/TCP at {nvme}", "").expect("a string takes anything");
+        }
         if let Some(socket) = &process.nbd_socket {
             writeln!(text, "  {:<14}{}", "", socket.display()).expect("a string takes anything");
         }

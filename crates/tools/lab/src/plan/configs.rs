@@ -88,6 +88,7 @@ impl Configs<'_> {
             nbd_tls: NbdTls::default(),
             serve_unattached: true,
             anonymous_writes: None,
+            nvme: None,
             lanes: None,
             metrics: member.metrics(),
             manager: self.managers(member),

@@ -73,9 +73,14 @@ impl Topology {
         (lanes < lanes_for_cores(cores)).then_some(lanes)
     }
 
-    /// One for each process that there may be, for each site's floor server, and for each link's callers.
+    /// One for each process that there may be, for each site's floor server, for each link's callers, and
+    /// at the end those for NVMe/TCP.
     pub(crate) fn ports_needed(self) -> u16 {
-        Plan::new(self, 0).link_port(self.links().into())
+        Plan::new(self, 0).link_port(self.links().into()) + self.nvme_ports()
+    }
+
+    pub(crate) fn nvme_ports(self) -> u16 {
+        2 * self.gateways_per_site
     }
 
     fn links(self) -> u16 {

@@ -26,6 +26,13 @@ impl Plan {
         self.local_address(self.floor_slot + Site::BOTH.len() + link).port()
     }
 
+    /// Where a gateway listens for NVMe/TCP.
+    pub(crate) fn nvme_address(&self, member: &Member) -> Option<SocketAddr> {
+        let mut gateways = self.members.iter().filter(|it| it.role == super::Role::Gateway);
+        let place = gateways.position(|it| it == member)?;
+        Some((std::net::Ipv4Addr::LOCALHOST, self.link_port(self.links + place)).into())
+    }
+
     pub(super) fn number(&self, member: &Member) -> u16 {
         member.address.port() - self.first_port
     }

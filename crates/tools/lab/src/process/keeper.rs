@@ -57,7 +57,10 @@ pub(crate) fn keep(dir: &Path, name: &str, binary: Option<PathBuf>) -> anyhow::R
     let member = plan.select(name)?[0];
     note(format_args!("{STARTING} {name}"));
     let binary = binary.map_or_else(current_exe, Ok)?;
-    let mut child = command(&binary, &folder, &plan, member)?.stdout(std::io::stderr()).spawn()?;
+    let nvme = plan.nvme_address(member).filter(|_| state.has_nvme_ports);
+    let mut command = command(&binary, &folder, &plan, member)?;
+    command.envs(nvme.map(|it| (twinsite_settings::LAB_NVME_VARIABLE, it.to_string())));
+    let mut child = command.stdout(std::io::stderr()).spawn()?;
     let report = serde_json::to_string(&Process::identify(child.id())?)?;
     if writeln!(std::io::stdout(), "{report}").is_err() {
         // The spawner is gone, so nobody would ever know of this process or stop it.

@@ -7,5 +7,6 @@ mod holders;
 mod image;
 mod libvirt;
 mod monitor;
+mod multipath;
 mod nvme;
 mod package;

@@ -139,10 +139,7 @@ impl<F: FrontEnd> Intake<'_, F> {
     ) {
         self.tell(handle, HostEvent::Seen { check, is_there, checks });
     }
-}
 
-#[cfg_attr(not(test), expect(dead_code, reason = "NBD's hosts send their payloads unasked"))]
-impl<F: FrontEnd> Intake<'_, F> {
     /// The host is about to be asked for the admitted request's payload.
     pub(in crate::gateway) fn fetch(&self, handle: &Handle) -> Fetch {
         let tag = Tag(self.backend.new_number());

@@ -34,7 +34,7 @@ use twinsite_protocol::types::outcome::Failure;
 use twinsite_protocol::types::time::Instant;
 use twinsite_protocol::wire::message::Message;
 
-pub(super) use self::front_end::{Client, FrontEnd, Intake, Notice};
+pub(super) use self::front_end::{Client, Fetch, FrontEnd, Intake, Notice};
 use self::handle::{Connection, Connections};
 pub(super) use self::handle::{Handle, Purpose, Target};
 pub(super) use self::inbox::{Berth, Inbox, Orders};

@@ -1,0 +1,75 @@
+//! Converts commands, answers and errors between the NVMe target's types and the protocol's.
+
+use twinsite_nvme::Status;
+use twinsite_nvme::target::{self, Answer, Payload, Request};
+use twinsite_protocol::gateway::{Demand, HostRequest};
+use twinsite_protocol::types::extent::{Content, Extent, Piece};
+use twinsite_protocol::types::outcome::{Failure, Outcome};
+use twinsite_protocol::types::time::Instant;
+
+fn extent(target::Extent { offset, len }: target::Extent) -> Extent {
+    Extent { offset, len }
+}
+
+pub(super) fn demand(request: Request, since: Instant) -> Demand {
+    if let Some(whole) = without_payload(request) {
+        return whole.demand(since);
+    }
+    let bytes = if let Request::Write(extent) = request { extent.len } else { 0 };
+    let is_exempt = request == Request::ChangeReservation;
+    Demand { bytes, writes: true, is_glance: false, is_exempt, is_unseen: false, since }
+}
+
+pub(super) fn without_payload(request: Request) -> Option<HostRequest> {
+    match request {
+        Request::Read(it) => Some(HostRequest::Read(extent(it))),
+        Request::Flush => Some(HostRequest::Flush),
+        Request::ReportReservation => unreachable!("the target offers no reservations"),
+        Request::Write(_) | Request::Deallocate | Request::ChangeReservation => None,
+    }
+}
+
+/// Or else the answer, if it asks for nothing.
+pub(super) fn with_payload(payload: Payload) -> Result<HostRequest, Result<Answer, Status>> {
+    match payload {
+        Payload::Write { offset, data } => {
+            Ok(HostRequest::Write(Piece { offset, content: Content::Data(data) }))
+        }
+        Payload::Deallocate(ranges) if ranges.is_empty() => Err(Ok(Answer::Done)),
+        Payload::Deallocate(ranges) => {
+            Ok(HostRequest::Trim(ranges.into_iter().map(extent).collect()))
+        }
+        Payload::Reservation(_) => unreachable!("the target offers no reservations"),
+    }
+}
+
+pub(super) fn answer(result: Result<Outcome, Failure>) -> Result<Answer, Status> {
+    let part = |piece: Piece| match piece.content {
+        Content::Data(data) => Ok(data),
+        Content::Zero(len) => Ok(target::zeros(len as usize)),
+        Content::Lost(_) => Err(Status::UNRECOVERED_READ_ERROR),
+    };
+    match result.map_err(status)? {
+        Outcome::Written => Ok(Answer::Done),
+        Outcome::Read(pieces) => {
+            pieces.into_iter().map(part).collect::<Result<_, _>>().map(Answer::Data)
+        }
+        Outcome::Map(_) | Outcome::Described(_) => unreachable!("no command asks for that"),
+    }
+}
+
+/// What a path's commands get after it has failed to open, unless the host should use another.
+pub(super) fn refusal(failure: Failure) -> Option<Status> {
+    Some(status(failure)).filter(|it| ![Status::PATH_ERROR, Status::PATH_INACCESSIBLE].contains(it))
+}
+
+fn status(failure: Failure) -> Status {
+    match failure {
+        Failure::Unavailable => Status::PATH_INACCESSIBLE,
+        Failure::Fenced(_) | Failure::TooManySeats => Status::RESERVATION_CONFLICT,
+        Failure::Lost => Status::UNRECOVERED_READ_ERROR,
+        Failure::NoSpace => Status::CAPACITY_EXCEEDED,
+        Failure::OutOfRange => Status::OUT_OF_RANGE,
+        _ => Status::PATH_ERROR,
+    }
+}

@@ -1,0 +1,111 @@
+//! A Linux host with nothing but nvme-cli uses ext4 by four paths, whatever happens to them.
+
+use std::time::Duration;
+
+use serde_json::Value;
+
+use super::guest::Guest;
+use crate::harness::{Expect, Lab, eventually};
+
+const STATES: &str = "cat /sys/block/nvme*c*n1/ana_state | sort | xargs";
+const ALL_WELL: &str = "non-optimized non-optimized optimized optimized";
+
+/// The lab tells hosts of addresses on the loopback network. This makes those the ones outside.
+const LOOPBACK_OUTSIDE: &str = "ip address flush dev lo;
+    echo 1 >/proc/sys/net/ipv4/conf/all/route_localnet; ip route add 127.0.0.0/8 via 10.0.2.2";
+
+/// The writes go to distinct blocks, and each is read back and checked soon afterwards.
+const FIO: &str =
+    "fio --name=load --filename=/mnt/load --size=1g --fallocate=none --rw=randwrite --bs=4k
+    --direct=1 --ioengine=libaio --iodepth=8 --rate_iops=100 --verify=crc32c --verify_backlog=32
+    --verify_fatal=1 --verify_state_save=0 --thread --output-format=json --output=/run/fio.json";
+
+fn await_paths(guest: &mut Guest) {
+    let live = "cat /sys/class/nvme/nvme*/state | sort -u";
+    eventually("all paths are well", || guest.run(STATES) == ALL_WELL && guest.run(live) == "live");
+}
+
+#[track_caller]
+fn await_writes(guest: &mut Guest) {
+    let line = "test ! -e /run/failed; echo $(wc -l </run/sums) $(du -k /mnt/load 2>/dev/null | cut -f1) 0";
+    let mut progress = || {
+        let numbers =
+            Vec::from_iter(guest.run(line).split(' ').map(|it| it.parse::<u64>().unwrap()));
+        (numbers[0], numbers[1])
+    };
+    let (files, kib) = progress();
+    eventually("both loads have gone on", || {
+        let now = progress();
+        now.0 >= files + 2 && now.1 >= kib + 800
+    });
+}
+
+/// Runs fio from before a fault until after its repair, and returns its longest request.
+fn longest_request(guest: &mut Guest, lab: &Lab, fault: &str, repair: &str) -> Duration {
+    guest.run(&format!("rm -f /mnt/load /run/fio.*; ({FIO} & echo $! >/run/fio.pid; wait; touch /run/fio.end) >/dev/console 2>&1 &"));
+    await_writes(guest);
+    lab.control(fault).succeeds();
+    await_writes(guest);
+    await_writes(guest);
+    lab.control(repair).succeeds();
+    lab.wait_in_sync();
+    await_paths(guest);
+    await_writes(guest);
+    let report = guest.run("kill -INT $(cat /run/fio.pid); until [ -e /run/fio.end ]; do sleep 0.1; done; cat /run/fio.json");
+    let job =
+        &serde_json::from_str::<Value>(&report[report.find('{').unwrap()..]).unwrap()["jobs"][0];
+    assert!(job["error"] == 0 && job["read"]["total_ios"].as_u64() > Some(0), "{fault}: {report}");
+    let longest = ["read", "write"].map(|kind| job[kind]["lat_ns"]["max"].as_u64().unwrap());
+    Duration::from_nanos(longest[0].max(longest[1]))
+}
+
+#[test]
+fn linux_gets_no_error_and_no_long_stall_when_a_gateway_dies_or_freezes_or_its_site_is_cut_off_or_lost()
+ {
+    let lab = Lab::up("--gateways-per-site 2");
+    lab.add_volume("v", "g", "a", "2GiB");
+    lab.admin("hosts register db --nqn nqn.2027-01.test:db --site b --from 127.0.0.1").succeeds();
+    lab.admin("volume attach v --host db").succeeds();
+    let guest = &mut Guest::boot_without_volumes();
+    guest.run(LOOPBACK_OUTSIDE);
+    // The guest's module is loaded already, and its root has none.
+    for command in lab.admin("hosts connect db").succeeds().lines().skip(1) {
+        guest.run(command);
+    }
+    await_paths(guest);
+    guest.run(
+        "echo round-robin >/sys/class/nvme-subsystem/$(ls /sys/class/nvme-subsystem)/iopolicy",
+    );
+    let disk = guest.run("ls /dev/nvme*n1");
+    let nguid = lab.report("volume show v")["nvme"]["nguid"].as_str().unwrap().to_owned();
+    assert_eq!(
+        guest.run(&format!("cat /sys/block/$(basename {disk})/wwid")),
+        format!("eui.{nguid}")
+    );
+    guest.run(&format!(
+        "mke2fs -q -t ext4 -E lazy_itable_init=1,lazy_journal_init=1 {disk}; mount {disk} /mnt"
+    ));
+    guest.run("touch /run/sums; (scribe /mnt || touch /run/failed) >/dev/console 2>&1 &");
+
+    for (fault, repair, seconds) in [
+        ("kill b-gateway-0", "start b-gateway-0", 3),
+        ("pause b-gateway-1", "resume b-gateway-1", 10),
+        ("cut a b", "heal", 3),
+        ("kill b", "start b", 3),
+    ] {
+        let longest = longest_request(guest, &lab, fault, repair);
+        println!("{fault}: the longest request took {longest:?}");
+        assert!(longest <= Duration::from_secs(seconds), "{fault}: a request took {longest:?}");
+    }
+
+    guest.run(
+        "touch /run/stop; until [ -e /run/stopped ]; do test ! -e /run/failed; sleep 0.1; done",
+    );
+    guest.run(&format!(
+        "umount /mnt; e2fsck -fn {disk}; mount {disk} /mnt; cd /mnt; md5sum -c /run/sums"
+    ));
+    let log = guest.run("dmesg");
+    assert!(log.contains("EXT4-fs (nvme"), "this is not the kernel's log: {log}");
+    assert!(!log.contains("I/O error") && !log.contains("EXT4-fs error"), "{log}");
+    lab.admin("group verify g").succeeds();
+}

@@ -1,0 +1,110 @@
+//! A host that has a path at each site.
+
+use std::io::{Read, Write};
+
+use bytes::Buf;
+use twinsite_nvme::command::{Command, io};
+use twinsite_nvme::initiator::Queue;
+
+use super::*;
+
+fn lab_with_host(site: &str, group_flags: &str) -> (Lab, Host) {
+    let lab = Lab::up("");
+    lab.admin(&format!("group create g --prefer a {group_flags}")).succeeds();
+    lab.admin("volume create v --group g --size 1MiB").succeeds();
+    let host = register(&lab, "db", site, "");
+    attach(&lab, "v", "db");
+    (lab, host)
+}
+
+/// A write whose gateway has asked for its data.
+struct Asked {
+    stream: TcpStream,
+    queue: Queue,
+}
+
+impl Asked {
+    fn new(io: Session<TcpStream>, id: u32, byte: u8) -> Asked {
+        let (stream, mut queue) = io.into_parts();
+        queue.submit(Command::blocks(io::WRITE, id, 0, BLOCK), block(byte));
+        let mut write = Asked { stream, queue };
+        write.send();
+        while write.queue.link().unsent() == 0 {
+            assert_eq!(write.receive(), None);
+        }
+        write
+    }
+
+    fn send(&mut self) {
+        let len = self.queue.link().unsent();
+        self.stream.write_all(&self.queue.link().output().copy_to_bytes(len)).unwrap();
+    }
+
+    fn receive(&mut self) -> Option<Status> {
+        let mut buffer = [0; 256];
+        let len = self.stream.read(&mut buffer).unwrap();
+        assert_ne!(len, 0, "the gateway has hung up");
+        self.queue.link().receive(&buffer[..len]);
+        self.queue.poll().unwrap().map(|it| it.status)
+    }
+}
+
+/// The gateway is frozen, so that no timer of its own ends the write.
+#[test]
+fn a_write_that_is_held_up_on_a_broken_path_never_lands_on_a_later_one() {
+    let (lab, host) = lab_with_host("a", "");
+    for (access, [broken, sound]) in [("auto", ["a", "b"]), ("shared", ["b", "a"])] {
+        lab.admin(&format!("volume set v --access {access}")).succeeds();
+        let [mut first, mut second] =
+            [broken, sound].map(|site| Path::open(&lab, site, &host, "v"));
+        assert_eq!([second.write(1), first.write(2)], [Status::SUCCESS; 2]);
+        // Its gateway has then heard of both, so nothing but the later write stands in the way.
+        assert_eq!(first.read(), 2);
+        let mut held = Asked::new(first.io, first.id, 3);
+        lab.control(&format!("pause {broken}-gateway-0")).succeeds();
+        held.send();
+        assert_eq!([second.write(3), second.write(4)], [Status::SUCCESS; 2]);
+        lab.control(&format!("resume {broken}-gateway-0")).succeeds();
+        let answer = std::iter::repeat_with(|| held.receive()).flatten().next();
+        assert_eq!((second.read(), answer), (4, Some(Status::PATH_ERROR)));
+    }
+}
+
+#[test]
+fn the_losing_sites_path_is_inaccessible_until_it_serves_again() {
+    let (lab, host) = lab_with_host("b", "");
+    let [near, far] = &mut ["b", "a"].map(|site| Path::open(&lab, site, &host, "v"));
+    assert_eq!(near.write(1), Status::SUCCESS);
+    lab.split(&[("g", "a")]);
+    assert_eq!(near.write(2), Status::PATH_INACCESSIBLE);
+    assert!(near.is(Access::Inaccessible) && far.is(Access::NonOptimized));
+    assert_eq!(far.write(3), Status::SUCCESS);
+    lab.control("heal").succeeds();
+    eventually("the path is back, though no command has come", || near.is(Access::Optimized));
+    assert_eq!((near.read(), near.write(4), far.read()), (3, Status::SUCCESS, 4));
+
+    // A script may attach a host again while it runs.
+    attach(&lab, "v", "db");
+    assert_eq!([near.write(5), far.write(6)], [Status::SUCCESS; 2]);
+}
+
+#[test]
+fn a_host_that_may_have_old_caches_does_not_come_back_by_itself() {
+    let (lab, host) = lab_with_host("b", "--resume manual");
+    assert_eq!(Path::open(&lab, "b", &host, "v").write(1), Status::SUCCESS);
+    lab.admin("snapshot create s --group g").succeeds();
+    lab.split(&[("g", "a")]);
+    lab.control("heal").succeeds();
+    lab.wait_in_sync();
+    let mut path = Path::open(&lab, "a", &host, "v");
+    assert_eq!(path.write(2), Status::PATH_INACCESSIBLE);
+    lab.admin("group resume g --site b").succeeds();
+    eventually("the hold has ended", || path.is(Access::NonOptimized));
+    assert_eq!(path.write(3), Status::SUCCESS);
+
+    lab.admin("group rollback g --to s --yes").succeeds();
+    assert_eq!(path.write(4), Status::RESERVATION_CONFLICT);
+    assert_eq!(Path::open(&lab, "a", &host, "v").write(5), Status::RESERVATION_CONFLICT);
+    attach(&lab, "v", "db");
+    assert_eq!((path.read(), path.write(6)), (1, Status::SUCCESS));
+}
