@@ -272,6 +272,9 @@ pub(crate) struct LabArgs {
     /// Connect to the gateways by TCP, as anonymous hosts, and not by their Unix sockets.
     #[arg(long, conflicts_with = "nbd")]
     pub(crate) tcp: bool,
+    /// Send the measured load by NVMe/TCP, as one registered host at each site.
+    #[arg(long, conflicts_with_all = ["nbd", "tcp", "floor_only", "reconnect"])]
+    pub(crate) nvme: bool,
     /// Do not measure the floor.
     #[arg(long, conflicts_with = "floor")]
     pub(crate) no_floor: bool,

@@ -18,7 +18,7 @@ use crate::usage::FLOOR;
 #[derive(Deserialize)]
 pub(crate) struct Lab {
     #[serde(skip)]
-    cli: Cli,
+    pub(crate) cli: Cli,
     pub(crate) processes: Vec<Process>,
     #[serde(default)]
     floor: BTreeMap<String, FloorRoute>,
@@ -34,12 +34,13 @@ pub(crate) struct Process {
     site: Option<String>,
     nbd: Option<String>,
     nbd_socket: Option<String>,
+    nvme: Option<String>,
     metrics: Option<String>,
 }
 
 /// Runs commands of the binary that administers the lab.
 #[derive(Clone, Default)]
-struct Cli {
+pub(crate) struct Cli {
     binary: PathBuf,
     dir: PathBuf,
 }
@@ -71,6 +72,13 @@ impl Lab {
             Some(Endpoint { site: process.site.clone()?, address })
         };
         self.processes.iter().filter_map(gateway).collect()
+    }
+
+    /// Each gateway's address for NVMe/TCP.
+    pub(crate) fn portals(&self) -> Vec<Endpoint> {
+        let portal =
+            |it: &Process| Some(Endpoint { site: it.site.clone()?, address: it.nvme.clone()? });
+        self.processes.iter().filter_map(portal).collect()
     }
 
     /// The addresses at which the gateways serve their metrics.
@@ -197,7 +205,7 @@ impl Cli {
         self.admin(&["wait", "in-sync", "--timeout", "10m"]).map(drop)
     }
 
-    fn admin(&self, args: &[&str]) -> anyhow::Result<Vec<u8>> {
+    pub(crate) fn admin(&self, args: &[&str]) -> anyhow::Result<Vec<u8>> {
         self.run(Command::new(&self.binary).arg("--lab").arg(&self.dir).args(args), args)
     }
 

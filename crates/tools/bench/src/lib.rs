@@ -10,6 +10,7 @@ mod check;
 mod engine;
 mod floor;
 mod hash;
+mod hosts;
 mod lab;
 mod load;
 mod measurement;

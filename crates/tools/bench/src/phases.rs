@@ -50,8 +50,8 @@ impl<'a> Run<'a> {
             let offset = u64::from(round) * load.round_seconds();
             if !target.floor.is_empty() {
                 let jobs = self.jobs(rate, &target.floor, Mix::WritesOnly);
-                floor
-                    .add_round(self.timed("floor", jobs, &new_checker(target, args), &[])?, offset);
+                let checker = new_checker(target, args);
+                floor.add_round(self.timed("floor", jobs, self.context(&checker), &[])?, offset);
                 self.timed_phases_done += 1;
             }
             if !target.mirror.is_empty() {
@@ -100,16 +100,22 @@ impl<'a> Run<'a> {
     }
 
     fn mirror(&self, rate: u32) -> anyhow::Result<Phase> {
-        let jobs = self.jobs(rate, &self.target.mirror, Mix::Everything);
+        // The passes before and after go by NBD in any case.
+        let context = Context { hosts: self.target.hosts.as_ref(), ..self.context(&self.checker) };
+        let jobs = self.jobs(
+            rate,
+            context.hosts.map_or(&self.target.mirror, |it| &it.sites),
+            Mix::Everything,
+        );
         let metrics = match &self.target.lab {
             Some(lab) if self.args.target.metrics.is_empty() => lab.gateway_metrics(),
             _ => self.args.target.metrics.clone(),
         };
         let Some(lab) = self.target.lab.as_ref().filter(|_| self.args.profile.cut) else {
-            return self.timed("mirror", jobs, &self.checker, &metrics);
+            return self.timed("mirror", jobs, context, &metrics);
         };
         lab.cut()?;
-        let phase = self.timed("mirror", jobs, &self.checker, &metrics);
+        let phase = self.timed("mirror", jobs, context, &metrics);
         lab.heal().and(phase)
     }
 
@@ -139,7 +145,7 @@ impl<'a> Run<'a> {
         &self,
         title: &str,
         jobs: Vec<Job>,
-        checker: &Checker,
+        context: Context<'_>,
         metrics: &[String],
     ) -> anyhow::Result<Phase> {
         let (warm_up, duration, run) = (self.args.warm_up(), self.args.duration(), &self.args.run);
@@ -151,7 +157,7 @@ impl<'a> Run<'a> {
             let usage = Reading::take(self.target.lab.as_ref(), &own_name);
             readings.push((usage, Stages::scrape(metrics)));
         };
-        let stats = engine::run(title, jobs, length, self.context(checker), &mut read)?;
+        let stats = engine::run(title, jobs, length, context, &mut read)?;
         let (usage, stages) = readings.pop().expect("a timed phase has two edges");
         let (first_usage, first_stages) = &readings[0];
         let stages = stages.zip(first_stages.as_ref()).and_then(|(last, first)| last.since(first));
@@ -168,6 +174,7 @@ impl<'a> Run<'a> {
             checker,
             stop: self.stop,
             reconnects: self.args.run.reconnect,
+            hosts: None,
         }
     }
 

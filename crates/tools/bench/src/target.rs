@@ -8,6 +8,7 @@ use std::sync::atomic::AtomicBool;
 use anyhow::{bail, ensure};
 
 use crate::args::{BenchArgs, Endpoint, LoadArgs};
+use crate::hosts::Hosts;
 use crate::lab::{Floors, Lab, TemporaryVolumes};
 use crate::load::{BLOCK, Job, Requests};
 use crate::profile::Plan;
@@ -23,6 +24,8 @@ pub(crate) struct Target {
     /// This is present if the run has a profile.
     pub(crate) plan: Option<Arc<Plan>>,
     pub(crate) lab: Option<Lab>,
+    /// This is present if the mirror is measured over NVMe/TCP. It is dropped before the volumes.
+    pub(crate) hosts: Option<Hosts>,
     /// This is present if a custom load's volumes were created for this run.
     temporary: Option<TemporaryVolumes>,
     _floors: Option<Floors>,
@@ -56,6 +59,13 @@ impl Target {
     ) -> anyhow::Result<Target> {
         let mut lab = lab.map(|dir| Lab::read(dir, &args.lab.binary()?)).transpose()?;
         ensure!(lab.is_some() || !args.profile.cut, "--cut needs --lab");
+        ensure!(lab.is_some() || !args.lab.nvme, "--nvme needs --lab");
+        let hosts_for = |volumes: &Volumes| {
+            lab.as_ref()
+                .filter(|_| args.lab.nvme)
+                .map(|lab| Hosts::register(lab, volumes))
+                .transpose()
+        };
         let mirror = match &lab {
             Some(lab) if args.target.nbd.is_empty() && !args.lab.floor_only => {
                 sites(&lab.gateways(args.lab.tcp))
@@ -81,6 +91,7 @@ impl Target {
             let (volumes, profile) = (layout.volumes(), &args.profile);
             let plan = Some(Plan::new(&layout, args.run.seed, profile.heat_period, profile.part));
             return Ok(Target {
+                hosts: hosts_for(&volumes)?,
                 mirror,
                 floor,
                 volumes,
@@ -101,7 +112,8 @@ impl Target {
             }
             None => bail!("--nbd needs --volume, to name the volumes that may be overwritten"),
         };
-        Ok(Target { mirror, floor, volumes, plan: None, lab, temporary, _floors: floors })
+        let hosts = hosts_for(&volumes)?;
+        Ok(Target { mirror, floor, volumes, plan: None, lab, hosts, temporary, _floors: floors })
     }
 
     pub(crate) fn volumes_are_new(&self) -> bool {
@@ -109,7 +121,7 @@ impl Target {
     }
 }
 
-fn sites(endpoints: &[Endpoint]) -> Vec<Site> {
+pub(crate) fn sites(endpoints: &[Endpoint]) -> Vec<Site> {
     let mut sites = BTreeMap::<String, Vec<String>>::new();
     for Endpoint { site, address } in endpoints.iter().cloned() {
         sites.entry(site).or_default().push(address);

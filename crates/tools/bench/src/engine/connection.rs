@@ -17,7 +17,7 @@ use crate::load::{Class, Op};
 const REPLY_HEADER: usize = 16;
 
 /// A gateway answers within 10 seconds, so one that is silent for this long has failed.
-const SILENCE_MAX: Duration = Duration::from_secs(15);
+pub(super) const SILENCE_MAX: Duration = Duration::from_secs(15);
 
 /// The depth of a host's queue for one volume. Further requests wait, which counts as latency.
 const IN_FLIGHT_MAX: usize = 1024;
@@ -38,13 +38,13 @@ pub(super) enum Outcome {
     Unsent,
 }
 
-struct Pending {
-    op: Op,
-    due: Instant,
-    check: Check,
+pub(super) struct Pending {
+    pub(super) op: Op,
+    pub(super) due: Instant,
+    pub(super) check: Check,
 }
 
-enum Check {
+pub(super) enum Check {
     Write(OpenWrite),
     Read(OpenRead),
     Nothing,
@@ -284,7 +284,7 @@ fn write_some(stream: &mut Socket, bytes: &[u8]) -> io::Result<usize> {
 }
 
 impl Check {
-    fn finish(&self, succeeded: bool, data: &[u8], checker: &Checker) -> Outcome {
+    pub(super) fn finish(&self, succeeded: bool, data: &[u8], checker: &Checker) -> Outcome {
         match self {
             Check::Write(write) => checker.end_write(write, succeeded),
             Check::Read(read) if succeeded => {

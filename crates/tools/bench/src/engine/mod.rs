@@ -1,8 +1,10 @@
 //! Runs jobs, each on a thread of its own, and adds up what they saw.
 
+mod channel;
 mod connection;
 mod durations;
 mod handshake;
+mod nvme;
 mod poller;
 mod redial;
 mod schedule;
@@ -22,6 +24,7 @@ pub(crate) use self::durations::Durations;
 pub(crate) use self::stats::{EXAMPLES, Stats, StatsByClass, each, merge};
 use self::worker::{Sockets, Times};
 use crate::check::Checker;
+use crate::hosts::Hosts;
 use crate::load::{Job, Requests};
 use crate::target::Volumes;
 
@@ -43,6 +46,8 @@ pub(crate) struct Context<'a> {
     pub(crate) checker: &'a Checker,
     pub(crate) stop: &'a AtomicBool,
     pub(crate) reconnects: bool,
+    /// It is set if the jobs' addresses are those for NVMe/TCP.
+    pub(crate) hosts: Option<&'a Hosts>,
 }
 
 #[derive(Clone, Copy)]
@@ -109,8 +114,8 @@ fn connect<'a>(jobs: &[Job], context: Context<'a>) -> anyhow::Result<Vec<Sockets
     let at_once = HANDSHAKES.div_ceil(jobs.len().max(1));
     thread::scope(|scope| {
         let mut threads = Vec::new();
-        for Job { connections, .. } in jobs {
-            threads.push(scope.spawn(move || Sockets::open(connections, at_once, context)));
+        for Job { site, connections, .. } in jobs {
+            threads.push(scope.spawn(move || Sockets::open(site, connections, at_once, context)));
         }
         threads.into_iter().map(join).collect()
     })

@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
 
+use super::channel::Channel;
 use super::connection::{Completion, Connection, Outcome, Shared};
+use super::nvme::Controller;
 use super::poller::{Poller, Ready, TICK};
 use super::redial::Redialler;
 use super::schedule::Schedule;
@@ -27,7 +29,9 @@ const REDIAL_POLL: Duration = Duration::from_millis(1);
 pub(super) struct Sockets<'a> {
     context: Context<'a>,
     poller: Poller,
-    connections: FxHashMap<u32, Connection>,
+    connections: FxHashMap<u32, Channel>,
+    /// The volumes that use another's connection, as those of one subsystem do.
+    sharing: FxHashMap<u32, u32>,
     ready: Vec<Ready>,
     /// It is present if lost connections are opened again, and has the address of each.
     redial: Option<(Redialler, FxHashMap<u32, String>)>,
@@ -86,20 +90,38 @@ pub(super) fn work(
 impl<'a> Sockets<'a> {
     /// Each handshake waits for the other site, so up to `at_once` of them overlap.
     pub(super) fn open(
+        site: &str,
         wanted: &[(u32, String)],
         at_once: usize,
         context: Context<'a>,
     ) -> anyhow::Result<Self> {
         let poller = Poller::new()?;
+        let (mut firsts, mut sharing) = (FxHashMap::default(), FxHashMap::default());
+        let mut namespaces = FxHashMap::<u32, FxHashMap<u32, u32>>::default();
+        for (hosts, (volume, address)) in context.hosts.iter().cycle().zip(wanted) {
+            let (subsystem, id) = &hosts.namespaces[*volume as usize];
+            let first = *firsts.entry((subsystem, address)).or_insert(*volume);
+            sharing.extend((first != *volume).then_some((*volume, first)));
+            namespaces.entry(first).or_default().insert(*volume, *id);
+        }
+        let wanted = Vec::from_iter(wanted.iter().filter(|it| !sharing.contains_key(&it.0)));
         let open = |(volume, address): &(u32, String)| {
             anyhow::ensure!(!context.stop.load(Relaxed), "interrupted");
+            if let Some(hosts) = context.hosts {
+                let parties = (&hosts.host(site), &hosts.namespaces[*volume as usize].0);
+                let watch = |stream| poller.watch(stream, *volume);
+                let controller =
+                    Controller::open(address, parties, namespaces[volume].clone(), watch)?;
+                return Ok((*volume, Channel::Nvme(controller.into())));
+            }
             let stream = handshake::open(address, context.volumes.get(*volume))?;
-            Ok((*volume, Connection::new(poller.watch(stream, *volume)?)))
+            Ok((*volume, Channel::Nbd(Connection::new(poller.watch(stream, *volume)?))))
         };
         let mut connections = FxHashMap::default();
         std::thread::scope(|scope| {
             let parts = wanted.chunks(wanted.len().div_ceil(at_once).max(1));
-            let open_all = |part: &[_]| part.iter().map(open).collect::<anyhow::Result<Vec<_>>>();
+            let open_all =
+                |part: &[_]| part.iter().copied().map(open).collect::<anyhow::Result<Vec<_>>>();
             let threads = Vec::from_iter(parts.map(|part| scope.spawn(move || open_all(part))));
             threads.into_iter().try_for_each(|it| join(it).map(|opened| connections.extend(opened)))
         })?;
@@ -108,28 +130,30 @@ impl<'a> Sockets<'a> {
             context,
             poller,
             connections,
+            sharing,
             ready: Vec::new(),
             redial: context
                 .reconnects
-                .then(|| (Redialler::start(at_once), wanted.iter().cloned().collect())),
+                .then(|| (Redialler::start(at_once), wanted.into_iter().cloned().collect())),
             shared: Shared { checker: context.checker, buffer, completions: Vec::new() },
             next_liveness_check: Instant::now(),
         })
     }
 
     pub(super) fn disconnect(self) {
-        self.connections.into_values().for_each(Connection::disconnect);
+        self.connections.into_values().for_each(Channel::disconnect);
     }
 
     fn submit(&mut self, op: Op, due: Instant) {
-        let Some(connection) = self.connections.get_mut(&op.place.volume) else {
+        let key = self.sharing.get(&op.place.volume).copied().unwrap_or(op.place.volume);
+        let Some(connection) = self.connections.get_mut(&key) else {
             let failed = Completion { op, due, ended: Instant::now(), outcome: Outcome::Error };
             return self.shared.completions.push(failed);
         };
         self.poller.note_sent();
         let result = connection.submit(op, due, &mut self.shared);
-        if let Err(error) = result.and(connection.watch_room(&self.poller, op.place.volume)) {
-            self.lose(op.place.volume, &error);
+        if let Err(error) = result.and(connection.watch_room(&self.poller, key)) {
+            self.lose(key, &error);
         }
     }
 
@@ -147,7 +171,7 @@ impl<'a> Sockets<'a> {
     }
 
     fn handle(&mut self, ready: &Ready) {
-        let Some(connection) = self.connections.get_mut(&ready.key).filter(|it| !it.is_away) else {
+        let Some(connection) = self.connections.get_mut(&ready.key).filter(|it| !it.is_away()) else {
             return;
         };
         let mut result = if ready.readable { connection.receive(&mut self.shared) } else { Ok(()) };
@@ -163,7 +187,7 @@ impl<'a> Sockets<'a> {
     fn lose(&mut self, volume: u32, error: &io::Error) {
         // A server that has answered wrongly gets no second chance.
         let redial = self.redial.as_mut().filter(|_| error.kind() != io::ErrorKind::InvalidData);
-        let Some(((redialler, addresses), connection)) =
+        let Some(((redialler, addresses), Channel::Nbd(connection))) =
             redial.zip(self.connections.get_mut(&volume))
         else {
             return self.fail(volume, error);
@@ -179,7 +203,7 @@ impl<'a> Sockets<'a> {
 
     fn resume_connections(&mut self) {
         while let Some((key, opened)) = self.redial.as_mut().and_then(|(it, _)| it.next_outcome()) {
-            let Some(connection) = self.connections.get_mut(&key) else { continue };
+            let Some(Channel::Nbd(connection)) = self.connections.get_mut(&key) else { continue };
             match opened.map_err(io::Error::other).and_then(|it| self.poller.watch(it, key)) {
                 Ok(stream) => {
                     connection.resume(stream, self.shared.checker);
@@ -196,8 +220,7 @@ impl<'a> Sockets<'a> {
             return;
         }
         self.next_liveness_check = now + TICK;
-        let silent =
-            |(volume, open): (&u32, &Connection)| Some((*volume, open.check_alive().err()?));
+        let silent = |(volume, open): (&u32, &Channel)| Some((*volume, open.check_alive().err()?));
         for (volume, error) in self.connections.iter().filter_map(silent).collect::<Vec<_>>() {
             self.fail(volume, &error);
         }

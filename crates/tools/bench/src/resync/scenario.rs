@@ -220,6 +220,7 @@ impl<'a> Scenario<'a> {
             checker: &self.checker,
             stop: self.stop,
             reconnects: false,
+            hosts: None,
         };
         let mut total = Stats::default();
         let all = engine::run(title, jobs, length, context, &mut || ())?;
