@@ -171,7 +171,8 @@ impl<'a> Sockets<'a> {
     }
 
     fn handle(&mut self, ready: &Ready) {
-        let Some(connection) = self.connections.get_mut(&ready.key).filter(|it| !it.is_away()) else {
+        let Some(connection) = self.connections.get_mut(&ready.key).filter(|it| !it.is_away())
+        else {
             return;
         };
         let mut result = if ready.readable { connection.receive(&mut self.shared) } else { Ok(()) };

@@ -25,6 +25,23 @@ fn await_paths(guest: &mut Guest) {
     eventually("all paths are well", || guest.run(STATES) == ALL_WELL && guest.run(live) == "live");
 }
 
+/// A new host that has the volume `v`, by the commands that `hosts connect` prints.
+fn connected_guest(lab: &Lab, name: &str, site: &str) -> Guest {
+    lab.admin(&format!(
+        "hosts register {name} --nqn nqn.2027-01.test:{name} --site {site} --from 127.0.0.1"
+    ))
+    .succeeds();
+    lab.admin(&format!("volume attach v --host {name}")).succeeds();
+    let mut guest = Guest::boot_without_volumes();
+    guest.run(LOOPBACK_OUTSIDE);
+    // The guest's module is loaded already, and its root has none.
+    for command in lab.admin(&format!("hosts connect {name}")).succeeds().lines().skip(1) {
+        guest.run(command);
+    }
+    await_paths(&mut guest);
+    guest
+}
+
 #[track_caller]
 fn await_writes(guest: &mut Guest) {
     let line = "test ! -e /run/failed; echo $(wc -l </run/sums) $(du -k /mnt/load 2>/dev/null | cut -f1) 0";
@@ -64,15 +81,7 @@ fn linux_gets_no_error_and_no_long_stall_when_a_gateway_dies_or_freezes_or_its_s
  {
     let lab = Lab::up("--gateways-per-site 2");
     lab.add_volume("v", "g", "a", "2GiB");
-    lab.admin("hosts register db --nqn nqn.2027-01.test:db --site b --from 127.0.0.1").succeeds();
-    lab.admin("volume attach v --host db").succeeds();
-    let guest = &mut Guest::boot_without_volumes();
-    guest.run(LOOPBACK_OUTSIDE);
-    // The guest's module is loaded already, and its root has none.
-    for command in lab.admin("hosts connect db").succeeds().lines().skip(1) {
-        guest.run(command);
-    }
-    await_paths(guest);
+    let guest = &mut connected_guest(&lab, "db", "b");
     guest.run(
         "echo round-robin >/sys/class/nvme-subsystem/$(ls /sys/class/nvme-subsystem)/iopolicy",
     );
@@ -108,4 +117,66 @@ fn linux_gets_no_error_and_no_long_stall_when_a_gateway_dies_or_freezes_or_its_s
     assert!(log.contains("EXT4-fs (nvme"), "this is not the kernel's log: {log}");
     assert!(!log.contains("I/O error") && !log.contains("EXT4-fs error"), "{log}");
     lab.admin("group verify g").succeeds();
+}
+
+#[test]
+fn sanlock_keeps_its_lease_through_a_cut_and_a_preempted_guest_stops_writing() {
+    const DISK: &str = "$(ls /dev/nvme*n1)";
+    const LEASE: &str = "space:lease:$(ls /dev/nvme*n1):1048576";
+    let lab = Lab::up("--gateways-per-site 2");
+    lab.add_volume("v", "g", "a", "16MiB");
+    lab.admin("volume set v --access shared").succeeds();
+    let [near, far] =
+        &mut [("one", "a"), ("two", "b")].map(|(name, site)| connected_guest(&lab, name, site));
+
+    near.run(&format!(
+        "sanlock direct init -s space:0:{DISK}:0 -o 3; sanlock direct init -r {LEASE}"
+    ));
+    for (id, guest) in [(1, &mut *near), (2, &mut *far)] {
+        guest.run(&format!(
+            "mkdir /run/sanlock; sanlock daemon -D -w 0 -h 0 -l 0 -U root -G root -e host-{id} 2>/run/sanlock.log >&2 &"
+        ));
+        eventually("sanlock runs", || {
+            guest.run("sanlock client status >/dev/null 2>&1 && echo yes || true") == "yes"
+        });
+        guest.run(&format!("sanlock client add_lockspace -s space:{id}:{DISK}:0 -o 3"));
+    }
+    far.run(&format!("sanlock client command -r {LEASE} -c /bin/sleep 1000 >/dev/console 2>&1 &"));
+    let holds = |guest: &mut Guest| guest.run("sanlock client status").contains("r space:lease");
+    eventually("the lease is held", || holds(far));
+
+    // Its holder's site loses, and it has to renew by the other's gateways.
+    lab.split(&[("g", "a")]);
+    let renewed = |guest: &mut Guest| {
+        guest.run(&format!("sanlock direct read_leader -s space:2:{DISK}:0 | grep timestamp"))
+    };
+    for _ in 0..2 {
+        let before = renewed(near);
+        eventually("the holder has renewed", || renewed(near) != before);
+    }
+    let taken =
+        near.run(&format!("sanlock client command -r {LEASE} -c /bin/echo stolen 2>&1 || true"));
+    assert!(holds(far) && !taken.contains("stolen") && taken.contains("-243"), "{taken}");
+    lab.control("heal").succeeds();
+    lab.wait_in_sync();
+    await_paths(far);
+    let log = far.run("cat /run/sanlock.log");
+    assert!(holds(far) && !log.contains("renewal error"), "{log}");
+
+    far.run(&format!(
+        "nvme resv-register {DISK} --nrkey=2; nvme resv-acquire {DISK} --crkey=2 --rtype=3"
+    ));
+    far.run(&format!(
+        "(while dd if=/dev/urandom of={DISK} bs=1M seek=8 count=1 iflag=fullblock oflag=direct status=none;
+        do touch /run/wrote; done; touch /run/stopped) >/dev/console 2>&1 &"
+    ));
+    far.run("until [ -e /run/wrote ]; do test ! -e /run/stopped; sleep 0.1; done");
+    near.run(&format!(
+        "nvme resv-register {DISK} --nrkey=1; nvme resv-acquire {DISK} --crkey=1 --prkey=2 --rtype=3 --racqa=2;
+        dd if=/dev/zero of={DISK} bs=1M seek=8 count=1 oflag=direct"
+    ));
+    far.run("until [ -e /run/stopped ]; do sleep 0.1; done");
+    far.run(&format!(
+        "dd if={DISK} bs=1M skip=8 count=1 iflag=direct status=none | cmp -n 1048576 - /dev/zero"
+    ));
 }

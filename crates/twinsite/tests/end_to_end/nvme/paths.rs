@@ -5,6 +5,7 @@ use std::io::{Read, Write};
 use bytes::Buf;
 use twinsite_nvme::command::{Command, io};
 use twinsite_nvme::initiator::Queue;
+use twinsite_nvme::reservation::{Change, Kind, Registrant, Report};
 
 use super::*;
 
@@ -107,4 +108,50 @@ fn a_host_that_may_have_old_caches_does_not_come_back_by_itself() {
     assert_eq!(Path::open(&lab, "a", &host, "v").write(5), Status::RESERVATION_CONFLICT);
     attach(&lab, "v", "db");
     assert_eq!((path.read(), path.write(6)), (1, Status::SUCCESS));
+}
+
+#[test]
+fn a_preempted_host_never_writes_again_whatever_it_had_in_flight() {
+    let (lab, victim) = lab_with_host("b", "");
+    let winner = register(&lab, "rival", "a", "");
+    lab.admin("volume set v --access shared").succeeds();
+    attach(&lab, "v", "rival");
+    let change = |path: &mut Path, change: Change| {
+        let (command, data) = change.encode(path.id);
+        status(path.io.call(command, data.into()))
+    };
+    let (mut ours, mut theirs) =
+        (Path::open(&lab, "a", &winner, "v"), Path::open(&lab, "b", &victim, "v"));
+    let kind = Kind::WriteExclusiveRegistrantsOnly;
+    assert_eq!(change(&mut theirs, Change::Register { new_key: 2 }), Status::SUCCESS);
+    assert_eq!(change(&mut theirs, Change::Acquire { key: 2, kind }), Status::SUCCESS);
+    assert_eq!([ours.write(1), theirs.write(2)], [Status::RESERVATION_CONFLICT, Status::SUCCESS]);
+    assert_eq!(change(&mut ours, Change::Register { new_key: 1 }), Status::SUCCESS);
+
+    let mut held = Asked::new(theirs.io, theirs.id, 3);
+    lab.control("pause b-gateway-0").succeeds();
+    held.send();
+    assert_eq!(
+        change(&mut ours, Change::Preempt { key: 1, victim: 2, kind, aborts: true }),
+        Status::SUCCESS
+    );
+    let mut again = Path::open(&lab, "a", &victim, "v");
+    assert_eq!(again.write(4), Status::RESERVATION_CONFLICT);
+    assert_eq!(change(&mut again, Change::Register { new_key: 3 }), Status::SUCCESS);
+    lab.control("resume b-gateway-0").succeeds();
+    assert_ne!(std::iter::repeat_with(|| held.receive()).flatten().next(), Some(Status::SUCCESS));
+    assert_eq!(ours.read(), 2);
+    assert!(lab.connect("a", "v").write(0, &block(5)).is_err(), "NBD's clients are not registered");
+
+    lab.control("power-loss a").succeeds();
+    lab.wait_alone_at("g", "b");
+    let Path { mut io, id, admin: _admin } = Path::open(&lab, "b", &victim, "v");
+    let report = io.ask(Command::new(io::REPORT, id, &[1023, 1]).with_transfer(4096)).unwrap();
+    let Report { kind: held, mut registrants, .. } = Report::decode(&report.data).unwrap();
+    registrants.sort_by_key(|it| it.key);
+    let registrant = |host: &Host, key| Registrant { host_id: host.id, key, is_holder: key == 1 };
+    assert_eq!(
+        (held, registrants),
+        (Some(kind), vec![registrant(&winner, 1), registrant(&victim, 3)])
+    );
 }

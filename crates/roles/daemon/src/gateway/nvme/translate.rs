@@ -1,9 +1,13 @@
 //! Converts commands, answers and errors between the NVMe target's types and the protocol's.
 
 use twinsite_nvme::Status;
+use twinsite_nvme::reservation::{Change, Kind, Registrant, Report};
 use twinsite_nvme::target::{self, Answer, Payload, Request};
 use twinsite_protocol::gateway::{Demand, HostRequest};
 use twinsite_protocol::types::extent::{Content, Extent, Piece};
+use twinsite_protocol::types::fence::{
+    self, ReservationChange, ReservationKind, ReservationReport,
+};
 use twinsite_protocol::types::outcome::{Failure, Outcome};
 use twinsite_protocol::types::time::Instant;
 
@@ -24,7 +28,7 @@ pub(super) fn without_payload(request: Request) -> Option<HostRequest> {
     match request {
         Request::Read(it) => Some(HostRequest::Read(extent(it))),
         Request::Flush => Some(HostRequest::Flush),
-        Request::ReportReservation => unreachable!("the target offers no reservations"),
+        Request::ReportReservation => Some(HostRequest::Reservations),
         Request::Write(_) | Request::Deallocate | Request::ChangeReservation => None,
     }
 }
@@ -39,7 +43,7 @@ pub(super) fn with_payload(payload: Payload) -> Result<HostRequest, Result<Answe
         Payload::Deallocate(ranges) => {
             Ok(HostRequest::Trim(ranges.into_iter().map(extent).collect()))
         }
-        Payload::Reservation(_) => unreachable!("the target offers no reservations"),
+        Payload::Reservation(it) => Ok(HostRequest::Reserve(change(it))),
     }
 }
 
@@ -54,6 +58,7 @@ pub(super) fn answer(result: Result<Outcome, Failure>) -> Result<Answer, Status>
         Outcome::Read(pieces) => {
             pieces.into_iter().map(part).collect::<Result<_, _>>().map(Answer::Data)
         }
+        Outcome::Reservations(it) => Ok(Answer::Report(report(*it))),
         Outcome::Map(_) | Outcome::Described(_) => unreachable!("no command asks for that"),
     }
 }
@@ -65,11 +70,44 @@ pub(super) fn refusal(failure: Failure) -> Option<Status> {
 
 fn status(failure: Failure) -> Status {
     match failure {
-        Failure::Unavailable => Status::PATH_INACCESSIBLE,
+        Failure::Unavailable | Failure::SiteHeld => Status::PATH_INACCESSIBLE,
+        Failure::BadReservation => Status::INVALID_FIELD,
         Failure::Fenced(_) | Failure::TooManySeats => Status::RESERVATION_CONFLICT,
         Failure::Lost => Status::UNRECOVERED_READ_ERROR,
         Failure::NoSpace => Status::CAPACITY_EXCEEDED,
         Failure::OutOfRange => Status::OUT_OF_RANGE,
         _ => Status::PATH_ERROR,
     }
+}
+
+fn kind(kind: Kind) -> ReservationKind {
+    match kind {
+        Kind::WriteExclusive => ReservationKind::WriteExclusive,
+        Kind::ExclusiveAccess => ReservationKind::ExclusiveAccess,
+        Kind::WriteExclusiveRegistrantsOnly => ReservationKind::WriteExclusiveRegistrantsOnly,
+        Kind::ExclusiveAccessRegistrantsOnly => ReservationKind::ExclusiveAccessRegistrantsOnly,
+        Kind::WriteExclusiveAllRegistrants => ReservationKind::WriteExclusiveAllRegistrants,
+        Kind::ExclusiveAccessAllRegistrants => ReservationKind::ExclusiveAccessAllRegistrants,
+    }
+}
+
+fn change(change: Change) -> ReservationChange {
+    match change {
+        Change::Register { new_key } => ReservationChange::Register { new_key },
+        Change::Unregister { key } => ReservationChange::Unregister { key },
+        Change::Replace { key, new_key } => ReservationChange::Replace { key, new_key },
+        Change::Acquire { key, kind: it } => ReservationChange::Acquire { key, kind: kind(it) },
+        Change::Preempt { key, victim, kind: it, aborts } => {
+            ReservationChange::Preempt { key, victim, kind: kind(it), aborts }
+        }
+        Change::Release { key, kind: it } => ReservationChange::Release { key, kind: kind(it) },
+        Change::Clear { key } => ReservationChange::Clear { key },
+    }
+}
+
+fn report(ReservationReport { generation, kind: held, registrants }: ReservationReport) -> Report {
+    let registrant =
+        |fence::Registrant { host_id, key, is_holder }| Registrant { host_id, key, is_holder };
+    let kind = Kind::ALL.into_iter().find(|it| Some(kind(*it)) == held);
+    Report { generation, kind, registrants: registrants.into_iter().map(registrant).collect() }
 }
