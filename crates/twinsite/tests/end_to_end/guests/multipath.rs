@@ -77,14 +77,10 @@ fn longest_request(guest: &mut Guest, lab: &Lab, fault: &str, repair: &str) -> D
 }
 
 #[test]
-fn linux_gets_no_error_and_no_long_stall_when_a_gateway_dies_or_freezes_or_its_site_is_cut_off_or_lost()
- {
+fn ext4_outlasts_a_gateways_death_and_freeze_a_cut_and_a_sites_loss() {
     let lab = Lab::up("--gateways-per-site 2");
     lab.add_volume("v", "g", "a", "2GiB");
     let guest = &mut connected_guest(&lab, "db", "b");
-    guest.run(
-        "echo round-robin >/sys/class/nvme-subsystem/$(ls /sys/class/nvme-subsystem)/iopolicy",
-    );
     let disk = guest.run("ls /dev/nvme*n1");
     let nguid = lab.report("volume show v")["nvme"]["nguid"].as_str().unwrap().to_owned();
     assert_eq!(
@@ -96,12 +92,14 @@ fn linux_gets_no_error_and_no_long_stall_when_a_gateway_dies_or_freezes_or_its_s
     ));
     guest.run("touch /run/sums; (scribe /mnt || touch /run/failed) >/dev/console 2>&1 &");
 
-    for (fault, repair, seconds) in [
-        ("kill b-gateway-0", "start b-gateway-0", 3),
-        ("pause b-gateway-1", "resume b-gateway-1", 10),
-        ("cut a b", "heal", 3),
-        ("kill b", "start b", 3),
+    // With round-robin both near gateways are in use. With Linux's default, the idle one is tried after the other.
+    for (policy, fault, repair, seconds) in [
+        ("round-robin", "kill b-gateway-0", "start b-gateway-0", 3),
+        ("round-robin", "pause b-gateway-1", "resume b-gateway-1", 10),
+        ("numa", "cut a b", "heal", 3),
+        ("numa", "kill b", "start b", 3),
     ] {
+        guest.run(&format!("echo {policy} | tee /sys/class/nvme-subsystem/*/iopolicy"));
         let longest = longest_request(guest, &lab, fault, repair);
         println!("{fault}: the longest request took {longest:?}");
         assert!(longest <= Duration::from_secs(seconds), "{fault}: a request took {longest:?}");

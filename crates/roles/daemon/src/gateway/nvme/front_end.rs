@@ -80,6 +80,7 @@ pub(in crate::gateway) struct Nvme {
     check_round: u64,
     /// It counts only the ticks that have run, so a pause of the gateway is not held against a host.
     time: Duration,
+    warned_at: Option<Duration>,
     timer: Option<Pin<Box<Sleep>>>,
     /// It is made for the first socket.
     poller: Option<Poller>,
@@ -285,10 +286,12 @@ impl Nvme {
         let ending = error.get_ref().and_then(|it| it.downcast_ref::<Ending>());
         let has_left =
             matches!(error.kind(), io::ErrorKind::UnexpectedEof | io::ErrorKind::ConnectionReset);
-        if has_left
-            || ending == Some(&Ending::ControllerEnded)
-            || slot.is_some() && !matches!(ending, Some(Ending::Unproven(_)))
-        {
+        // Anybody can fail to prove a secret, so that is logged once in a tick at most.
+        let is_news = match ending {
+            Some(Ending::Unproven(_)) => self.warned_at.replace(self.time) != Some(self.time),
+            _ => slot.is_none() && !has_left && ending != Some(&Ending::ControllerEnded),
+        };
+        if !is_news {
             tracing::debug!(%host, %peer, %error, "an NVMe connection has ended");
         } else {
             tracing::warn!(%host, %peer, %error, "closed an NVMe connection");
