@@ -19,9 +19,10 @@ pub(crate) fn host<'a>(state: &'a State, name: &Name) -> Option<&'a RegisteredHo
 
 /// Completes every group that is about to be saved, whatever has given it new volumes or hosts.
 pub(crate) fn complete_groups(state: &State, edits: &mut [Edit]) {
+    let may_number = may_number(state);
     for edit in edits {
         if let Edit::Put(Record::Group(group)) = edit {
-            complete(state, group);
+            complete(state, group, may_number);
         }
     }
 }
@@ -32,12 +33,12 @@ pub(crate) fn completed(state: &State, group: &Group) -> Option<Group> {
         unadmitted(state, it).next().is_some() || it.namespace.is_none() && may_number(state)
     };
     let mut next = group.volumes.iter().any(lacks_any).then(|| group.clone())?;
-    complete(state, &mut next);
+    complete(state, &mut next, may_number(state));
     Some(next)
 }
 
-fn complete(state: &State, group: &mut Group) {
-    if may_number(state) {
+fn complete(state: &State, group: &mut Group, may_number: bool) {
+    if may_number {
         number(state, group);
     }
     let era = era_of(state, group.id);

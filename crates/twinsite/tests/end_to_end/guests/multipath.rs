@@ -18,7 +18,7 @@ const LOOPBACK_OUTSIDE: &str = "ip address flush dev lo;
 const FIO: &str =
     "fio --name=load --filename=/mnt/load --size=1g --fallocate=none --rw=randwrite --bs=4k
     --direct=1 --ioengine=libaio --iodepth=8 --rate_iops=100 --verify=crc32c --verify_backlog=32
-    --verify_fatal=1 --verify_state_save=0 --thread --output-format=json --output=/run/fio.json";
+    --verify_fatal=1 --verify_state_save=0 --thread --eta=never --output-format=json --output=/run/fio.json";
 
 fn await_paths(guest: &mut Guest) {
     let live = "cat /sys/class/nvme/nvme*/state | sort -u";
