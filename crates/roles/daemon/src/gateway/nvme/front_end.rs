@@ -10,7 +10,7 @@ use std::task::{Context, Waker};
 use std::time::Duration;
 
 use rustix::event::epoll::EventFlags;
-use tokio::time::{Instant, Sleep, sleep};
+use tokio::time::{Instant, Sleep, sleep, sleep_until};
 use twinsite_handshakes::{Evicted, Slot};
 use twinsite_nvme::auth::Secrets;
 use twinsite_nvme::target::{
@@ -389,6 +389,11 @@ impl FrontEnd for Nvme {
 
     fn is_busy(&self) -> bool {
         !self.due.is_empty() || !self.answered.is_empty()
+    }
+
+    fn moved(&mut self) {
+        self.poller.iter_mut().for_each(Poller::move_here);
+        self.timer = self.timer.take().map(|it| Box::pin(sleep_until(it.deadline())));
     }
 
     fn notice(&mut self, connection: ConnectionId, notice: Notice) {

@@ -112,6 +112,13 @@ impl Poller {
         })
     }
 
+    /// Has the current runtime do the waking. If that fails, the old one still does.
+    pub(super) fn move_here(&mut self) {
+        if let Ok(moved) = self.epoll.get_ref().try_clone().and_then(watch) {
+            self.epoll = moved;
+        }
+    }
+
     pub(super) fn add(&self, stream: &TcpStream, SocketId(id): SocketId) -> io::Result<()> {
         let flags = EventFlags::IN | EventFlags::OUT | EventFlags::RDHUP | EventFlags::ET;
         Ok(epoll::add(self.epoll.get_ref(), stream, EventData::new_u64(id), flags)?)
