@@ -60,12 +60,6 @@ impl Target {
         let mut lab = lab.map(|dir| Lab::read(dir, &args.lab.binary()?)).transpose()?;
         ensure!(lab.is_some() || !args.profile.cut, "--cut needs --lab");
         ensure!(lab.is_some() || !args.lab.nvme, "--nvme needs --lab");
-        let hosts_for = |volumes: &Volumes| {
-            lab.as_ref()
-                .filter(|_| args.lab.nvme)
-                .map(|lab| Hosts::register(lab, volumes))
-                .transpose()
-        };
         let mirror = match &lab {
             Some(lab) if args.target.nbd.is_empty() && !args.lab.floor_only => {
                 sites(&lab.gateways(args.lab.tcp))
@@ -80,6 +74,12 @@ impl Target {
             _ => (None, sites(&args.target.floor)),
         };
         check_sites(&mirror, &floor)?;
+        let hosts_for = |volumes: &Volumes| {
+            lab.as_ref()
+                .filter(|_| args.lab.nvme)
+                .map(|lab| Hosts::register(lab, volumes))
+                .transpose()
+        };
 
         if let Some(layout) = args.layout.layout() {
             for Site { name, .. } in mirror.iter().chain(&floor) {
