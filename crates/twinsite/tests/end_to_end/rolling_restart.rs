@@ -157,4 +157,8 @@ fn a_host_that_connects_between_two_runs_of_a_gateway_is_served_and_a_crash_leav
     lab.control("start a-gateway-0").succeeds();
     host.connect();
     assert_eq!(log().matches("took over the sockets").count(), 1);
+
+    lab.control("stop a-gateway-0").succeeds();
+    let start = lab.control("start a-gateway-0 --binary /bin/false").output().unwrap();
+    assert!(!start.status.success(), "the lab took the open socket for a gateway");
 }

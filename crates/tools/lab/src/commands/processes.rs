@@ -1,10 +1,12 @@
 //! `start`, `kill`, `pause` and `resume`.
 
 use std::net::TcpStream;
+use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use rustix::net::sockopt::socket_peercred;
 use rustix::process::Signal;
 
 use crate::args::{Start, Target};
@@ -12,6 +14,7 @@ use crate::folder::Folder;
 use crate::lab::Lab;
 use crate::plan::{Member, Role, names};
 use crate::process::{Process, Run, catalog, keeper};
+use crate::sockets::Sockets;
 use crate::wait;
 
 /// How long `start` watches for an early failure of a process that is not listening yet.
@@ -102,9 +105,17 @@ pub(super) fn end(lab: &mut Lab, members: &[&Member], manner: Manner) -> anyhow:
     Ok(runs)
 }
 
+/// A gateway's sockets stay open between two runs. A caller is told of the last process that listened.
+fn is_of_an_earlier_run(socket: &Path) -> bool {
+    let peer = UnixStream::connect(socket).ok().and_then(|it| socket_peercred(it).ok());
+    let pid = peer.map(|it| it.pid.as_raw_nonzero().get() as u32);
+    pid.is_some_and(|pid| !Process::identify(pid).is_ok_and(|it| it.is_alive()))
+}
+
 /// Processes that have just been started.
 pub(super) struct Launch {
     folder: Folder,
+    sockets: Sockets,
     started: Vec<(Member, Process)>,
     /// Those that have yet to be found listening.
     silent: Vec<Member>,
@@ -143,7 +154,7 @@ impl Launch {
         });
         outcome.and(lab.save())?;
         let silent = started.iter().map(|(member, _)| member.clone()).collect();
-        Ok(Launch { folder: lab.folder.clone(), started, silent })
+        Ok(Launch { folder: lab.folder.clone(), sockets: lab.sockets(), started, silent })
     }
 
     /// Fails if one has died.
@@ -151,6 +162,7 @@ impl Launch {
         self.require_alive()?;
         self.silent.retain(|member| {
             TcpStream::connect_timeout(&member.address, Duration::from_millis(100)).is_err()
+                || self.sockets.of(member).is_some_and(|socket| is_of_an_earlier_run(&socket))
         });
         Ok(&self.silent)
     }
