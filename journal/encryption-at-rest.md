@@ -57,6 +57,7 @@ That lost 11%, and the last encrypted run had 5,585 errors. The guess had been t
 | The batch's seeded XXH3 | | 0.48 |
 
 So GCM is now AWS-LC's, and its tag stands in for the checksum of the body. A batch that fails its tag counts as torn or damaged, as before. Its key comes from the checkpoint, so it cannot be a wrong one.
+By that table a lane now spends 0.8 µs more on a batch than a plain one does, and no more on its bytes. `peak` has not been run on a quiet machine since.
 
 ## Tang
 With Debian's `tang` and `clevis` on loopback, a node opened its key in 0.5 s, and a rotation took 5 s. With the server down the node stopped, and its folder was unchanged.
