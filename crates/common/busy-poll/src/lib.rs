@@ -5,6 +5,7 @@
 //! while the machine has cores to spare.
 
 mod chores;
+pub mod errands;
 mod replies;
 mod rhythm;
 mod scheduling;

@@ -10,7 +10,7 @@ use std::sync::LazyLock;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use twinsite_busy_poll::{Relayed, Rhythm};
+use twinsite_busy_poll::{Relayed, Rhythm, errands};
 use twinsite_protocol::types::time::Instant;
 use twinsite_protocol::wire::message::{GroupMessage, Message, ViewMessage};
 use twinsite_protocol::{Effect, Event, Machine};
@@ -50,8 +50,8 @@ pub trait Environment<M: Machine> {
     /// the sending. The messages of a lone request go first, since it waits longer for the link than for that.
     fn before_sending(&mut self) {}
 
-    /// Appends the results of that work, if any are there already. The state machine takes them in
-    /// the same turn, so what it then sends shares the turn's system calls.
+    /// Appends the results of that work, if any are there already, as those of a quick [errand](errands) are.
+    /// The state machine takes them in the same turn, so what it then sends shares the turn's system calls.
     fn take_completions(&mut self, _inputs: &mut Vec<M::Input>) -> Result<(), Self::Error> {
         Ok(())
     }
@@ -87,6 +87,8 @@ pub async fn drive<M: Machine, H: Environment<M>>(
         network,
         environment,
         thread: None,
+        awaits_errand: false,
+        is_in_view: false,
         ticks: Ticks::default(),
         relayed: Relayed::default(),
         next_rejection_log: Instant(0),
@@ -97,12 +99,14 @@ pub async fn drive<M: Machine, H: Environment<M>>(
     };
     assert!(here::thread().is_some(), "only a lane drives a machine");
     poll_fn(|cx| {
-        if driver.follow_lane() {
+        if std::mem::take(&mut driver.awaits_errand) {
+            driver.end_turn(cx)?;
+        } else if driver.follow_lane() {
             cx.waker().wake_by_ref();
         } else if driver.poll_events(cx)? {
-            driver.take_turn()?;
-            // The thread asks the kernel first, so the next turn sees every heartbeat that has arrived.
-            cx.waker().wake_by_ref();
+            driver.begin_turn();
+            driver.awaits_errand = errands::is_quick();
+            if driver.awaits_errand { here::await_errand() } else { driver.end_turn(cx)? }
         } else {
             driver.rest(cx);
         }
@@ -116,6 +120,10 @@ struct Driver<M: Machine, H> {
     network: Network<Message>,
     environment: H,
     thread: Option<usize>,
+    /// Whether a turn has begun, and ends once the thread has run an errand.
+    awaits_errand: bool,
+    /// Whether this turn has brought a message of a view.
+    is_in_view: bool,
     ticks: Ticks,
     relayed: Relayed,
     next_rejection_log: Instant,
@@ -166,10 +174,10 @@ impl<M: Machine, H: Environment<M>> Driver<M, H> {
         }
     }
 
-    fn take_turn(&mut self) -> Result<(), H::Error> {
+    fn begin_turn(&mut self) {
         static RHYTHM: LazyLock<Rhythm> = LazyLock::new(Rhythm::default);
         let messages = || self.events.iter().filter_map(group_message);
-        let is_in_view = messages().any(|it| matches!(it, GroupMessage::InView(..)));
+        self.is_in_view = messages().any(|it| matches!(it, GroupMessage::InView(..)));
         here::count_requests(messages().filter(|it| is_step_of_request(it)).count());
         if messages().any(brings_request) {
             here::with_busy_poll(|it| it.arrived(&RHYTHM));
@@ -178,18 +186,24 @@ impl<M: Machine, H: Environment<M>> Driver<M, H> {
         let now = clock::now();
         self.environment.begin_turn(now, &self.machine, &mut self.network);
         self.run_machine(now);
+        self.log_rejections(now);
+    }
+
+    fn end_turn(&mut self, cx: &mut Context<'_>) -> Result<(), H::Error> {
         self.environment.take_completions(&mut self.inputs)?;
         if !self.inputs.is_empty() {
             self.events.extend(self.inputs.drain(..).map(Event::Local));
             self.run_machine(clock::now());
         }
         let relayed = std::mem::take(&mut self.relayed);
-        if (is_in_view || relayed != Relayed::default()) && self.environment.gains_by_polling() {
+        if (self.is_in_view || relayed != Relayed::default()) && self.environment.gains_by_polling()
+        {
             here::with_busy_poll(|it| it.relayed(relayed));
         }
         self.network.flush();
         self.environment.end_turn();
-        self.log_rejections(now);
+        // The thread asks the kernel first, so the next turn sees every heartbeat that has arrived.
+        cx.waker().wake_by_ref();
         Ok(())
     }
 

@@ -527,11 +527,10 @@ fn a_gateway_that_starts_with_fewer_lanes_remembers_what_only_a_ring_of_another_
     restart_gateway_with_lanes(&lab, 4);
     crate::lanes::spread_a_group(&lab);
     let dir = folder(&lab, "a-gateway-0");
-    let rings = if twinsite_settings::is_in_memory(dir.as_ref()) { 4 } else { 1 };
-    eventually("every lane has a ring", || {
+    eventually("the lanes have their ring", || {
         (0..4).for_each(|volume| drop(lab.fill("a", &format!("v{volume}"), 0, BLOCK)));
         let names = std::fs::read_dir(&dir).unwrap().map(|it| it.unwrap().file_name());
-        names.filter(|it| it.to_str().unwrap().starts_with("acknowledged-ring-")).count() == rings
+        names.filter(|it| it.to_str().unwrap().starts_with("acknowledged-ring-")).count() == 1
     });
     lab.wait_in_sync();
     control(&lab, "pause", &["witness-0"]);

@@ -1,6 +1,8 @@
 //! What a lane tells the thread that is polling it.
 
 use std::cell::{Cell, RefCell};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use twinsite_busy_poll::BusyPoll;
@@ -10,14 +12,16 @@ use super::lane::Task;
 thread_local! {
     static NUMBER: Cell<Option<usize>> = const { Cell::new(None) };
     static BUSY_POLL: RefCell<BusyPoll> = RefCell::new(BusyPoll::new(false));
-    // The thread takes these three after each poll of a lane.
+    // The thread takes these four after each poll of a lane.
     pub(super) static SPAWNED: RefCell<Vec<Task>> = const { RefCell::new(Vec::new()) };
     pub(super) static REQUESTS: Cell<usize> = const { Cell::new(0) };
     pub(super) static PUT_OFF_UNTIL: Cell<Option<Instant>> = const { Cell::new(None) };
+    pub(super) static AWAITS_ERRAND: Cell<bool> = const { Cell::new(false) };
 }
 
-pub(super) fn begin(number: usize, polls: bool) {
-    NUMBER.set(Some(number));
+pub(super) fn begin(polls: bool) {
+    static THREADS: AtomicUsize = AtomicUsize::new(0);
+    NUMBER.set(Some(THREADS.fetch_add(1, Relaxed)));
     BUSY_POLL.set(BusyPoll::new(polls));
 }
 
@@ -42,6 +46,11 @@ pub(crate) fn with_busy_poll<T>(act: impl FnOnce(&mut BusyPoll) -> T) -> T {
 /// Counts the requests that a turn has moved on, which are those that a longer round would delay.
 pub(crate) fn count_requests(count: usize) {
     REQUESTS.set(REQUESTS.get() + count);
+}
+
+/// Has the lane's main task polled again right after its errand, before any other task.
+pub(crate) fn await_errand() {
+    AWAITS_ERRAND.set(true);
 }
 
 /// Has the lane polled again after `delay`, which must be well under a millisecond: a thread that has

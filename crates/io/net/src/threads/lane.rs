@@ -91,10 +91,20 @@ impl Lane {
     /// Polls the tasks, and returns how many requests they have moved on.
     pub(super) fn run(&mut self) -> usize {
         self.bell.has_rung.swap(false, AcqRel);
+        self.poll_tasks(TASKS_PER_POLL)
+    }
+
+    /// Polls the main task alone, once the errand that it has awaited is over.
+    pub(super) fn resume(&mut self) -> usize {
+        self.poll_tasks(0)
+    }
+
+    fn poll_tasks(&mut self, others_max: usize) -> usize {
         let Some(main) = &mut self.main else { return 0 };
         let (_span, cx) = (self.span.enter(), &mut Context::from_waker(&self.waker));
-        let has_more = (0..TASKS_PER_POLL)
-            .all(|_| matches!(self.others.poll_next_unpin(cx), Poll::Ready(Some(()))));
+        let has_more = others_max > 0
+            && (0..others_max)
+                .all(|_| matches!(self.others.poll_next_unpin(cx), Poll::Ready(Some(()))));
         if main.as_mut().poll(cx).is_ready() {
             self.main = None;
         }

@@ -5,18 +5,19 @@
 //!
 //! - `lane` is what moves: a lane's tasks.
 //! - `worker` is a thread's loop.
+//! - `post` runs a worker on a thread, and on another if that hangs in an errand.
 //! - `balance` decides the moves.
 //! - [`here`] is what a lane tells the thread that it is on.
 
 mod balance;
 pub(crate) mod here;
 mod lane;
+mod post;
 #[cfg(test)]
 mod tests;
 mod worker;
 
 use std::io;
-use std::mem::ManuallyDrop;
 use std::sync::{Arc, Mutex};
 
 use tokio::runtime::Builder;
@@ -25,21 +26,20 @@ use tokio::task::coop::unconstrained;
 
 use self::balance::Board;
 use self::lane::Lane;
+use self::post::Watch;
 use self::worker::Worker;
-
-/// The size of a thread's stack, which is that of a main thread's.
-const STACK: usize = 8 << 20;
 
 /// The threads that one process's lanes share.
 pub struct Threads {
     board: Arc<Mutex<Board<mpsc::UnboundedSender<Lane>>>>,
+    watch: Arc<Watch>,
     polls: bool,
 }
 
 impl Threads {
     /// If it `polls`, a thread with steady work looks for more instead of sleeping.
     pub fn new(polls: bool) -> Threads {
-        Threads { board: Arc::default(), polls }
+        Threads { board: Arc::default(), watch: Arc::default(), polls }
     }
 
     /// Starts a lane, and returns a future for its output. The lane's other tasks must be started with
@@ -57,23 +57,14 @@ impl Threads {
         let (end, ended) = oneshot::channel();
         // SAFETY: the caller has promised it, and all that the future begins with is `Send`.
         let lane = unsafe { Lane::new(async move { _ = end.send(start().await) }) };
-        // Destructors could wait for a disk that has hung.
-        let runtime = ManuallyDrop::new(Builder::new_current_thread().enable_all().build()?);
+        let runtime = Builder::new_current_thread().enable_all().build()?;
         // No more lanes can be on their way to a thread than the process has.
         let (door, arrivals) = mpsc::unbounded_channel();
         let number = self.board.lock().expect("nothing panics under this lock").add(door);
-        let (worker, polls) = (Worker::new(number, self.board.clone(), arrivals, lane), self.polls);
-        let serve = move || {
-            twinsite_busy_poll::wake_promptly();
-            here::begin(number, polls);
-            // It runs as a task, because waking the `block_on` future would cost a system call. Each turn
-            // is bounded already, and tokio's cooperative budget would only delay its writes.
-            runtime.block_on(runtime.spawn(unconstrained(worker.run())))
-        };
-        std::thread::Builder::new()
-            .name(format!("lane-{number}"))
-            .stack_size(STACK)
-            .spawn(serve)?;
+        let worker = Worker::new(number, self.board.clone(), arrivals, lane);
+        // Each turn is bounded already, and tokio's cooperative budget would only delay its writes.
+        let work = Box::pin(unconstrained(worker.run()));
+        self.watch.start(format!("lane-{number}"), self.polls, runtime, work)?;
         Ok(async { ended.await.expect("a panic ends the process") })
     }
 }

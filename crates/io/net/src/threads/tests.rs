@@ -7,6 +7,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
+use twinsite_busy_poll::errands::{self, Errand};
+
 use super::balance::{Load, Meter, Verdict};
 use super::*;
 
@@ -127,4 +129,49 @@ async fn lanes_spread_under_load_and_gather_again_with_their_tasks() {
             tokio::time::sleep(5000 * US).await;
         }
     }
+}
+
+/// It ends when it is given the word, and says on which thread it ran.
+struct Hang(Mutex<mpsc::Receiver<()>>, Mutex<Option<std::thread::ThreadId>>);
+
+impl Errand for Hang {
+    fn run(&self) {
+        *self.1.lock().unwrap() = Some(std::thread::current().id());
+        self.0.lock().unwrap().blocking_recv();
+    }
+}
+
+#[tokio::test]
+#[allow(unsafe_code)]
+async fn a_lane_keeps_its_timers_while_its_errands_hang() {
+    let run = async || {
+        let mut hanging = Vec::new();
+        for _ in 0..3 {
+            let (word, heard) = mpsc::channel(1);
+            let (hang, before) =
+                (Arc::new(Hang(heard.into(), None.into())), std::thread::current().id());
+            assert!(errands::offer(&hang, Duration::ZERO));
+            while hang.1.lock().unwrap().is_none() {
+                tokio::time::sleep(1000 * US).await;
+            }
+            assert_eq!(*hang.1.lock().unwrap(), Some(before));
+            assert_ne!(std::thread::current().id(), before);
+            hanging.push((word, hang));
+        }
+        // A thread that comes back must leave the lane to its successor.
+        let (last, hangs) = (std::thread::current().id(), hanging.into_iter().map(|it| it.1));
+        for hang in Vec::from_iter(hangs) {
+            while Arc::strong_count(&hang) > 1 {
+                tokio::time::sleep(1000 * US).await;
+            }
+        }
+        for _ in 0..20 {
+            tokio::time::sleep(1000 * US).await;
+            assert_eq!(std::thread::current().id(), last);
+        }
+    };
+    let threads = Threads::new(false);
+    // SAFETY: it holds nothing that belongs to a thread.
+    let ended = unsafe { threads.start(run) }.unwrap();
+    tokio::time::timeout(Duration::from_secs(60), ended).await.unwrap();
 }

@@ -9,10 +9,12 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::mpsc;
 use tokio::task::yield_now;
+use twinsite_busy_poll::errands;
 
 use super::balance::{Board, Meter, Verdict};
-use super::here::with_busy_poll;
+use super::here::{AWAITS_ERRAND, with_busy_poll};
 use super::lane::Lane;
+use super::post::run_errand;
 use crate::alarm::Alarm;
 
 /// A lane's turn begins at most this long after the kernel was asked, so that it does not take a peer for
@@ -74,9 +76,15 @@ impl Worker {
                 asked = now;
             }
             requests += lane.run();
+            if AWAITS_ERRAND.take() {
+                run_errand().await;
+                requests += lane.resume();
+            }
+            run_errand().await;
             let before = std::mem::replace(&mut now, Instant::now());
             lane.heat += now - before;
         }
+        errands::end_round(began, now, requests > 0);
         if now > began
             && let Some(verdict) = self.meter.note_round(now, now - began, requests)
         {

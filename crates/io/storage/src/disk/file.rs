@@ -82,15 +82,6 @@ impl FileDisk {
         FileDisk { dir, open, health, is_in_memory, bounce, queue }
     }
 
-    /// If the folder is on tmpfs, a view of it that never waits: it fails when it lacks space, has no
-    /// injected faults, and shares no lock. It suits only files that are never renamed or removed.
-    pub(crate) fn in_memory(&self) -> Option<FileDisk> {
-        let mut open = self.open_files().clone();
-        open.retain(|id, _| matches!(id, FileId::Ring | FileId::JournalEnd));
-        let open = Arc::new(Mutex::new(open));
-        self.is_in_memory.then(|| FileDisk { open, health: None, ..self.clone() })
-    }
-
     /// A view of the same open files whose operations do not count towards the disk's health.
     pub(crate) fn unwatched(&self) -> FileDisk {
         let (dir, open, (bounce, queue)) =

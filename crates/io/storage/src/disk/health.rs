@@ -1,7 +1,6 @@
 //! Notices a real disk that is full or has hung, and injects such faults for tests.
 
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Condvar, Mutex};
 use std::time::{Duration, Instant};
 
@@ -15,9 +14,7 @@ pub(crate) struct Health {
     state: Mutex<State>,
     /// Ends a tick early.
     urgency: Condvar,
-    pub(crate) faults: FaultFile<DiskFaults>,
-    /// Follows from `state`. The node reads it without the lock.
-    is_troubled: AtomicBool,
+    faults: FaultFile<DiskFaults>,
     /// Told whenever the disk becomes stalled or stops being so.
     report: Box<dyn Fn(bool) + Send + Sync>,
 }
@@ -64,8 +61,8 @@ impl Health {
         faults: FaultFile<DiskFaults>,
         report: impl Fn(bool) + Send + Sync + 'static,
     ) -> Health {
-        let (state, urgency, is_troubled) = Default::default();
-        Health { state, urgency, faults, is_troubled, report: Box::new(report) }
+        let (state, urgency) = Default::default();
+        Health { state, urgency, faults, report: Box::new(report) }
     }
 
     /// Sleeps for a tick. A hung disk is noticed only while a thread keeps calling this.
@@ -82,11 +79,6 @@ impl Health {
 
     pub(crate) fn is_waiting_for_space(&self) -> bool {
         self.update(|state| state.waiting_for_space > 0)
-    }
-
-    /// Whether the disk is open, and has not stalled.
-    pub(crate) fn is_untroubled(&self) -> bool {
-        !self.is_troubled.load(Relaxed)
     }
 
     /// Fails every operation from now on, and those that are waiting.
@@ -180,7 +172,6 @@ impl Health {
             }
             (self.report)(state.stalled);
         }
-        self.is_troubled.store(state.stalled || state.closed, Relaxed);
         result
     }
 }

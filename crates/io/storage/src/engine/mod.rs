@@ -101,7 +101,8 @@ impl Engine {
 
     /// Queues records for the journal without blocking. [`NodeInput::Synced`] is delivered once
     /// they are durable. Lazy records are held until a later call, so this must be called
-    /// periodically even with no records.
+    /// periodically even with no records. It may leave the caller's thread an
+    /// [errand](twinsite_busy_poll::errands).
     pub fn append(&mut self, records: impl IntoIterator<Item = (Lsn, Record)>) {
         self.journal.append(records);
     }

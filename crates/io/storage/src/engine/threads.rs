@@ -78,11 +78,6 @@ impl Drop for Threads {
 }
 
 impl Context {
-    /// The same with [a disk that never waits](FileDisk::in_memory), if there is one.
-    pub(super) fn in_memory(self) -> Option<Context> {
-        Some(Context { disk: self.disk.in_memory()?, ..self })
-    }
-
     pub(super) fn deliver(&self, input: NodeInput) {
         if !self.is_stopped() {
             (self.deliver)(Ok(input));

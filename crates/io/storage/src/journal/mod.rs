@@ -375,6 +375,10 @@ impl OpenBatch {
 }
 
 impl Batch {
+    pub(crate) fn len(&self) -> usize {
+        self.bytes.len()
+    }
+
     pub fn write(&self, disk: &mut impl Disk) -> Result<(), DiskError> {
         self.incarnation
             .locate(self.place, self.cursor, self.bytes.len())

@@ -6,6 +6,7 @@ use std::path::Path;
 use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;
 
+use twinsite_busy_poll::errands;
 use twinsite_protocol::node::{DurableState, NodeInput, Record};
 use twinsite_protocol::types::extent::{Extent, SECTOR};
 use twinsite_protocol::types::ids::{Lsn, NodeId};
@@ -256,14 +257,16 @@ fn an_engine_can_be_dropped_while_its_disk_is_full(parent: &Path) {
 }
 
 #[test]
-fn in_memory_a_record_is_durable_and_a_read_is_answered_when_the_call_returns() {
+fn in_memory_an_errand_makes_a_record_durable_and_a_read_is_answered_when_the_call_returns() {
     let dir = tempfile::tempdir_in(IN_MEMORY).unwrap();
     let mut node = Node::open(dir.path());
     node.change(&Op::Write { volume: 0, sectors: 0..8, value: Sector::Data(1) });
     node.checkpoint();
     // The journal's thread may have the first few, until it has caught up.
-    let is_ours = (0..100).any(|_| {
+    errands::accept();
+    let is_ours = (0..10_000).any(|_| {
         node.append();
+        errands::take().inspect(|errand| errand.run());
         node.await_synced();
         DELIVERED_HERE.take()
     });

@@ -176,7 +176,6 @@ async fn serve(
     };
     saved::keep(&settings.dir, services.cuts.subscribe());
     spawn_local(points_file.clone().absorb(old_rings));
-    let is_in_memory = twinsite_settings::is_in_memory(&settings.dir);
     let (commons, budgets) = (Commons::default(), Limits::default().into());
     let threads = Threads::new(process::polls(settings.poll));
     let setup = Setup {
@@ -192,10 +191,7 @@ async fn serve(
     let (mut lanes, mut failures) = (Vec::new(), JoinSet::new());
     for (saved, port) in parts.into_iter().zip(ports) {
         let (lane, (inbox, orders)) = (Lane(lanes.len() as u8), Inbox::new());
-        let (mut setup, own) = (setup.clone(), Own { lane, saved, port, orders });
-        if is_in_memory {
-            setup.services.points = Appender::new(points_file.clone());
-        }
+        let (setup, own) = (setup.clone(), Own { lane, saved, port, orders });
         failures.spawn_local(process::spawn_lane(&threads, lane, || lane::run(setup, own))?);
         lanes.push(inbox);
     }

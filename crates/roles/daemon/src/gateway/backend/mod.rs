@@ -24,6 +24,7 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::time::sleep;
+use twinsite_busy_poll::errands;
 use twinsite_formats::InForce;
 use twinsite_net::{Environment, Network, clock};
 use twinsite_protocol::gateway::{
@@ -138,12 +139,7 @@ impl Backend {
 
     /// Carries out the saves in that folder, and tells the state machine of each that ends after a wait.
     pub(super) async fn follow_saves(self: Rc<Self>, dir: PathBuf) {
-        let record = |Ended { took, is_durable }| {
-            self.monitor.borrow_mut().vitals.syncs.record(took);
-            if !is_durable {
-                self.disk_suspect_until.set(clock::now() + DISK_SUSPECT_FOR);
-            }
-        };
+        let record = |ended| self.note_save(ended);
         let saves = &self.machine.saves;
         if saves.are_in_background {
             return saves.keep_up(record).await;
@@ -153,6 +149,20 @@ impl Backend {
             self.machine.tell(GatewayInput::PointsSaved);
         };
         tokio::join!(saves.follow(report), saves.appender.keep_ring(move || create_ring(&dir)));
+    }
+
+    fn note_save(&self, Ended { took, is_durable }: Ended) {
+        self.monitor.borrow_mut().vitals.syncs.record(took);
+        if !is_durable {
+            self.disk_suspect_until.set(clock::now() + DISK_SUSPECT_FOR);
+        }
+    }
+
+    fn collect_saves(&self, inputs: &mut Vec<GatewayInput>) {
+        self.machine.saves.collect(|ended| {
+            self.note_save(ended);
+            inputs.push(GatewayInput::PointsSaved);
+        });
     }
 
     /// Submits no more requests, and returns when the writes under way have been answered. A host
@@ -192,8 +202,9 @@ impl<'a> Environment<&'a SharedMachine> for &Backend {
         &mut self,
         machine: &mut &'a SharedMachine,
         cx: &mut Context<'_>,
-        _: &mut Vec<GatewayInput>,
+        inputs: &mut Vec<GatewayInput>,
     ) -> Result<(), Infallible> {
+        self.collect_saves(inputs);
         machine.take_inputs(cx, |cx| self.poll_hosts(cx));
         Ok(())
     }
@@ -230,6 +241,14 @@ impl<'a> Environment<&'a SharedMachine> for &Backend {
             HostEffect::AskManager => if_open(&|it| it.ask_manager(&self.volumes)),
             effect => self.affect_request(id, effect),
         }
+    }
+
+    fn take_completions(&mut self, inputs: &mut Vec<GatewayInput>) -> Result<(), Infallible> {
+        // A slower errand is still to come.
+        if !errands::is_pending() {
+            self.collect_saves(inputs);
+        }
+        Ok(())
     }
 
     fn end_turn(&mut self) {

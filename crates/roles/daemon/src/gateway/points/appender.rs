@@ -1,33 +1,38 @@
 //! Appends saves to a ring, which is folded into the table meanwhile.
 //!
-//! On a disk all lanes share one, and a thread joins the saves that arrive during an append into the
-//! next. In memory an append cannot wait, so each lane has its own and appends by itself.
+//! All lanes share one, and the saves that arrive during an append are joined into the next. A lane offers
+//! the append to its own thread as an [errand](twinsite_busy_poll::errands), or else wakes the ring's thread.
 //!
 //! A ring has every change since it was made. So one that fails, is late or is full is given up, and the
 //! saves wait for the table until there is a new one.
 
 use std::io;
-use std::sync::{Arc, Condvar, Mutex};
-use std::time::Duration;
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 
 use tokio::sync::{oneshot, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
+use twinsite_busy_poll::errands::{self, Errand, UsualWait};
 use twinsite_protocol::gateway::PointChanges;
 
 use super::device::Device;
 use super::ring::{self, Cursor};
-use super::{Changes, PointsFile, lock};
+use super::{Changes, PointsFile, lock, publish};
 
 const FOLD_PERIOD: Duration = Duration::from_secs(1);
 
 /// The time between the loss of a ring and the next attempt to make one.
 pub(super) const RENEWAL_PAUSE: Duration = Duration::from_secs(30);
 
+/// An errand on a quick disk also appends what other lanes have saved meanwhile, up to so many times.
+const APPENDS_IN_ERRAND: usize = 3;
+
 pub(in crate::gateway) struct Appender {
     /// Nobody holds it while waiting for a disk.
     state: Mutex<State>,
     wake_thread: Condvar,
+    usual_wait: UsualWait,
     /// One of the lanes holds it, and keeps the ring.
     keeper: tokio::sync::Mutex<()>,
 }
@@ -52,23 +57,37 @@ struct State {
 }
 
 struct Ring {
-    device: Arc<dyn Device>,
+    device: Arc<InUse>,
     cursor: Cursor,
     /// The table's save that covers the other half.
     other_half: u64,
     /// The changes for the next append. The saves under way bound them.
     waiting: PointChanges,
-    record: ring::Bytes,
+    /// An append has it until it ends.
+    record: Option<ring::Bytes>,
     /// How many appends have begun, and how many are durable.
     begun: u64,
     durable: watch::Sender<u64>,
 }
 
+/// A ring's device. No other ring is made until the last append to it has ended, and has dropped this.
+struct InUse {
+    device: Arc<dyn Device>,
+    _until_dropped: oneshot::Sender<()>,
+}
+
+impl Ring {
+    fn can_append(&self) -> bool {
+        !self.waiting.is_empty() && self.record.is_some()
+    }
+}
+
 impl Appender {
     pub(in crate::gateway) fn new(table: PointsFile) -> Arc<Appender> {
-        let (unfolded, last_fold, ring, is_disk_well, wake_thread, keeper) = Default::default();
+        let (unfolded, last_fold, ring, is_disk_well, wake_thread, usual_wait, keeper) =
+            Default::default();
         let state = State { table, unfolded, last_fold, ring, is_disk_well }.into();
-        Arc::new(Appender { state, wake_thread, keeper })
+        Arc::new(Appender { state, wake_thread, usual_wait, keeper })
     }
 
     pub(super) fn table(&self) -> PointsFile {
@@ -80,24 +99,23 @@ impl Appender {
         lock(&self.state).unfolded.extend(changes.iter().copied());
     }
 
-    pub(super) fn begin_save(&self, changes: &PointChanges) -> Step {
+    /// Also returns whether the caller's thread has accepted the append as an errand.
+    pub(super) fn begin_save(self: &Arc<Self>, changes: &PointChanges) -> (Step, bool) {
         let mut state = lock(&self.state);
         state.unfolded.extend(changes.iter().copied());
-        let Some(ring) = &mut state.ring else { return Step::Table(state.fold()) };
+        let Some(ring) = &mut state.ring else { return (Step::Table(state.fold()), false) };
         if changes.is_empty() {
-            return Step::Nothing;
+            return (Step::Nothing, false);
         }
         let is_first = ring.waiting.is_empty();
         ring.waiting.extend(changes);
-        if !ring.device.may_block() {
-            return state.append_at_once();
-        }
         let step = Step::Append(ring.begun + 1, ring.durable.subscribe());
         drop(state);
-        if is_first {
+        let is_errand = errands::offer(self, self.usual_wait.get());
+        if is_first && !is_errand {
             self.wake_thread.notify_one();
         }
-        step
+        (step, is_errand)
     }
 
     /// Returns the table's save that covers every change so far.
@@ -134,59 +152,72 @@ impl Appender {
     }
 
     async fn use_ring(self: &Arc<Self>, device: Arc<dyn Device>) {
-        let (cursor, record) = (Cursor::new(device.sector()), ring::Bytes::new(0));
+        let (_until_dropped, dropped) = oneshot::channel();
+        let in_use = Arc::new(InUse { device: device.clone(), _until_dropped });
+        let (cursor, record) = (Cursor::new(device.sector()), Some(ring::Bytes::new(0)));
         let (other_half, waiting, begun, durable) = Default::default();
-        lock(&self.state).ring = Some(Ring {
-            device: device.clone(),
-            cursor,
-            other_half,
-            waiting,
-            record,
-            begun,
-            durable,
-        });
-        let thread = device.may_block().then(|| self.start_thread(device.clone()));
+        let ring =
+            Ring { device: in_use.clone(), cursor, other_half, waiting, record, begun, durable };
+        lock(&self.state).ring = Some(ring);
+        self.start_thread(in_use);
         while lock(&self.state).ring.is_some() {
             self.fold();
             sleep(FOLD_PERIOD).await;
         }
-        if let Some(ended) = thread {
-            self.wake_thread.notify_one();
-            let _ = ended.await;
-        }
+        self.wake_thread.notify_one();
+        let _ = dropped.await;
         self.table().synced.until_done(self.fold()).await;
         spawn_blocking(move || device.delete()).await.expect("a panic ends the process");
     }
 
-    /// The thread runs until the ring is given up, and then closes the channel.
-    fn start_thread(self: &Arc<Self>, device: Arc<dyn Device>) -> oneshot::Receiver<()> {
-        let (this, (running, ended)) = (self.clone(), oneshot::channel());
+    /// The thread runs until the ring is given up.
+    fn start_thread(self: &Arc<Self>, in_use: Arc<InUse>) {
+        let this = self.clone();
         let run = move || {
             twinsite_busy_poll::wake_promptly();
-            this.append_all(&*device);
-            this.give_up_ring();
-            drop((device, running));
+            let is_idle = |it: &mut State| it.ring.as_ref().is_some_and(|it| !it.can_append());
+            while let Ok(state) = this.wake_thread.wait_while(lock(&this.state), is_idle)
+                && state.ring.is_some()
+            {
+                this.append(state);
+            }
+            drop(in_use);
         };
         if let Err(error) = std::thread::Builder::new().name("points-append".into()).spawn(run) {
             warn(&error);
             self.give_up_ring();
         }
-        ended
     }
 
-    /// Returns once the ring can take no more.
-    fn append_all(&self, device: &dyn Device) -> Option<()> {
-        let mut record = ring::Bytes::new(0);
-        let is_idle = |it: &mut State| it.ring.as_ref().is_some_and(|it| it.waiting.is_empty());
-        loop {
-            let mut state = self.wake_thread.wait_while(lock(&self.state), is_idle).ok()?;
-            let (offset, ring) = state.encode_waiting()?;
-            std::mem::swap(&mut record, &mut ring.record);
-            drop(state);
-            device.append(offset, &record).inspect_err(warn).ok()?;
-            // Waking the lanes takes too long to do under the lock.
-            let durable = lock(&self.state).ring.as_ref()?.durable.clone();
-            durable.send_modify(|count| *count += 1);
+    /// Appends the changes that wait, unless another thread is appending. Returns whether more have come.
+    fn append(&self, mut state: MutexGuard<'_, State>) -> bool {
+        let Some(ring) = state.ring.as_mut().filter(|it| it.can_append()) else { return false };
+        let (in_use, mut record) = (ring.device.clone(), ring.record.take().expect("it is there"));
+        let offset = state.encode_waiting(&mut record);
+        drop(state);
+        let began = Instant::now();
+        let appended =
+            offset.and_then(|at| in_use.device.append(at, &record).inspect_err(warn).ok());
+        self.usual_wait.note(began.elapsed(), record.len());
+        let mut state = lock(&self.state);
+        let Some(ring) = appended.and(state.ring.as_mut()) else {
+            state.give_up_ring();
+            return false;
+        };
+        ring.record = Some(record);
+        let (number, durable, has_more) = (ring.begun, ring.durable.clone(), ring.can_append());
+        drop(state);
+        // Waking the lanes takes too long to do under the lock.
+        publish(&durable, number);
+        has_more
+    }
+}
+
+impl Errand for Appender {
+    fn run(&self) {
+        let most = if self.usual_wait.is_quick() { APPENDS_IN_ERRAND } else { 1 };
+        if (0..most).all(|_| self.append(lock(&self.state))) {
+            self.wake_thread.notify_one();
         }
     }
 }
@@ -196,24 +227,14 @@ fn warn(error: &io::Error) {
 }
 
 impl State {
-    fn append_at_once(&mut self) -> Step {
-        let append = |(offset, ring): (u64, &mut Ring)| {
-            ring.device.append(offset, &ring.record).inspect_err(warn).ok()
-        };
-        match self.encode_waiting().and_then(append) {
-            Some(()) => Step::Nothing,
-            None => Step::Table(self.give_up_ring()),
-        }
-    }
-
     /// Makes the ring's next record and returns its offset, unless there is no room.
-    fn encode_waiting(&mut self) -> Option<(u64, &mut Ring)> {
-        let encode = |ring: &mut Ring| ring.cursor.encode(&ring.waiting, &mut ring.record);
+    fn encode_waiting(&mut self, record: &mut ring::Bytes) -> Option<u64> {
+        let mut encode = |ring: &mut Ring| ring.cursor.encode(&ring.waiting, record);
         let offset = encode(self.ring.as_mut()?).or_else(|| encode(self.turn()?))?;
         let ring = self.ring.as_mut()?;
         ring.waiting.clear();
         ring.begun += 1;
-        Some((offset, ring))
+        Some(offset)
     }
 
     fn turn(&mut self) -> Option<&mut Ring> {

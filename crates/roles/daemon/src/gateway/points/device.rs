@@ -17,8 +17,6 @@ pub(super) const PREFIX: &str = "acknowledged-ring-";
 pub(in crate::gateway) trait Device: Send + Sync {
     /// Offsets and lengths must be multiples of this.
     fn sector(&self) -> usize;
-    /// Whether the calls below may have to wait.
-    fn may_block(&self) -> bool;
     /// Returns once the record is durable.
     fn append(&self, offset: u64, record: &ring::Bytes) -> io::Result<()>;
     fn delete(&self);
@@ -32,10 +30,10 @@ pub(in crate::gateway) fn create(dir: &Path) -> io::Result<Box<dyn Device>> {
     File::open(dir)?.sync_all()?;
     let durably = twinsite_storage::disk::SYNC_DATA.bits().cast_signed();
     let file = File::options().write(true).custom_flags(durably).open(&draft)?;
-    let is_in_memory = twinsite_settings::is_in_memory(dir);
-    let is_small = is_in_memory || bypass_cache(&file) == Some(ring::SECTOR_MIN);
+    let is_small =
+        twinsite_settings::is_in_memory(dir) || bypass_cache(&file) == Some(ring::SECTOR_MIN);
     let sector = if is_small { ring::SECTOR_MIN } else { ring::SECTOR_MAX };
-    Ok(Box::new(RingFile { file, path: draft.keep()?.1, sector, is_in_memory }))
+    Ok(Box::new(RingFile { file, path: draft.keep()?.1, sector }))
 }
 
 /// Returns the alignment that the file then needs, unless the file system refuses.
@@ -49,16 +47,11 @@ struct RingFile {
     file: File,
     path: PathBuf,
     sector: usize,
-    is_in_memory: bool,
 }
 
 impl Device for RingFile {
     fn sector(&self) -> usize {
         self.sector
-    }
-
-    fn may_block(&self) -> bool {
-        !self.is_in_memory
     }
 
     fn append(&self, offset: u64, record: &ring::Bytes) -> io::Result<()> {

@@ -267,7 +267,7 @@ impl<D: Disk> Shared<D> {
     }
 }
 
-/// The writer and the spare share a number, which must not go back.
+/// Several threads may share a number, which must not go back.
 fn publish(done: &watch::Sender<u64>, save: u64) {
     done.send_modify(|done| *done = save.max(*done));
 }

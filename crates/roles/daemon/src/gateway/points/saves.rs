@@ -2,7 +2,7 @@
 //!
 //! A lane that saves in the background has no ring. Each save ends at once, and the table catches up.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,6 +22,8 @@ pub(in crate::gateway) struct Saves {
     /// The state machine bounds their number.
     under_way: RefCell<VecDeque<(Instant, Step)>>,
     begun: Notify,
+    /// Whether [`Saves::follow`] has been given those.
+    are_followed: Cell<bool>,
     pub(in crate::gateway) are_in_background: bool,
 }
 
@@ -34,31 +36,55 @@ pub(in crate::gateway) struct Ended {
 
 impl Saves {
     pub(in crate::gateway) fn new(appender: Arc<Appender>, are_in_background: bool) -> Saves {
-        Saves { appender, under_way: RefCell::default(), begun: Notify::new(), are_in_background }
+        let (under_way, begun, are_followed) = Default::default();
+        Saves { appender, under_way, begun, are_followed, are_in_background }
     }
 
-    /// Begins a save, and returns whether it has ended already. Otherwise [`Saves::follow`] reports it.
+    /// Begins a save, and returns whether it has ended already. Otherwise [`Saves::collect`] or
+    /// [`Saves::follow`] reports it.
     pub(in crate::gateway) fn begin(&self, changes: &PointChanges) -> bool {
         if self.are_in_background {
             self.appender.note(changes);
             self.begun.notify_one();
             return true;
         }
-        let (step, mut under_way) =
+        let ((step, is_errand), mut under_way) =
             (self.appender.begin_save(changes), self.under_way.borrow_mut());
         let has_ended = matches!(step, Step::Nothing) && under_way.is_empty();
         if !has_ended {
             under_way.push_back((Instant::now(), step));
-            self.begun.notify_one();
+            if !is_errand {
+                self.leave_to_follow();
+            }
         }
         has_ended
     }
 
-    /// Reports the end of each save, in their order.
+    /// Reports the saves that an errand has made durable, and leaves any other to [`Saves::follow`]. It must
+    /// be called after each errand.
+    pub(in crate::gateway) fn collect(&self, mut report: impl FnMut(Ended)) {
+        let is_durable = |(_, step): &mut (_, Step)| matches!(step, Step::Append(number, durable) if *durable.borrow() >= *number);
+        while !self.are_followed.get() && !self.under_way.borrow().is_empty() {
+            let ended = self.under_way.borrow_mut().pop_front_if(is_durable);
+            match ended {
+                Some((began, _)) => report(Ended { took: began.elapsed(), is_durable: true }),
+                None => self.leave_to_follow(),
+            }
+        }
+    }
+
+    fn leave_to_follow(&self) {
+        self.are_followed.set(true);
+        self.begun.notify_one();
+    }
+
+    /// Reports the end of each other save, in their order.
     pub(in crate::gateway) async fn follow(&self, mut report: impl FnMut(Ended)) {
         let mut table = self.appender.table();
         loop {
-            let Some((began, step)) = self.under_way.borrow().front().cloned() else {
+            let next = self.under_way.borrow().front().filter(|_| self.are_followed.get()).cloned();
+            let Some((began, step)) = next else {
+                self.are_followed.set(false);
                 self.begun.notified().await;
                 continue;
             };

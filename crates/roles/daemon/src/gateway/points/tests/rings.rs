@@ -17,10 +17,6 @@ impl Device for FakeRing {
         ring::LEN / 8
     }
 
-    fn may_block(&self) -> bool {
-        true
-    }
-
     fn append(&self, offset: u64, record: &ring::Bytes) -> io::Result<()> {
         let mut contents = self.0.unless(Fault::HungWrite);
         contents.check(Fault::FailedWrite)?;
