@@ -3,6 +3,8 @@
 use std::cell::RefCell;
 use std::collections::VecDeque;
 
+use twinsite_busy_poll::errands;
+
 use super::super::appender::RENEWAL_PAUSE;
 use super::super::device::Device;
 use super::super::ring::Cursor;
@@ -162,6 +164,44 @@ async fn the_table_stands_in_for_a_ring_that_fails_or_hangs_until_there_is_anoth
         })
         .await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_save_by_an_errand_ends_in_the_same_turn_or_else_has_the_usual_patience() {
+    with_ring(async |lane| {
+        let collect = || lane.saves.collect(|it| lane.ended.borrow_mut().push_back(it));
+        errands::accept();
+        let mut index = 1;
+        let mut begin_errand = async || loop {
+            index += 1;
+            assert!(index < 10_000, "no errand is accepted");
+            lane.saves.catch_up().await;
+            assert!(!lane.saves.begin(&changes(&points([0], index))));
+            match errands::take() {
+                Some(errand) => return (errand, points([0], index)),
+                // The ring's thread has it, until the ring is known to be quick.
+                None => until(|| lane.ended.borrow_mut().pop_front().is_some()).await,
+            }
+        };
+        let (errand, saved) = begin_errand().await;
+        errand.run();
+        collect();
+        assert!(lane.ended.borrow_mut().pop_front().unwrap().is_durable);
+        assert_eq!(lane.after_a_loss_of_power(), saved);
+
+        let (errand, saved) = begin_errand().await;
+        lane.ring.set(Some(Fault::HungWrite));
+        let hung = thread::spawn(move || errand.run());
+        collect();
+        yield_now().await;
+        assert!(lane.ended.borrow().is_empty());
+        advance(TOO_LONG).await;
+        until(|| !lane.ended.borrow().is_empty()).await;
+        assert_eq!(lane.table.after_a_crash(), saved);
+        lane.ring.set(None);
+        hung.join().unwrap();
+    })
+    .await;
 }
 
 /// Two lanes begin twenty saves each while an append to their ring hangs, and `then` happens. Returns
