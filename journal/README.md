@@ -32,6 +32,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [nvme-without-sockets](nvme-without-sockets.md): NVMe/TCP as state machines, and what Linux made of them.
 - [serving-nvme](serving-nvme.md): Registered hosts, the ids and sizes of namespaces, the listener, and what it costs.
 - [one-task-owns-the-sockets](one-task-owns-the-sockets.md): what a hop between threads costs, and how it is avoided.
+- [errands](errands.md): one write path for every disk, on which a lane's thread may block.
 - [keeping-vigil](keeping-vigil.md): polling between steady writes, without robbing other threads.
 - [slabs](slabs.md): why the data of small writes lies end to end.
 - [the-nodes-turn](the-nodes-turn.md): no hand-overs in memory, and no long step on a node's thread.
