@@ -10,6 +10,7 @@
 //! - [`wire`] is the format: a hello, then frames.
 //! - `tls` encrypts a channel.
 //! - `open` dials, accepts, authenticates the peer, and pairs two channels into a connection.
+//! - `paths` keeps what rehearsals and lost packets show of the paths to other processes.
 //! - [`Network`] holds one lane's open connections, and a [`Port`] brings it those that are accepted.
 //! - [`drive`] runs a [`Machine`](twinsite_protocol::Machine) on a network.
 //! - [`Threads`] run the lanes of a process, and move them between each other.
@@ -23,6 +24,7 @@ mod error;
 mod listen;
 mod network;
 mod open;
+mod paths;
 mod port;
 mod ready;
 mod revocations;

@@ -21,11 +21,13 @@ use twinsite_names::Names;
 use twinsite_protocol::LONG_MESSAGE;
 use twinsite_protocol::types::ids::{Peer, Site};
 use twinsite_protocol::types::slab::Slab;
+use twinsite_protocol::types::status::PathTrouble;
 use twinsite_protocol::types::version::Version;
 use twinsite_protocol::wire::message::Channel;
 
 use crate::addresses::{AddressBook, Destination};
-use crate::open::{AuthenticatedPeer, Endpoint, Opened, dial_forever};
+use crate::open::{AuthenticatedPeer, Endpoint, Opened, dial_forever, segments};
+use crate::paths::Segments;
 use crate::port::{Port, Process};
 use crate::ready::Ready;
 use crate::stream::Stream;
@@ -43,6 +45,9 @@ const READ_SHARE_MIN: usize = 32 << 10;
 /// now, and how many of them. A check is slow after a change, so they are spread over many turns.
 const TRUST_CHECK_PERIOD: Duration = Duration::from_millis(250);
 const TRUST_CHECKS: usize = 16;
+
+/// How often a connection's lost packets are counted, which is done when its certificate is checked.
+const LOSS_CHECK_PERIOD: Duration = Duration::from_secs(2);
 
 /// The settings for [`Network::start`].
 pub struct Options {
@@ -119,6 +124,8 @@ struct Connection {
     version: Version,
     heartbeat: Stream,
     data: Stream,
+    /// When its segments were last counted, and how many there were.
+    counted: (Instant, Segments),
     _in_use: Option<oneshot::Sender<()>>,
 }
 
@@ -133,6 +140,19 @@ impl Connection {
     fn flush(&mut self) {
         self.heartbeat.flush();
         self.data.flush();
+    }
+
+    /// The segments that both channels have sent since the last count, if the next is due.
+    fn count_segments(&mut self, now: Instant) -> Option<Segments> {
+        if now - self.counted.0 < LOSS_CHECK_PERIOD {
+            return None;
+        }
+        let [one, other] = [&self.heartbeat, &self.data].map(|it| segments(it.socket().tcp()));
+        let (sent, resent) =
+            (one.sent.wrapping_add(other.sent), one.resent.wrapping_add(other.resent));
+        let (_, last) = std::mem::replace(&mut self.counted, (now, Segments { sent, resent }));
+        let resent = resent.wrapping_sub(last.resent).cast_signed().max(0).cast_unsigned();
+        Some(Segments { sent: sent.wrapping_sub(last.sent), resent })
     }
 }
 
@@ -297,6 +317,12 @@ impl<P: Payload> Network<P> {
         dialled.for_each(|&peer| visit(peer, None, 0));
     }
 
+    /// Some of the paths that any lane of this process has found to be in trouble. Version 19 cannot tell of any.
+    pub fn troubled_paths(&self) -> Vec<(Peer, PathTrouble)> {
+        let is_sayable = self.endpoint.in_force.get() >= Version::TAGGED;
+        if is_sayable { self.endpoint.paths.troubles(Instant::now()) } else { Vec::new() }
+    }
+
     fn adopt(&mut self, Opened { proven, heartbeat, data, version, compress, in_use }: Opened) {
         let AuthenticatedPeer { peer, site } = proven;
         let replacing = self.remove(peer);
@@ -310,8 +336,9 @@ impl<P: Payload> Network<P> {
         );
         let data =
             Stream::new(data, Channel::Data, compress, self.ready.waker(peer, Channel::Data));
+        let counted = (Instant::now(), Segments::default());
         self.connections
-            .insert(peer, Connection { site, version, heartbeat, data, _in_use: in_use });
+            .insert(peer, Connection { site, version, heartbeat, data, counted, _in_use: in_use });
     }
 
     fn close_revoked(&mut self, deliver: &mut impl FnMut(Arrival<P>)) {
@@ -353,6 +380,9 @@ impl<P: Payload> Network<P> {
         }
         for peer in self.unchecked.split_off(self.unchecked.len().saturating_sub(TRUST_CHECKS)) {
             let Some(connection) = self.connections.get_mut(&peer) else { continue };
+            if let Some(segments) = connection.count_segments(now) {
+                self.endpoint.paths.note_segments(now, peer, segments);
+            }
             if !(connection.heartbeat.is_trusted() && connection.data.is_trusted()) {
                 tracing::info!(
                     ?peer,

@@ -11,7 +11,8 @@ use twinsite_protocol::types::ids::{Lane, Peer};
 
 use crate::addresses::keep_resolved;
 use crate::cuts::Mutes;
-use crate::open::{Endpoint, Opened, accept_forever};
+use crate::open::{Endpoint, Opened, accept_forever, rehearse_forever};
+use crate::paths::Paths;
 use crate::tls::Configs;
 use crate::{Compression, Options};
 
@@ -51,7 +52,7 @@ impl Port {
             in_force,
         } = options;
         let me = credential.identity().role().peer().expect("only peers have a network");
-        let tls = Configs::new(&credential);
+        let (tls, paths) = (Configs::new(&credential), Paths::default());
         let lane = |lane| {
             let (sender, opened) = mpsc::channel(OPENED_QUEUE_LEN);
             let endpoint = Endpoint {
@@ -61,6 +62,7 @@ impl Port {
                 revocations: revocations.clone(),
                 in_force: in_force.clone(),
                 names: names.clone(),
+                paths: paths.clone(),
                 opened: sender,
                 runs: Arc::default(),
             };
@@ -69,6 +71,7 @@ impl Port {
         let (endpoints, queues): (Vec<_>, Vec<_>) = (0..lanes).map(lane).unzip();
         let mut tasks = JoinSet::new();
         tasks.spawn(keep_resolved(names, addresses.values().cloned().collect()));
+        tasks.spawn(rehearse_forever(endpoints[0].clone(), addresses.len()));
         if let Some(listener) = listener {
             // Lanes dial each other, and the address that other machines use may not work here.
             addresses.insert(me, listener.local_addr()?.to_string());

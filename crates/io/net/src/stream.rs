@@ -119,6 +119,10 @@ impl Stream {
         self.socket.certificate.is_trusted()
     }
 
+    pub(crate) fn socket(&self) -> &Socket {
+        &self.socket
+    }
+
     pub(crate) fn queue(&mut self, message: &impl Payload, in_force: Version) {
         // Records that are still sealed show that the socket is full.
         let is_prompt = in_force >= Version::TAGGED && self.socket.sealed() == 0;

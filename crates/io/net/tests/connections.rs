@@ -24,6 +24,7 @@ use twinsite_names::Names;
 use twinsite_net::wire::{ConnectionId, Hello, Outbox, Payload};
 use twinsite_net::{Arrival, Compression, Network, Options, Port, Revocations};
 use twinsite_protocol::types::ids::{GatewayId, Lane, NodeId, Peer, Site, WitnessId};
+use twinsite_protocol::types::status::PathTrouble;
 use twinsite_protocol::types::version::{Version, Versions};
 use twinsite_protocol::wire::message::Channel;
 use twinsite_settings::Cuts;
@@ -613,4 +614,54 @@ async fn a_build_that_is_held_back_takes_no_message_of_a_later_version() {
     assert_eq!(acceptor.next().await, Arrival::Connected(DIALLER));
     acceptor.network.send(DIALLER, &Toy::Of(Version::NEWEST));
     assert_eq!(older.next_beside(&mut acceptor).await, Arrival::Disconnected(ACCEPTOR));
+}
+
+/// Relays to `target`. A stream stops for good where its first 8 KiB end, in the direction that is named.
+async fn relay_of_small_streams(target: String, stops_answers: bool) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        while let Ok((near, _)) = listener.accept().await {
+            let (near, far) =
+                (near.into_split(), TcpStream::connect(&target).await.unwrap().into_split());
+            for (mut from, mut to, stops) in
+                [(near.0, far.1, !stops_answers), (far.0, near.1, stops_answers)]
+            {
+                tokio::spawn(async move {
+                    let mut passed = (&mut from).take(if stops { 8 << 10 } else { u64::MAX });
+                    _ = tokio::io::copy(&mut passed, &mut to).await;
+                    _ = tokio::io::copy(&mut from, &mut tokio::io::sink()).await;
+                    std::future::pending::<()>().await;
+                });
+            }
+        }
+    });
+    address
+}
+
+#[tokio::test]
+async fn a_path_that_drops_large_messages_either_way_is_reported_and_stays_connected() {
+    let troubles = async |stops_answers: Option<bool>| {
+        let (mut acceptor, mut address) = End::acceptor(None).await;
+        if let Some(stops_answers) = stops_answers {
+            address = relay_of_small_streams(address, stops_answers).await;
+        }
+        let in_force = InForce::default();
+        in_force.learn(Version::TAGGED);
+        let mut dialler = End::dialler_with(&address, in_force);
+        assert_eq!(dialler.next().await, Arrival::Connected(ACCEPTOR));
+        assert_eq!(acceptor.next().await, Arrival::Connected(DIALLER));
+        for _ in 0..if stops_answers.is_some() { 60 } else { 26 } {
+            if dialler.network.troubled_paths().is_empty() {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+            }
+        }
+        dialler.network.send(ACCEPTOR, &Toy::Heartbeat(1));
+        let arrival = acceptor.next_beside(&mut dialler).await;
+        assert_eq!(arrival, Arrival::Message(DIALLER, Toy::Heartbeat(1)));
+        dialler.network.troubled_paths()
+    };
+    let found = tokio::join!(troubles(Some(false)), troubles(Some(true)), troubles(None));
+    let failed = vec![(ACCEPTOR, PathTrouble::FailsRehearsal)];
+    assert_eq!(found, (failed.clone(), failed, Vec::new()));
 }

@@ -9,8 +9,9 @@
 //! that channel is stuck, the next round repeats the check.
 //!
 //! A process sends heartbeats to all its peers in one round. It starts a round early if it receives
-//! a heartbeat when the round is nearly due. Processes thus synchronise their rounds, and an idle
-//! one wakes for a few batches of heartbeats instead of for each.
+//! a heartbeat of another's round when its own is nearly due. Processes thus synchronise their rounds, and an
+//! idle one wakes for a few batches of heartbeats instead of for each. That moves the phase, and hardly the
+//! rate: see [`Rounds`].
 
 use std::ops::Bound::{Excluded, Included};
 use std::time::Duration;
@@ -30,6 +31,9 @@ pub(super) const HEARTBEAT_PERIOD: Duration = Duration::from_millis(100);
 /// of phase.
 const ROUND_EARLY_MAX: Duration = Duration::from_millis(50);
 
+/// The rounds may gain one part in so many of the time that passes.
+const GAIN_ONE_IN: u32 = 50;
+
 /// A connection is busy if it has sent so many messages between the last two rounds. It then has
 /// something to send in most turns.
 pub(super) const BUSY_MESSAGES: u64 = 500;
@@ -37,8 +41,37 @@ pub(super) const BUSY_MESSAGES: u64 = 500;
 /// An echo older than this is late. Without loss, one returns within two periods and a round trip.
 pub(super) const ECHO_LATE: Duration = Duration::from_millis(250);
 
+/// When the rounds of heartbeats are due.
+pub(super) struct Rounds {
+    pub(super) next: Instant,
+    /// By this time all that the early rounds have gained will have been earned.
+    earned_at: Instant,
+}
+
+impl Rounds {
+    pub(super) fn new(now: Instant) -> Rounds {
+        Rounds { next: now, earned_at: now }
+    }
+
+    /// Whether the next round may begin now. Without a limit, early rounds would set one another off.
+    fn take_early_start(&mut self, now: Instant) -> bool {
+        let earned_at = self.earned_at.max(now) + self.next.since(now) * GAIN_ONE_IN;
+        let is_allowed = earned_at <= now + ROUND_EARLY_MAX * GAIN_ONE_IN;
+        if is_allowed {
+            self.earned_at = earned_at;
+        }
+        is_allowed
+    }
+}
+
 impl Connections {
-    pub(super) fn handle_heartbeat(&mut self, now: Instant, peer: Peer, heartbeat: Heartbeat) {
+    pub(super) fn handle_heartbeat(
+        &mut self,
+        now: Instant,
+        peer: Peer,
+        heartbeat: Heartbeat,
+        channel: Channel,
+    ) {
         let Some(state) = self.peers.get_mut(&peer) else { return };
         let Some(connection) = &mut state.connection else { return };
         connection.inbound_queue.note(now, heartbeat.clock, now);
@@ -48,6 +81,9 @@ impl Connections {
         }
         let is_new_check = heartbeat.check > connection.checks.received;
         let is_urgent = connection.peer_clock.is_none() || is_new_check;
+        let is_of_round = channel == Channel::Heartbeat
+            && !is_urgent
+            && heartbeat.check_echo <= connection.checks.passed;
         if is_new_check {
             state.runs.note_check(now);
         }
@@ -69,7 +105,7 @@ impl Connections {
         }
         state.peer_verdict = heartbeat.verdict;
         state.peer_plea = heartbeat.plea.min(PATIENCE_MAX);
-        if now + ROUND_EARLY_MAX >= self.next_round {
+        if is_of_round && self.rounds.take_early_start(now) {
             self.heartbeat_round(now);
         } else if is_urgent {
             state.extra_heartbeat(now, peer, &mut self.outgoing);
@@ -80,7 +116,7 @@ impl Connections {
     }
 
     pub(super) fn heartbeat_round(&mut self, now: Instant) {
-        self.next_round = now + HEARTBEAT_PERIOD;
+        self.rounds.next = now + HEARTBEAT_PERIOD;
         self.begin_dated_check();
         self.peers.iter_mut().for_each(|(peer, it)| it.heartbeat(now, *peer, &mut self.outgoing));
     }

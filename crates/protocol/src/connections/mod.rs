@@ -28,7 +28,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use self::dialling::LINGER;
-use self::heartbeats::ECHO_LATE;
+use self::heartbeats::{ECHO_LATE, Rounds};
 use self::path_test::{PADDING_LEN, PING_VALID, bytes_of, own_verdict};
 use self::peer::{Connection, PeerState};
 use self::rest::Rest;
@@ -72,7 +72,7 @@ pub(crate) struct Connections {
     peers: BTreeMap<Peer, PeerState>,
     started: Instant,
     last_tick: Instant,
-    next_round: Instant,
+    rounds: Rounds,
     rest: Rest,
     last_check: LeaseCheck,
     /// The groups that wait for a check. An echo wakes only those whose check it answers.
@@ -100,7 +100,7 @@ impl Connections {
             peers: BTreeMap::new(),
             started: now,
             last_tick: now,
-            next_round: now,
+            rounds: Rounds::new(now),
             rest: Rest::default(),
             last_check: LeaseCheck(0),
             awaiting_echo: BTreeMap::new(),
@@ -126,9 +126,10 @@ impl Connections {
             Event::Disconnected(peer) => self.drop_connection(peer),
             Event::Message(
                 peer,
-                Message::Heartbeat(heartbeat) | Message::RedundantHeartbeat(heartbeat),
+                ref message @ (Message::Heartbeat(heartbeat)
+                | Message::RedundantHeartbeat(heartbeat)),
             ) => {
-                self.handle_heartbeat(now, peer, heartbeat);
+                self.handle_heartbeat(now, peer, heartbeat, message.channel());
             }
             Event::Message(peer, Message::Group(group, message)) => {
                 let state = self.peers.get_mut(&peer)?;
@@ -364,7 +365,7 @@ impl Connections {
         self.close_unused(now);
         let patience = self.starvation.patience();
         self.close_where(|state, it| it.has_failed(now, patience.max(state.peer_plea)));
-        if now >= self.next_round {
+        if now >= self.rounds.next {
             self.heartbeat_round(now);
         }
     }

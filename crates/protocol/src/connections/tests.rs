@@ -215,3 +215,20 @@ fn a_rest_lasts_until_the_next_round_is_no_late_tick_and_is_refused_once_echoes_
     assert_eq!([true; 20].map(&mut gap_after), [105; 20]);
     assert_eq!([false; 4].map(&mut gap_after), [105, 45, 30, 30]);
 }
+
+#[test]
+fn heartbeats_that_keep_arriving_do_not_speed_up_the_rounds() {
+    let [noisy, other] = [1, 2].map(|it| Peer::Node(NodeId(it)));
+    let mut connections = Connections::new(Instant(0));
+    for peer in [noisy, other] {
+        connections.handle::<()>(Instant(0), Event::Connected(peer));
+    }
+    for now in (1..=10_000).map(|millis| Instant(millis * 1000)) {
+        for peer in [noisy, other] {
+            let heartbeat = Message::Heartbeat(heartbeat(now, 0));
+            connections.handle::<()>(now, Event::Message(peer, heartbeat));
+        }
+    }
+    let is_beat = |it: &&Outgoing| matches!(it, Outgoing::Send(to, _) if *to == other);
+    assert!((100..=105).contains(&connections.outgoing.iter().filter(is_beat).count()));
+}

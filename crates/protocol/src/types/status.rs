@@ -336,3 +336,11 @@ pub enum Rule {
     /// One site had every shard again, so the other left as a whole to keep the order of its writes.
     Uncrossed,
 }
+
+/// What is wrong with a path over which heartbeats still pass.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum PathTrouble {
+    /// A new connection or a large message does not get through.
+    FailsRehearsal,
+    LosesPackets,
+}

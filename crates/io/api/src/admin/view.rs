@@ -66,6 +66,9 @@ pub struct Status {
 pub struct ProcessFault {
     pub name: String,
     pub kind: FaultKind,
+    /// The process at the other end, if the fault is that of a path.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub peer: Option<String>,
 }
 
 /// What can be wrong with a process, although its groups are well.
@@ -92,11 +95,23 @@ pub enum FaultKind {
     NoOtherManager,
     /// Two processes run at once with its credential.
     RunsTwice,
+    /// Heartbeats reach the peer, but a new connection or a large message does not, in one direction or both.
+    PathWouldFail,
+    /// At least one packet in twenty to the peer is lost.
+    PathLosesPackets,
 }
 
 impl Status {
     pub fn is_under_maintenance(&self, process: &str) -> bool {
         self.maintenance.iter().any(|it| it.name == process)
+    }
+
+    /// Some of the paths that have this fault, in words.
+    pub fn paths_with_fault(&self, kind: FaultKind) -> String {
+        let faults = self.faults.iter().filter(|it| it.kind == kind);
+        let paths =
+            faults.filter_map(|it| Some(format!("from {} to {}", it.name, it.peer.as_ref()?)));
+        crate::words::some_of(Vec::from_iter(paths).iter().map(String::as_str))
     }
 
     /// The names of the processes that have this fault.

@@ -60,6 +60,8 @@ pub(super) fn faults(status: &Status) -> impl Iterator<Item = Advice> {
         FaultKind::RequestsFail,
         FaultKind::OwnSiteUnreachable,
         FaultKind::SlowDisk,
+        FaultKind::PathWouldFail,
+        FaultKind::PathLosesPackets,
     ];
     let names = some_of(status.expiring_certificates.iter().map(String::as_str));
     let expiring = (!names.is_empty()).then(|| {
@@ -141,6 +143,21 @@ pub(super) fn advise<const N: usize>(
                 "A path is broken",
                 format!(
                     "Check the network of {names}: `twinsite doctor` says what is out of reach."
+                ),
+            ),
+            FaultKind::PathWouldFail => Advice::urgent(
+                "A path would fail when it is needed",
+                format!(
+                    "Check the MTU and the firewalls {}: heartbeats pass there, but large messages or \
+                     new connections do not, and a failover needs both.",
+                    status.paths_with_fault(kind)
+                ),
+            ),
+            FaultKind::PathLosesPackets => Advice::non_urgent(
+                "A path loses many packets",
+                format!(
+                    "Check the network {}: at least one packet in twenty is lost, which delays requests.",
+                    status.paths_with_fault(kind)
                 ),
             ),
             FaultKind::CatalogMemberDown => Advice::non_urgent(

@@ -6,9 +6,11 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use twinsite_metrics::Histogram;
-use twinsite_protocol::types::ids::Site;
+use twinsite_protocol::types::ids::{Peer, Site};
 use twinsite_protocol::types::stages::WRITE_STAGES;
+use twinsite_protocol::types::status::PathTrouble;
 use twinsite_protocol::types::time::Instant;
+use twinsite_protocol::util::since_20;
 
 /// One sample of a process's metrics. Counts start when the process does, and those that do not
 /// apply to its role stay at zero.
@@ -40,6 +42,9 @@ pub struct ProcessMetrics {
     pub disk_stalled: bool,
     /// The number of arbitrations that a witness has made.
     pub arbitrations: u64,
+    /// Some of the processes to which the path is in trouble.
+    #[serde(default, with = "since_20")]
+    pub troubled_paths: Vec<(Peer, PathTrouble)>,
 }
 
 /// A process's connections to one set of peers: the nodes of a site, or the witnesses.

@@ -15,6 +15,7 @@ use twinsite_protocol::wire::message::Channel;
 use twinsite_protocol::witness::WitnessLanes;
 use twinsite_settings::LANES_MAX;
 
+use super::rehearse::{self, REHEARSAL};
 use super::{
     AuthenticatedPeer, CONFIRMATION, Endpoint, HANDSHAKE_TIMEOUT, LastFailure, Opened, Socket,
     read_hello, tls,
@@ -50,7 +51,7 @@ pub(crate) async fn accept_forever(lanes: Arc<[Endpoint]>, listener: TcpListener
                 }
             },
             Some(Ok(outcome)) = handshakes.join_next() => {
-                match outcome.unwrap_or(Err(Error::TimedOut)).map(|confirmed| pairing.add(confirmed)) {
+                match outcome.unwrap_or(Err(Error::TimedOut)).map(|confirmed| pairing.add(confirmed?)) {
                     Ok(Some((lane, opened))) => drop(lanes[lane].opened.send(opened).await),
                     Ok(None) => {}
                     Err(error) if error.is_routine() || !last_failure.is_new(&error) => {}
@@ -73,11 +74,12 @@ struct ConfirmedChannel {
     socket: Socket,
 }
 
+/// Returns nothing for a rehearsal.
 async fn answer(
     lanes: &[Endpoint],
     stream: TcpStream,
     slot: &Slot,
-) -> Result<ConfirmedChannel, Error> {
+) -> Result<Option<ConfirmedChannel>, Error> {
     let endpoint = &lanes[0];
     slot.wait_until_started(&stream).await?;
     let (mut socket, proven) = tls::accept(&endpoint.tls, stream).await?;
@@ -94,7 +96,10 @@ async fn answer(
     socket.send(&hello.answer(versions).encode()).await?;
     let version = versions.agree(hello.versions).map_err(HelloError::from)?;
     match socket.receive().await? {
-        [CONFIRMATION] => Ok(ConfirmedChannel { lane, proven, hello, version, answered, socket }),
+        [CONFIRMATION] => {
+            Ok(Some(ConfirmedChannel { lane, proven, hello, version, answered, socket }))
+        }
+        [REHEARSAL] => rehearse::answer(socket).await.map(|()| None),
         _ => Err(Error::Handshake),
     }
 }

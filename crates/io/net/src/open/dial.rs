@@ -41,6 +41,7 @@ pub(crate) async fn dial_forever(
     let Destination { mut address, compress } = destination;
     let mut lookup = std::pin::pin!(book.look_up(peer));
     let mut last_failure = LastFailure::default();
+    let mut path = endpoint.paths.enter(peer);
     let mut lost: Option<Instant> = None;
     // A name's addresses are tried in turn, so that one which drops packets cannot hide the others.
     let mut turn = 0;
@@ -53,17 +54,19 @@ pub(crate) async fn dial_forever(
             let mut addresses = resolve(&endpoint.names, &address).await?;
             let first = turn % addresses.len();
             addresses.rotate_left(first);
-            dial(&endpoint, peer, &addresses, compress, eager).await
+            Ok((dial(&endpoint, peer, &addresses, compress, eager).await?, addresses))
         };
         let outcome = timeout(HANDSHAKE_TIMEOUT, attempt).await.unwrap_or(Err(Error::TimedOut));
         turn += usize::from(outcome.is_err());
         match outcome {
-            Ok(opened) => {
+            Ok((opened, addresses)) => {
+                path.note_opened(addresses);
                 last_failure = LastFailure::default();
                 let (in_use, dropped) = oneshot::channel();
                 let opened = Opened { in_use: Some(in_use), ..opened };
                 let _ = endpoint.opened.send(opened).await;
                 let _ = dropped.await;
+                path.note_closed();
                 lost = Some(Instant::now());
             }
             Err(error) if !last_failure.is_new(&error) => {}
@@ -111,7 +114,7 @@ async fn dial(
     Ok(Opened { proven, heartbeat, data, version, compress, in_use: None })
 }
 
-async fn greet(
+pub(super) async fn greet(
     endpoint: &Endpoint,
     address: &[SocketAddr],
     hello: Hello,

@@ -10,6 +10,7 @@
 
 mod accept;
 mod dial;
+mod rehearse;
 mod tcp;
 mod tls;
 
@@ -20,6 +21,8 @@ use std::time::Duration;
 
 pub(crate) use accept::accept_forever;
 pub(crate) use dial::dial_forever;
+pub(crate) use rehearse::rehearse_forever;
+pub(crate) use tcp::segments;
 pub(crate) use tls::AuthenticatedPeer;
 use tokio::sync::{mpsc, oneshot};
 use twinsite_formats::InForce;
@@ -28,6 +31,7 @@ use twinsite_protocol::types::ids::Peer;
 use twinsite_protocol::types::version::Version;
 
 use crate::cuts::Mutes;
+use crate::paths::Paths;
 use crate::tls::{Configs, Socket};
 use crate::wire::Hello;
 use crate::{Error, Revocations};
@@ -47,6 +51,7 @@ pub(crate) struct Endpoint {
     pub(crate) revocations: Revocations,
     pub(crate) in_force: InForce,
     pub(crate) names: Names,
+    pub(crate) paths: Paths,
     pub(crate) opened: mpsc::Sender<Opened>,
     /// Whether the lane has started.
     pub(crate) runs: Arc<AtomicBool>,

@@ -7,6 +7,8 @@ use std::{fs, io};
 use rustix::net::sockopt;
 use tokio::net::TcpStream;
 
+use crate::paths::Segments;
+
 /// Linux has it from 6.15.
 const TCP_RTO_MIN_US: libc::c_int = 45;
 
@@ -39,6 +41,20 @@ fn retransmit_soon(stream: &TcpStream) -> bool {
             libc::setsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MIN_US, value, len) == 0
         }
     })
+}
+
+/// What the stream has sent since it opened. The counts wrap. A segment that turned out to have arrived
+/// twice was late and not lost.
+#[allow(unsafe_code)]
+pub(crate) fn segments(stream: &TcpStream) -> Segments {
+    // SAFETY: all its fields are integers.
+    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    let mut len = size_of_val(&info) as libc::socklen_t;
+    let (fd, value) = (stream.as_raw_fd(), (&raw mut info).cast());
+    // SAFETY: the descriptor is open, and the kernel writes at most `len` bytes to `info`.
+    unsafe { libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, value, &mut len) };
+    let resent = info.tcpi_total_retrans.wrapping_sub(info.tcpi_dsack_dups);
+    Segments { sent: info.tcpi_data_segs_out, resent }
 }
 
 /// Names what only the machine's administrator can set.

@@ -71,6 +71,10 @@ impl Socket {
         Ok(())
     }
 
+    pub(crate) fn tcp(&self) -> &TcpStream {
+        &self.tcp
+    }
+
     /// The data that has been opened, and not consumed.
     pub(crate) fn data(&self) -> &[u8] {
         &self.incoming[self.opened.clone()]

@@ -82,6 +82,7 @@ fn run_checks(client: &Client) -> anyhow::Result<Vec<Check>> {
     let checks = [
         ("reporting", network::reporting(&status.roles)),
         ("reachability", network::reachability(latest)),
+        ("paths", network::paths(&status)),
         ("hosts", hosts::service(&status)),
         ("attachments", hosts::attachments(&status, &volumes)),
         ("guests", hosts::guests(&status)),

@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use twinsite_api::admin::{CatalogState, ConnectivityView, MetricsView, RoleKind, Roles};
+use twinsite_api::admin::{
+    CatalogState, ConnectivityView, FaultKind, MetricsView, RoleKind, Roles, Status,
+};
 use twinsite_protocol::types::ids::Site;
 use twinsite_protocol::types::time::LEASE;
 
@@ -55,6 +57,21 @@ pub(super) fn reachability(processes: &[MetricsView]) -> Finding {
         Ok.because("Every connection that a process needs is up.")
     } else {
         Unknown.because(UNMEASURED)
+    }
+}
+
+pub(super) fn paths(status: &Status) -> Finding {
+    let paths = |kind| Some(status.paths_with_fault(kind)).filter(|it| !it.is_empty());
+    if let Some(paths) = paths(FaultKind::PathWouldFail) {
+        Failed.because(format!(
+            "Large messages or new connections do not get through {paths}, so a failover could fail. \
+             Check the MTU and the firewalls."
+        ))
+    } else if let Some(paths) = paths(FaultKind::PathLosesPackets) {
+        Warning
+            .because(format!("At least one packet in twenty is lost {paths}. Check the network."))
+    } else {
+        Ok.because("No path has been found to drop large messages, or to lose many packets.")
     }
 }
 

@@ -170,6 +170,7 @@ impl Monitor {
         self.unknown_since = dials_unknown.then(|| self.unknown_since.unwrap_or(self.now));
         self.vitals.misses_unknown_node =
             self.unknown_since.is_some_and(|since| self.now.since(since) >= FIRST_CONTACT);
+        self.vitals.troubled_paths = network.troubled_paths();
         Sample { vitals: self.vitals.clone(), peers }
     }
 }

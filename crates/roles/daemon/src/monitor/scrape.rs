@@ -58,6 +58,8 @@ impl MetricsSource for Process {
 
 fn peers(page: &mut Page, vitals: &ProcessMetrics) {
     let from = vitals.site.map_or("witness".into(), |site| site.to_string());
+    page.gauge("troubled_paths", "Paths that fail a rehearsal or lose many packets, up to 16.")
+        .set(&[], vitals.troubled_paths.len() as f64);
     let [at_a, at_b] = vitals.nodes;
     for (to, reach) in [("a", at_a), ("b", at_b), ("witness", vitals.witnesses)] {
         let path = [("from", from.as_str()), ("to", to)];

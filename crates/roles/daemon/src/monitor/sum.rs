@@ -54,6 +54,8 @@ fn add(total: &mut ProcessMetrics, lane: &ProcessMetrics) {
         syncs,
         disk_stalled,
         arbitrations,
+        // All lanes have the same.
+        troubled_paths: _,
     } = lane;
     for (total, reach) in places(total).into_iter().zip([at_a, at_b, witnesses]) {
         total.sent_bytes += reach.sent_bytes;

@@ -230,7 +230,7 @@ impl Candidate {
         let own = own.into_iter().flatten().map(|kind| (identity.name(), kind));
         let down = self.members.iter().filter(|member| member.is_down());
         let all = own.chain(down.map(|member| (&*member.address, FaultKind::CatalogMemberDown)));
-        all.map(|(name, kind)| ProcessFault { name: name.to_owned(), kind }).collect()
+        all.map(|(name, kind)| ProcessFault { name: name.to_owned(), kind, peer: None }).collect()
     }
 
     fn run_election_step(&mut self) -> anyhow::Result<()> {

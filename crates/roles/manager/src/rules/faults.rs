@@ -5,6 +5,7 @@ use std::time::SystemTime;
 use twinsite_api::Name;
 use twinsite_api::admin::{FaultKind, ProcessFault, RENEW_SOON};
 use twinsite_protocol::types::ids::{Peer, Site};
+use twinsite_protocol::types::status::PathTrouble;
 
 use super::health::GroupHealth;
 use crate::state::State;
@@ -49,11 +50,22 @@ pub(crate) fn of(state: &State) -> Vec<ProcessFault> {
             (FaultKind::RunsTwice, state.reports.twins.has_twin(state.now, peer)),
         ];
         let kinds = kinds.into_iter().filter(|(_, holds)| *holds);
-        faults.extend(kinds.map(|(kind, _)| ProcessFault { name: state.name_of(peer), kind }));
+        faults.extend(kinds.map(|(kind, _)| ProcessFault {
+            name: state.name_of(peer),
+            kind,
+            peer: None,
+        }));
+        faults.extend(process.latest.troubled_paths.iter().map(|(other, trouble)| {
+            let kind = match trouble {
+                PathTrouble::FailsRehearsal => FaultKind::PathWouldFail,
+                PathTrouble::LosesPackets => FaultKind::PathLosesPackets,
+            };
+            ProcessFault { name: state.name_of(peer), kind, peer: Some(state.name_of(*other)) }
+        }));
     }
     if state.own_certificate_ends.is_some_and(|at| at <= today) {
         let name = state.versions.own_name.clone();
-        faults.push(ProcessFault { name, kind: FaultKind::CertificateExpired });
+        faults.push(ProcessFault { name, kind: FaultKind::CertificateExpired, peer: None });
     }
     faults.extend(state.catalog_health.faults.iter().cloned());
     faults
