@@ -142,6 +142,7 @@ impl Network {
                     sent.push((to, message.channel(), Arrival::Message(me, bytes)));
                 }
                 Effect::Close(to) => sent.push((to, Channel::Heartbeat, Arrival::Disconnected(me))),
+                Effect::Hurry(..) => {}
                 Effect::Dial(to) => dialled.push(to),
                 Effect::StopDialling(to) => _ = self.dialled.remove(&(me, to)),
                 Effect::Local(output) => saved = M::save_in(output).or(saved),

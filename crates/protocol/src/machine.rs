@@ -85,6 +85,9 @@ pub enum Effect<Output> {
     Dial(Peer),
     /// Undoes [`Effect::Dial`]. No further connection comes of it.
     StopDialling(Peer),
+    /// Whether anything depends on the connection that is dialled, as is taken to be so at first. If not,
+    /// attempts to open it again may be put off for seconds.
+    Hurry(Peer, bool),
     /// Close the connection. The machine has forgotten it already and expects no more of its
     /// events.
     Close(Peer),

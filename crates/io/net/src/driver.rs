@@ -238,6 +238,7 @@ impl<M: Machine, H: Environment<M>> Driver<M, H> {
             match effect {
                 Effect::Dial(peer) => self.network.dial(peer),
                 Effect::StopDialling(peer) => self.network.stop_dialling(peer),
+                Effect::Hurry(peer, hurries) => self.network.hurry(peer, hurries),
                 Effect::Close(peer) => self.network.close(peer),
                 Effect::Send(peer, message) => {
                     note_relayed(&mut self.relayed, &message);

@@ -98,7 +98,8 @@ pub enum Arrival<P> {
 pub struct Network<P> {
     endpoint: Endpoint,
     process: Arc<Process>,
-    diallers: BTreeMap<Peer, AbortHandle>,
+    /// Each with whether it hurries.
+    diallers: BTreeMap<Peer, (AbortHandle, watch::Sender<bool>)>,
     address_book: AddressBook,
     openers: JoinSet<()>,
     /// Where the lane began. It dials from there, so that lanes which share a thread do not wait for handshakes.
@@ -214,19 +215,26 @@ impl<P: Payload> Network<P> {
             .cloned()
             .map(|address| Destination { address, compress });
         let (endpoint, book) = (self.endpoint.clone(), self.address_book.clone());
+        let (hurry, hurries) = watch::channel(true);
         let dialler = async move {
             let destination = match known {
                 Some(known) => known,
                 None => book.clone().find(peer).await,
             };
-            dial_forever(endpoint, peer, destination, book).await;
+            dial_forever(endpoint, peer, destination, book, hurries).await;
         };
-        self.diallers.insert(peer, self.openers.spawn_on(dialler.in_current_span(), &self.home));
+        let dialler = self.openers.spawn_on(dialler.in_current_span(), &self.home);
+        self.diallers.insert(peer, (dialler, hurry));
+    }
+
+    /// Says whether anything depends on the connection to `peer`. If not, its dialler takes turns with others.
+    pub fn hurry(&mut self, peer: Peer, hurries: bool) {
+        self.diallers.get(&peer).inspect(|(_, hurry)| _ = hurry.send_replace(hurries));
     }
 
     /// Stops reconnecting to `peer`. An open connection stays open.
     pub fn stop_dialling(&mut self, peer: Peer) {
-        self.diallers.remove(&peer).inspect(|dialler| dialler.abort());
+        self.diallers.remove(&peer).inspect(|(dialler, _)| dialler.abort());
         // Collect the tasks of diallers that were stopped earlier.
         while self.openers.try_join_next().is_some() {}
     }

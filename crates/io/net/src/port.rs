@@ -11,7 +11,7 @@ use twinsite_protocol::types::ids::{Lane, Peer};
 
 use crate::addresses::keep_resolved;
 use crate::cuts::Mutes;
-use crate::open::{Endpoint, Opened, accept_forever, rehearse_forever};
+use crate::open::{Endpoint, Opened, Turns, accept_forever, rehearse_forever};
 use crate::paths::Paths;
 use crate::tls::Configs;
 use crate::{Compression, Options};
@@ -52,7 +52,7 @@ impl Port {
             in_force,
         } = options;
         let me = credential.identity().role().peer().expect("only peers have a network");
-        let (tls, paths) = (Configs::new(&credential), Paths::default());
+        let (tls, paths, turns) = (Configs::new(&credential), Paths::default(), Turns::default());
         let lane = |lane| {
             let (sender, opened) = mpsc::channel(OPENED_QUEUE_LEN);
             let endpoint = Endpoint {
@@ -63,6 +63,7 @@ impl Port {
                 in_force: in_force.clone(),
                 names: names.clone(),
                 paths: paths.clone(),
+                turns: turns.clone(),
                 opened: sender,
                 runs: Arc::default(),
             };

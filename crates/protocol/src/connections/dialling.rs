@@ -12,21 +12,33 @@ use crate::types::time::Instant;
 pub(super) const LINGER: Duration = Duration::from_secs(5);
 
 impl Connections {
-    /// Keeps a connection to `peer` until each call has been matched by [`Connections::release`].
+    /// Keeps a connection to `peer`, and attends it, until each call has been matched by [`Connections::release`].
     pub(crate) fn dial(&mut self, now: Instant, peer: Peer) {
+        self.dial_calmly(now, peer);
+        self.attend(now, peer, true);
+    }
+
+    pub(crate) fn release(&mut self, now: Instant, peer: Peer) {
+        self.attend(now, peer, false);
+        self.release_calmly(now, peer);
+    }
+
+    /// The same for a user that does not attend it.
+    pub(crate) fn dial_calmly(&mut self, now: Instant, peer: Peer) {
         let state = self.peers.entry(peer).or_default();
         state.dialling = match state.dialling {
             Dialling::For(users) => Dialling::For(users + 1),
             Dialling::Until(_) => Dialling::For(1),
             Dialling::No => {
                 state.last_heard = now;
-                self.outgoing.push(Outgoing::Dial(peer));
+                let hurry = Outgoing::Hurry(peer, state.attendants > 0);
+                self.outgoing.extend([Outgoing::Dial(peer), hurry]);
                 Dialling::For(1)
             }
         };
     }
 
-    pub(crate) fn release(&mut self, now: Instant, peer: Peer) {
+    pub(crate) fn release_calmly(&mut self, now: Instant, peer: Peer) {
         let dialling = &mut self.peers.entry(peer).or_default().dialling;
         *dialling = match *dialling {
             Dialling::For(1) => Dialling::Until(now + LINGER),

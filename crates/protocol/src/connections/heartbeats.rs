@@ -17,7 +17,7 @@ use std::ops::Bound::{Excluded, Included};
 use std::time::Duration;
 
 use super::path_test::{own_verdict, padding};
-use super::peer::PeerState;
+use super::peer::{Connection, PeerState};
 use super::starvation::PATIENCE_MAX;
 use super::{Connections, Outgoing};
 use crate::types::ids::Peer;
@@ -65,12 +65,14 @@ impl Rounds {
 }
 
 impl Connections {
+    /// `calm` is given for a calm heartbeat, and says whether that asks.
     pub(super) fn handle_heartbeat(
         &mut self,
         now: Instant,
         peer: Peer,
         heartbeat: Heartbeat,
         channel: Channel,
+        calm: Option<bool>,
     ) {
         let Some(state) = self.peers.get_mut(&peer) else { return };
         let Some(connection) = &mut state.connection else { return };
@@ -80,9 +82,10 @@ impl Connections {
             return;
         }
         let is_new_check = heartbeat.check > connection.checks.received;
-        let is_urgent = connection.peer_clock.is_none() || is_new_check;
+        let is_urgent = connection.peer_clock.is_none() || is_new_check || calm == Some(true);
         let is_of_round = channel == Channel::Heartbeat
             && !is_urgent
+            && !connection.calm.is_quiet
             && heartbeat.check_echo <= connection.checks.passed;
         if is_new_check {
             state.runs.note_check(now);
@@ -94,6 +97,7 @@ impl Connections {
             state.last_heard = now;
         }
         connection.handle_heartbeat(now, heartbeat);
+        self.has_new_answer |= connection.hear_calm(now, &heartbeat, calm.is_some());
         let checks = &mut connection.checks;
         let newly_passed = (Excluded(checks.woken), Included(checks.passed));
         self.woken.extend(self.awaiting_echo.extract_if(newly_passed, |_, _| true).map(|it| it.1));
@@ -105,10 +109,11 @@ impl Connections {
         }
         state.peer_verdict = heartbeat.verdict;
         state.peer_plea = heartbeat.plea.min(PATIENCE_MAX);
-        if is_of_round && self.rounds.take_early_start(now) {
+        let is_urgent = state.review_quiet(now) || is_urgent;
+        if is_of_round && !is_urgent && self.rounds.take_early_start(now) {
             self.heartbeat_round(now);
         } else if is_urgent {
-            state.extra_heartbeat(now, peer, &mut self.outgoing);
+            state.extra_heartbeat(false, now, peer, &mut self.outgoing);
         }
         if heartbeat.echo.is_some() {
             self.mark_up(peer);
@@ -118,7 +123,7 @@ impl Connections {
     pub(super) fn heartbeat_round(&mut self, now: Instant) {
         self.rounds.next = now + HEARTBEAT_PERIOD;
         self.begin_dated_check();
-        self.peers.iter_mut().for_each(|(peer, it)| it.heartbeat(now, *peer, &mut self.outgoing));
+        self.beat_or_ask(now);
     }
 
     /// A lower bound on the peer's clock: its latest reading.
@@ -143,18 +148,18 @@ impl Connections {
     }
 }
 
-impl PeerState {
-    pub(super) fn heartbeat(&mut self, now: Instant, peer: Peer, outgoing: &mut Vec<Outgoing>) {
-        let Some(connection) = &mut self.connection else { return };
-        let since =
-            connection.sent - std::mem::replace(&mut connection.sent_by_round, connection.sent);
-        connection.is_busy = since >= BUSY_MESSAGES;
-        self.heartbeat_on(Channel::Heartbeat, now, peer, outgoing);
+impl Connection {
+    pub(super) fn note_round(&mut self) {
+        let since = self.sent - std::mem::replace(&mut self.sent_by_round, self.sent);
+        self.is_busy = since >= BUSY_MESSAGES;
     }
+}
 
+impl PeerState {
     /// Sends a heartbeat between two rounds.
     pub(super) fn extra_heartbeat(
         &mut self,
+        asks: bool,
         now: Instant,
         peer: Peer,
         outgoing: &mut Vec<Outgoing>,
@@ -162,6 +167,7 @@ impl PeerState {
         let is_busy = self.connection.as_ref().is_some_and(|it| it.is_busy);
         self.heartbeat_on(
             if is_busy { Channel::Data } else { Channel::Heartbeat },
+            asks,
             now,
             peer,
             outgoing,
@@ -171,10 +177,12 @@ impl PeerState {
     pub(super) fn heartbeat_on(
         &mut self,
         channel: Channel,
+        asks: bool,
         now: Instant,
         peer: Peer,
         outgoing: &mut Vec<Outgoing>,
     ) {
+        let calm = self.tell_calm(now, asks);
         let Some(connection) = &mut self.connection else { return };
         if std::mem::take(&mut connection.owes_padding) && self.pace.joins_nodes() {
             connection.sent += 1;
@@ -200,12 +208,15 @@ impl PeerState {
             verdict: own_verdict(&self.pace, now),
             wants_padding: self.pace.wants_padding() && connection.received >= connection.announced,
         };
-        let is_late = now.since(connection.echoed) > ECHO_LATE;
-        if channel == Channel::Heartbeat || is_late {
-            outgoing.push(Outgoing::Send(peer, Message::Heartbeat(heartbeat)));
-        }
-        if channel == Channel::Data || is_late {
-            outgoing.push(Outgoing::Send(peer, Message::RedundantHeartbeat(heartbeat)));
+        let is_late = connection.is_silent_for(now, ECHO_LATE);
+        let channels = [Channel::Heartbeat, Channel::Data].into_iter();
+        for channel in channels.filter(|it| *it == channel || is_late) {
+            let message = match (calm, channel) {
+                (Some(asks), _) => Message::CalmHeartbeat { heartbeat, asks, channel },
+                (None, Channel::Heartbeat) => Message::Heartbeat(heartbeat),
+                (None, Channel::Data) => Message::RedundantHeartbeat(heartbeat),
+            };
+            outgoing.push(Outgoing::Send(peer, message));
         }
     }
 }

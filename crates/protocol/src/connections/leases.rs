@@ -1,6 +1,6 @@
 //! Leases between pairs of processes.
 //!
-//! Each end of a connection sends a heartbeat ten times a second. It holds a reading of the
+//! Each end of a connection sends a heartbeat ten times a second, unless it is quiet. That holds a reading of the
 //! sender's clock, and echoes the latest reading that the sender has received. When a process gets
 //! an echo of its own reading `t`, it holds a lease until `t + LEASE`: until then the peer does
 //! nothing that contradicts what it has said. The holder counts from before the grantor received
@@ -54,7 +54,8 @@ impl Connections {
         }
         connection.checks.wanted = self.last_check;
         if connection.take_turn_to_check() {
-            state.extra_heartbeat(now, peer, &mut self.outgoing);
+            let asks = connection.calm.is_quiet;
+            state.extra_heartbeat(asks, now, peer, &mut self.outgoing);
         }
     }
 

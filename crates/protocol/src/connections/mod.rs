@@ -1,6 +1,7 @@
 //! A process's connections to its peers: which are up, and what is sent and received on them.
 //!
 //! - `backlog` says how far behind the heartbeats a peer's messages are.
+//! - `calm` stops the heartbeats that nobody depends on.
 //! - `dialling` keeps a connection open while it has users.
 //! - `heartbeats` detects failures.
 //! - `inbound_queue` says how long a peer's messages have queued on their way.
@@ -12,6 +13,7 @@
 //! - `starvation` gives peers longer while this process is short of CPU time.
 
 mod backlog;
+mod calm;
 mod dialling;
 mod heartbeats;
 mod leases;
@@ -38,7 +40,7 @@ use crate::types::ids::{GroupId, Peer};
 use crate::types::time::Instant;
 use crate::types::validate::{Invalid, Validate};
 use crate::wire::heartbeat::LeaseCheck;
-use crate::wire::message::{GroupMessage, Message};
+use crate::wire::message::{Channel, GroupMessage, Message};
 use crate::{Effect, Event};
 
 /// A gap this long between ticks means that this process was paused, so it cannot blame its peers
@@ -63,6 +65,7 @@ pub(crate) enum Change {
 enum Outgoing {
     Dial(Peer),
     StopDialling(Peer),
+    Hurry(Peer, bool),
     Close(Peer),
     Send(Peer, Message),
 }
@@ -91,6 +94,9 @@ pub(crate) struct Connections {
     new_verdicts: Vec<Peer>,
     /// Whether a path has passed a ping, and had not passed one lately.
     has_new_pass: bool,
+    has_new_answer: bool,
+    newly_late: Vec<(Peer, Duration)>,
+    may_be_calm: bool,
     outgoing: Vec<Outgoing>,
 }
 
@@ -113,6 +119,9 @@ impl Connections {
             rejections: BTreeMap::new(),
             new_verdicts: Vec::new(),
             has_new_pass: false,
+            has_new_answer: false,
+            newly_late: Vec::new(),
+            may_be_calm: false,
             outgoing: Vec::new(),
         }
     }
@@ -129,7 +138,10 @@ impl Connections {
                 ref message @ (Message::Heartbeat(heartbeat)
                 | Message::RedundantHeartbeat(heartbeat)),
             ) => {
-                self.handle_heartbeat(now, peer, heartbeat, message.channel());
+                self.handle_heartbeat(now, peer, heartbeat, message.channel(), None);
+            }
+            Event::Message(peer, Message::CalmHeartbeat { heartbeat, asks, channel }) => {
+                self.handle_heartbeat(now, peer, heartbeat, channel, Some(asks));
             }
             Event::Message(peer, Message::Group(group, message)) => {
                 let state = self.peers.get_mut(&peer)?;
@@ -221,6 +233,7 @@ impl Connections {
         effects.extend(self.outgoing.drain(..).map(|outgoing| match outgoing {
             Outgoing::Dial(peer) => Effect::Dial(peer),
             Outgoing::StopDialling(peer) => Effect::StopDialling(peer),
+            Outgoing::Hurry(peer, hurries) => Effect::Hurry(peer, hurries),
             Outgoing::Close(peer) => Effect::Close(peer),
             Outgoing::Send(peer, message) => Effect::Send(peer, message),
         }));
@@ -247,6 +260,9 @@ impl Connections {
             self.rejections.insert(peer, Rejection::Unsent(group, invalid));
         } else if let Some(connection) = self.connection_mut(peer).filter(|it| it.up) {
             connection.sent += 1;
+            if !matches!(message, GroupMessage::Request(..) | GroupMessage::Reply(..)) {
+                connection.calm.must_deliver = connection.sent;
+            }
             self.outgoing.push(Outgoing::Send(peer, Message::Group(group, message)));
         }
     }
@@ -306,7 +322,8 @@ impl Connections {
         }
         let state = self.peers.entry(peer).or_default();
         state.connection = Some(Connection { echoed: now, ..Connection::default() });
-        state.heartbeat(now, peer, &mut self.outgoing);
+        state.may_be_calm = self.may_be_calm;
+        state.heartbeat_on(Channel::Heartbeat, false, now, peer, &mut self.outgoing);
     }
 
     fn drop_connection(&mut self, peer: Peer) {
@@ -315,6 +332,9 @@ impl Connections {
             .retain(|it| !matches!(it, Outgoing::Send(to, _) | Outgoing::Close(to) if *to == peer));
         let has_just_woken = self.has_just_woken();
         let Some(state) = self.peers.get_mut(&peer) else { return };
+        if state.connection.as_ref().is_some_and(|it| !it.awaits_echo()) {
+            state.last_heard = state.last_heard.max(self.last_tick);
+        }
         let was_up = state.connection.take().is_some_and(|connection| connection.up);
         state.runs.note_close();
         state.pace.note_close(self.last_tick, was_up && !self.withdrawn);
@@ -342,6 +362,7 @@ impl Connections {
         self.starvation.note_gap(now, self.unplanned_gap(now));
         let span = now.since(std::mem::replace(&mut self.last_tick, now));
         self.new_verdicts.clear();
+        self.newly_late.clear();
         self.woken.extend(std::mem::take(&mut self.awaiting_echo).into_values());
         let plea = self.starvation.plea();
         for (peer, state) in &mut self.peers {
@@ -350,6 +371,10 @@ impl Connections {
             if state.connection.as_ref().is_some_and(|it| it.has_stalled(now)) {
                 state.pace.note_stall();
             }
+            let silence = state.connection.as_ref().and_then(Connection::silent_since);
+            let silence = silence.map(|since| now.since(since));
+            let is_new = |it: &Duration| *it > ECHO_LATE && it.saturating_sub(span) <= ECHO_LATE;
+            self.newly_late.extend(silence.filter(is_new).map(|it| (*peer, it)));
             let mut verdict = own_verdict(&state.pace, now);
             if now.since(state.last_heard) < LINGER {
                 verdict.has_failed |= state.peer_verdict.has_failed;

@@ -4,6 +4,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::backlog::Backlog;
+use super::calm::Calm;
+use super::heartbeats::ECHO_LATE;
 use super::local_reads::{CheckedRuns, DatedChecks};
 use super::queueing::OneWayQueue;
 use crate::pace::PathPace;
@@ -26,6 +28,7 @@ const CHECKS_SPANS_MAX: usize = 8;
 #[derive(Default)]
 pub(super) struct Connection {
     pub(super) up: bool,
+    pub(super) calm: Calm,
     /// The peer's latest reading of its clock, and when it reached us.
     pub(super) peer_clock: Option<(Instant, Instant)>,
     /// The latest reading of our clock that the peer has echoed. It starts as the time at which the
@@ -108,7 +111,10 @@ impl Connection {
             self.outbound_queue.note(now, echo, Instant(heartbeat.clock.0.wrapping_sub(held)));
         }
         self.echoed = self.echoed.max(echo);
-        self.round_trip = Some(now.since(echo).saturating_sub(heartbeat.echo_held));
+        // Over a longer time, the clocks' drift would show.
+        if heartbeat.echo_held <= ECHO_LATE || self.round_trip.is_none() {
+            self.round_trip = Some(now.since(echo).saturating_sub(heartbeat.echo_held));
+        }
         if heartbeat.barrier <= self.received {
             self.lease_until = self.lease_until.max(echo + LEASE);
             self.checks.passed = self.checks.passed.max(check);
@@ -132,7 +138,7 @@ impl Connection {
     }
 
     pub(super) fn has_failed(&self, now: Instant, patience: Duration) -> bool {
-        now.since(self.echoed) > LEASE + patience || self.has_stalled(now)
+        self.is_silent_for(now, LEASE + patience) || self.has_stalled(now)
     }
 
     pub(super) fn has_stalled(&self, now: Instant) -> bool {
@@ -145,7 +151,10 @@ impl Connection {
 pub(super) struct PeerState {
     pub(super) connection: Option<Connection>,
     pub(super) dialling: Dialling,
-    /// When a round trip to the peer last completed.
+    /// How many users [attend](super::calm) the connection.
+    pub(super) attendants: u32,
+    pub(super) may_be_calm: bool,
+    /// When a round trip to the peer last completed, or none was last awaited.
     pub(super) last_heard: Instant,
     /// Whether the last connection went silent before it closed. That of a process that dies closes
     /// at once.

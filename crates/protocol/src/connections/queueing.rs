@@ -79,7 +79,7 @@ impl Connections {
             && let Some(connection) = state.connection.as_mut().filter(|it| it.up)
             && std::mem::replace(&mut connection.last_dated, now) != now
         {
-            state.heartbeat_on(Channel::Data, now, peer, &mut self.outgoing);
+            state.heartbeat_on(Channel::Data, false, now, peer, &mut self.outgoing);
         }
     }
 }

@@ -48,7 +48,9 @@ impl Connections {
 impl PeerState {
     fn is_calm_until(&self) -> Instant {
         match &self.connection {
-            Some(it) if it.up && it.announced <= it.received => it.echoed + ECHO_LATE,
+            Some(it) if it.up && it.announced <= it.received => {
+                it.silent_since().map_or(Instant(u64::MAX), |since| since + ECHO_LATE)
+            }
             Some(_) => Instant(0),
             None => Instant(u64::MAX),
         }

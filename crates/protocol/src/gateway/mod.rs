@@ -201,6 +201,7 @@ impl Gateway {
             match effect {
                 Effect::Dial(peer) => effects.push(Effect::Dial(peer)),
                 Effect::StopDialling(peer) => effects.push(Effect::StopDialling(peer)),
+                Effect::Hurry(peer, hurries) => effects.push(Effect::Hurry(peer, hurries)),
                 Effect::Close(peer) => effects.push(Effect::Close(peer)),
                 Effect::Send(peer, message) => effects.push(Effect::Send(peer, message)),
                 Effect::Local(RouterOutput::SaveCuts(cuts)) => {

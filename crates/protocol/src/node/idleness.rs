@@ -20,7 +20,7 @@ impl Idleness {
     pub(super) fn note_event(&mut self, now: Instant, event: &Event<NodeInput>) {
         match event {
             Event::Tick
-            | Event::Message(_, Message::Heartbeat(_))
+            | Event::Message(_, Message::Heartbeat(_) | Message::CalmHeartbeat { .. })
             | Event::Local(NodeInput::FreeSpace(_) | NodeInput::OtherLanes(_)) => {}
             _ => self.note_work(now),
         }

@@ -3,10 +3,11 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::Node;
 use super::resync::{ResyncBid, RoomClaims, SchedulerNews};
-use crate::types::ids::NodeId;
+use crate::types::ids::{NodeId, Peer};
 use crate::types::time::Instant;
 
 /// One lane's part in what the lanes share. Each replaces that lane's last, so any may be missed.
@@ -17,6 +18,7 @@ pub struct LaneNews {
     /// The bytes that have ever arrived from each other node.
     arrived: BTreeMap<NodeId, u64>,
     has_stuck_path: bool,
+    missed_witnesses: Vec<(Peer, Duration)>,
 }
 
 impl Node {
@@ -28,6 +30,7 @@ impl Node {
             room: self.shared.space.room.claims(),
             arrived: self.shared.connections.arrived_by_node(),
             has_stuck_path: self.shared.connections.has_stuck_path(),
+            missed_witnesses: self.shared.missed_witnesses(),
         }
     }
 
@@ -40,6 +43,7 @@ impl Node {
         self.shared.space.room.hear_other_lanes(lanes.iter().map(|it| it.room.clone()));
         let arrived = |node| lanes.iter().filter_map(|it| it.arrived.get(&node)).sum();
         self.shared.connections.hear_other_lanes(lanes.len() as u64, arrived);
+        self.shared.doubt_witnesses(now, lanes.iter().flat_map(|it| &it.missed_witnesses).copied());
         if lanes.iter().any(|it| it.has_stuck_path) {
             self.shared.connections.survey_paths(now);
         }

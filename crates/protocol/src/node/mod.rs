@@ -168,9 +168,9 @@ impl Node {
 
     fn probe(&mut self, now: Instant, mut nodes: Vec<NodeId>) {
         nodes.retain(|node| *node > self.shared.id);
-        nodes.iter().for_each(|node| self.shared.connections.dial(now, Peer::Node(*node)));
+        nodes.iter().for_each(|node| self.shared.connections.dial_calmly(now, Peer::Node(*node)));
         for node in std::mem::replace(&mut self.probed, nodes) {
-            self.shared.connections.release(now, Peer::Node(node));
+            self.shared.connections.release_calmly(now, Peer::Node(node));
         }
     }
 
@@ -378,6 +378,7 @@ impl Node {
             NodeInput::InForce(version) => {
                 if version > self.shared.in_force {
                     self.shared.in_force = version;
+                    self.shared.connections.set_version(version);
                     self.follow_layouts_again(now);
                 }
             }
@@ -610,6 +611,7 @@ impl Machine for Node {
             self.with(now, group, Replica::take_resync_turn);
         }
         self.shared.resync.send(now, &mut self.shared.connections);
+        self.shared.attend_witnesses(now);
         self.shared.connections.flush(effects);
         self.shared.journal.flush(effects);
         effects.extend(self.shared.outputs.drain(..).map(Effect::Local));

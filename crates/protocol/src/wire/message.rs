@@ -60,6 +60,12 @@ pub enum Message {
     Padding(Bytes),
     /// Asks for these bytes back as padding, to test a path in both directions.
     Ping(Bytes),
+    /// A heartbeat whose sender needs no others for now. One that asks is answered at once.
+    CalmHeartbeat {
+        heartbeat: Heartbeat,
+        asks: bool,
+        channel: Channel,
+    },
 }
 
 impl Message {
@@ -69,6 +75,7 @@ impl Message {
     pub fn channel(&self) -> Channel {
         match self {
             Message::Heartbeat(_) => Channel::Heartbeat,
+            Message::CalmHeartbeat { channel, .. } => *channel,
             Message::Group(..)
             | Message::RedundantHeartbeat(_)
             | Message::Padding(_)

@@ -75,6 +75,8 @@ pub(super) enum News {
     Down(NodeId),
     SlowPath(NodeId, bool),
     Woke(Instant),
+    /// The first lane of a node has been silent for so long. It speaks for those that are quiet.
+    Late(NodeId, Duration),
 }
 
 #[derive(Default)]
@@ -155,6 +157,12 @@ impl Nodes {
             }
         }
         if has_ticked {
+            all.extend(self.connections.newly_late().iter().filter_map(|it| match *it {
+                (Peer::Node(node), silence) if node == node.disk() => {
+                    Some(News::Late(node, silence))
+                }
+                _ => None,
+            }));
             for &peer in self.connections.new_verdicts() {
                 if let Peer::Node(node) = peer {
                     all.push(News::SlowPath(node, self.connections.verdict(peer).holds_out));
@@ -169,12 +177,13 @@ impl Nodes {
         all
     }
 
-    pub(super) fn learn(&mut self, news: News) {
+    pub(super) fn learn(&mut self, now: Instant, news: News) {
         match news {
             News::Up(node, serial) => self.attendee(node).connection = Some(serial),
             News::Down(node) => self.attendee(node).connection = None,
             News::SlowPath(node, is_slow) => self.attendee(node).has_slow_path = is_slow,
             News::Woke(at) => self.awake_since = self.awake_since.max(at),
+            News::Late(node, silence) => self.connections.doubt(now, Peer::Node(node), silence),
         }
     }
 

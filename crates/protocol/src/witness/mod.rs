@@ -245,10 +245,10 @@ impl Witness {
     /// Takes another lane's mail. See `lanes.rs` for when a driver must call this.
     pub fn receive(&mut self, now: Instant, Mail(letters): Mail) {
         self.nodes.connections.notice_pause(now);
-        self.spread_news(false);
+        self.spread_news(now, false);
         for letter in letters {
             match letter {
-                Letter::News(news) => self.handle_news(news),
+                Letter::News(news) => self.handle_news(now, news),
                 Letter::From(node, group, it) => self.handle_message(now, node, group, it),
                 Letter::To(node, serial, group, it) => self.nodes.send_on(node, serial, group, it),
             }
@@ -310,18 +310,18 @@ impl Witness {
         })
     }
 
-    fn spread_news(&mut self, has_ticked: bool) {
+    fn spread_news(&mut self, now: Instant, has_ticked: bool) {
         for news in self.nodes.take_news(has_ticked) {
-            self.handle_news(news);
+            self.handle_news(now, news);
         }
     }
 
-    fn handle_news(&mut self, news: News) {
-        self.nodes.learn(news);
+    fn handle_news(&mut self, now: Instant, news: News) {
+        self.nodes.learn(now, news);
         let node = match news {
             News::Up(node, _) | News::Down(node) => node,
             News::SlowPath(..) => return self.changed.extend(self.groups.keys()),
-            News::Woke(_) => return,
+            News::Woke(_) | News::Late(..) => return,
         };
         for (group, state) in &mut self.groups {
             if state.proposer.concerns(node) || state.questions.has(node) {
@@ -729,7 +729,7 @@ impl Machine for Witness {
 
     fn handle(&mut self, now: Instant, event: Event<WitnessInput>) {
         let heard = self.nodes.connections.handle(now, event);
-        self.spread_news(matches!(heard, Some(Heard::Tick)));
+        self.spread_news(now, matches!(heard, Some(Heard::Tick)));
         match heard {
             Some(Heard::Group(Peer::Node(node), group, message)) => {
                 if let Some(message) = self.nodes.route(node, group, message) {

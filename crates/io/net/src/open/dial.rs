@@ -5,13 +5,14 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use tokio::net::TcpStream;
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use twinsite_names::Names;
 use twinsite_protocol::types::ids::Peer;
 use twinsite_protocol::types::version::Version;
 use twinsite_protocol::wire::message::Channel;
 
+use super::turns::Turn;
 use super::{
     AuthenticatedPeer, CONFIRMATION, Endpoint, HANDSHAKE_TIMEOUT, LastFailure, Opened, Socket,
     read_hello, tls,
@@ -37,6 +38,7 @@ pub(crate) async fn dial_forever(
     peer: Peer,
     destination: Destination,
     book: AddressBook,
+    mut hurries: watch::Receiver<bool>,
 ) {
     let Destination { mut address, compress } = destination;
     let mut lookup = std::pin::pin!(book.look_up(peer));
@@ -45,11 +47,16 @@ pub(crate) async fn dial_forever(
     let mut lost: Option<Instant> = None;
     // A name's addresses are tried in turn, so that one which drops packets cannot hide the others.
     let mut turn = 0;
+    let (mut site, mut is_first) = (None, true);
     loop {
         endpoint.revocations.wait_until_accepted(peer).await;
         endpoint.mutes.lifted(peer).await;
+        let paced = match std::mem::take(&mut is_first) {
+            true => None,
+            false => endpoint.turns.take(peer, site, &mut hurries).await,
+        };
         let retry_at = Instant::now() + RETRY_PAUSE;
-        let eager = lost.is_some_and(|at| at.elapsed() < EAGER_FOR);
+        let eager = paced.is_none() && lost.is_some_and(|at| at.elapsed() < EAGER_FOR);
         let attempt = async {
             let mut addresses = resolve(&endpoint.names, &address).await?;
             let first = turn % addresses.len();
@@ -57,9 +64,11 @@ pub(crate) async fn dial_forever(
             Ok((dial(&endpoint, peer, &addresses, compress, eager).await?, addresses))
         };
         let outcome = timeout(HANDSHAKE_TIMEOUT, attempt).await.unwrap_or(Err(Error::TimedOut));
+        paced.into_iter().for_each(Turn::end);
         turn += usize::from(outcome.is_err());
         match outcome {
             Ok((opened, addresses)) => {
+                site = opened.proven.site;
                 path.note_opened(addresses);
                 last_failure = LastFailure::default();
                 let (in_use, dropped) = oneshot::channel();

@@ -13,6 +13,7 @@ mod dial;
 mod rehearse;
 mod tcp;
 mod tls;
+mod turns;
 
 use std::io;
 use std::sync::Arc;
@@ -25,6 +26,7 @@ pub(crate) use rehearse::rehearse_forever;
 pub(crate) use tcp::segments;
 pub(crate) use tls::AuthenticatedPeer;
 use tokio::sync::{mpsc, oneshot};
+pub(crate) use turns::Turns;
 use twinsite_formats::InForce;
 use twinsite_names::Names;
 use twinsite_protocol::types::ids::Peer;
@@ -52,6 +54,7 @@ pub(crate) struct Endpoint {
     pub(crate) in_force: InForce,
     pub(crate) names: Names,
     pub(crate) paths: Paths,
+    pub(crate) turns: Turns,
     pub(crate) opened: mpsc::Sender<Opened>,
     /// Whether the lane has started.
     pub(crate) runs: Arc<AtomicBool>,

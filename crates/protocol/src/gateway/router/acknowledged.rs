@@ -83,11 +83,11 @@ impl SavedPoints {
         let has_point = |it: &Placement| self.inherited.contains(&(group, it.shard));
         let copies = Vec::from_iter(placements.iter().copied().filter(has_point));
         for copy in &copies {
-            connections.dial(now, Peer::Node(copy.node));
+            connections.dial_calmly(now, Peer::Node(copy.node));
             self.tell(connections, group, *copy);
         }
         for copy in self.copies.insert(group, copies).unwrap_or_default() {
-            connections.release(now, Peer::Node(copy.node));
+            connections.release_calmly(now, Peer::Node(copy.node));
         }
     }
 

@@ -220,6 +220,8 @@ pub struct Router {
     ready: ReadyQueue<QueueId>,
     /// The queues that wait for room in a window.
     blocked: BTreeMap<WindowWait, ReadyQueue<QueueId>>,
+    /// The queues that wait for a quiet connection to answer.
+    roused: ReadyQueue<QueueId>,
 }
 
 impl Router {
@@ -253,6 +255,7 @@ impl Router {
             busy: TimeoutScan::default(),
             ready: ReadyQueue::default(),
             blocked: BTreeMap::new(),
+            roused: ReadyQueue::default(),
         }
     }
 
@@ -345,6 +348,7 @@ impl Router {
                     self.cuts.note_open_route(id, absence.is_some());
                     shard.recall_reads(now, &mut self.context, |_| true);
                 }
+                shard.review_attention(now, &mut self.context);
             }
             GroupMessage::Ask(question, mark) => {
                 shard.set_mark(node, mark);
@@ -411,9 +415,9 @@ impl Router {
             }
             RouterInput::KeepConnected(nodes) => {
                 let connections = &mut self.context.connections;
-                nodes.iter().for_each(|node| connections.dial(now, Peer::Node(*node)));
+                nodes.iter().for_each(|node| connections.dial_calmly(now, Peer::Node(*node)));
                 for node in std::mem::replace(&mut self.kept_connected, nodes) {
-                    connections.release(now, Peer::Node(node));
+                    connections.release_calmly(now, Peer::Node(node));
                 }
             }
             RouterInput::Removed(nodes) => {
@@ -474,6 +478,9 @@ impl Router {
     }
 
     fn handle_tick(&mut self, now: Instant) {
+        for ((node, _), _) in self.context.windows.iter().filter(|(_, it)| it.in_flight() > 0) {
+            self.context.connections.rouse(now, Peer::Node(*node));
+        }
         self.busy.visit(|id| {
             let shard = self.shards.get_mut(id).expect("a busy shard is in use");
             shard.fail_overdue(now, &mut self.context, &mut self.jobs);
@@ -520,10 +527,14 @@ impl Machine for Router {
     }
 
     fn poll(&mut self, now: Instant, effects: &mut Vec<Effect<RouterOutput>>) {
+        if self.context.connections.take_new_answer() {
+            self.ready.extend(std::iter::from_fn(|| self.roused.pop()));
+        }
         while let Some(queue @ (id, class)) = self.next_ready() {
             let shard = self.shards.get_mut(id).expect("a ready queue belongs to a known shard");
             match shard.send_batch(now, class, &mut self.context, &mut self.jobs) {
                 SendOutcome::Done => {}
+                SendOutcome::Roused => self.roused.push(queue),
                 SendOutcome::More => self.ready.push(queue),
                 SendOutcome::WindowFull(wait) => self.blocked.entry(wait).or_default().push(queue),
             }

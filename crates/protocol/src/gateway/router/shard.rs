@@ -1,6 +1,7 @@
 //! A gateway's requests to one shard: which replica gets them, when they are resent, and when they
 //! fail.
 
+mod attention;
 mod stalls;
 mod unsent;
 mod vouch;
@@ -10,6 +11,7 @@ use std::time::Duration;
 
 use twox_hash::XxHash3_64;
 
+use self::attention::reaches;
 use self::stalls::Stalls;
 use self::unsent::Unsent;
 pub use self::vouch::Cover;
@@ -109,6 +111,8 @@ impl Context {
 pub(super) enum SendOutcome {
     Done,
     More,
+    /// The connection was quiet, and writes wait for the answer that brings a lease and the node's clock.
+    Roused,
     WindowFull(WindowWait),
 }
 
@@ -243,6 +247,8 @@ pub(super) struct Shard {
     /// requests in flight.
     rerouted_at: Instant,
     stalls: Stalls,
+    attends: bool,
+    has_shared_volume: bool,
     /// The last mark that a node has given on its present connection.
     mark: Option<(NodeId, Instant)>,
     last_id: RequestId,
@@ -274,6 +280,8 @@ impl Shard {
             was_cut_off: cut.is_some(),
             rerouted_at: now,
             stalls: Stalls::default(),
+            attends: false,
+            has_shared_volume: false,
             mark: None,
             last_id: RequestId(0),
             last_unvouched: RequestId(0),
@@ -290,12 +298,10 @@ impl Shard {
         mut placements: Vec<Placement>,
     ) {
         placements.sort_by_key(|placement| placement.site != context.site);
-        self.local_replicas =
-            placements.iter().filter(|placement| placement.site == context.site).count();
         for (node, _) in self.routes.clone() {
             if placements.iter().all(|placement| placement.node != node) {
                 self.disconnect(now, context, node);
-                context.connections.release(now, Peer::Node(node));
+                context.connections.release_calmly(now, Peer::Node(node));
                 self.dropped_at = Some(now);
             }
         }
@@ -305,6 +311,9 @@ impl Shard {
                 self.commits.remove(node);
             }
         }
+        self.set_attention(now, context, false);
+        self.local_replicas =
+            placements.iter().filter(|placement| placement.site == context.site).count();
         let known: BTreeMap<_, _> = std::mem::take(&mut self.routes).into_iter().collect();
         if placements.iter().all(|placement| !known.contains_key(&placement.node)) {
             // All the replicas are new, so they get the full timeout to open a route.
@@ -313,10 +322,11 @@ impl Shard {
         for Placement { node, .. } in placements {
             self.routes.push((node, known.get(&node).copied().flatten()));
             if !known.contains_key(&node) {
-                context.connections.dial(now, Peer::Node(node));
+                context.connections.dial_calmly(now, Peer::Node(node));
                 self.watch(now, context, node);
             }
         }
+        self.review_attention(now, context);
     }
 
     pub(super) fn has_replica_on(&self, node: NodeId) -> bool {
@@ -372,7 +382,7 @@ impl Shard {
     }
 
     fn is_reached(&self) -> bool {
-        self.routes.iter().any(|(_, route)| matches!(route, Some(Route::Open(_) | Route::Soon)))
+        self.routes.iter().any(|(_, route)| reaches(*route))
     }
 
     pub(super) fn set_absence(&mut self, absence: Option<Absence>) {
@@ -395,7 +405,9 @@ impl Shard {
         }
         let takes_writes =
             |route| matches!(route, Some(Route::Open(it)) if it != Preference::HoldsWrites);
+        let mut opens = false;
         for (_, known) in self.routes.iter_mut().filter(|(replica, _)| *replica == node) {
+            opens = reaches(route) && !reaches(*known);
             if takes_writes(route) && !takes_writes(*known) {
                 self.rerouted_at = self.rerouted_at.max(self.stalls.last(now));
             }
@@ -403,7 +415,8 @@ impl Shard {
                 self.route_changed_at = now;
             }
         }
-        if self.is_reached() != was_reached {
+        let may_end_a_cut = opens && !self.is_surely_reached_beside(now, context, node);
+        if self.is_reached() != was_reached || may_end_a_cut {
             context.news.push(RouterOutput::Lapse(self.group, self.index));
         }
         if let Some(Route::Open(preference)) = route {
@@ -417,6 +430,7 @@ impl Shard {
         self.set_route(now, context, node, None);
         self.mark.take_if(|(of, _)| *of == node);
         self.take_back_from(now, context, node);
+        self.review_attention(now, context);
     }
 
     /// A replica that has closed its route will only turn requests away, and a slow path may take seconds to
@@ -513,7 +527,7 @@ impl Shard {
     }
 
     /// The most preferred open replica in the gateway's own site, or else in the other site. One
-    /// whose path has lately carried too little comes last. One that is slow to read gives way only
+    /// whose path has lately carried too little, or does not wake, comes last. One that is slow to read gives way only
     /// to one that reads better, since any other could refuse writes.
     fn target(&self, connections: &Connections) -> Option<NodeId> {
         let open = self.routes.iter().enumerate().filter_map(|(position, entry)| match *entry {
@@ -521,7 +535,9 @@ impl Shard {
             _ => None,
         });
         let rank = |(is_far, preference, node)| {
-            (connections.verdict(Peer::Node(node)).holds_out, is_far, preference, node)
+            let peer = Peer::Node(node);
+            let is_doubted = connections.verdict(peer).holds_out || connections.fails_to_wake(peer);
+            (is_doubted, is_far, preference, node)
         };
         let (nearest, ranked) = (rank(open.clone().min()?), open.map(rank));
         let (.., preference, first) = if nearest.0 { ranked.clone().min()? } else { nearest };
@@ -591,7 +607,10 @@ impl Shard {
         let is_held = self.routes.contains(&(target, Some(Route::Open(Preference::HoldsWrites))));
         let has_lasted = self.held_since.is_some_and(|since| now.since(since) > NO_ROUTE_TIMEOUT);
         let mut sent = 0;
-        while let Some(id) = self.next_to_send(now, class, is_held && !has_lasted, context) {
+        let is_current =
+            self.unsent[class].is_empty() || context.connections.rouse(now, Peer::Node(target));
+        let may_log = is_current && now >= context.writes_from;
+        while let Some(id) = self.next_to_send(class, may_log, is_held && !has_lasted) {
             let pending = &self.pending[&id];
             let is_refused = is_held && matches!(pending.part.command, Command::Write(..));
             let use_reserve =
@@ -622,7 +641,7 @@ impl Shard {
                 sent += self.send(now, context, jobs, id, target);
             }
         }
-        SendOutcome::Done
+        if is_current { SendOutcome::Done } else { SendOutcome::Roused }
     }
 
     /// Until when a sequencer may accept a part that has not been answered.
@@ -635,15 +654,9 @@ impl Shard {
             && jobs.host_unseen_for(part.tag, self.rerouted_at) > UNCHECKED_WAIT_MAX
     }
 
-    fn next_to_send(
-        &self,
-        now: Instant,
-        class: Class,
-        holds_writes: bool,
-        context: &Context,
-    ) -> Option<RequestId> {
+    fn next_to_send(&self, class: Class, may_log: bool, holds_writes: bool) -> Option<RequestId> {
         let must_wait = |command: &Command| {
-            (now < context.writes_from && command.is_logged())
+            (!may_log && command.is_logged())
                 || (holds_writes && matches!(command, Command::Write(..)))
         };
         self.unsent[class].iter().find(|id| !must_wait(&self.pending[id].part.command))
@@ -737,6 +750,10 @@ impl Shard {
             Reply::Failed(Failure::NoSpace) if has_better_target(self) => Reply::Retry,
             reply => reply,
         };
+        if matches!(reply, Reply::Failed(Failure::Shared)) {
+            self.has_shared_volume = true;
+            self.review_attention(now, context);
+        }
         let pending = self.pending.get_mut(&id)?;
         if matches!(reply, Reply::Done(_))
             && let Some(first) = pending.recalled.take_if(|(at, _)| *at == from)

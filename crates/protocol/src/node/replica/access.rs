@@ -164,6 +164,9 @@ impl Replica {
             self.unlogged_cuts = Default::default();
         }
         let route = self.route(cx);
+        let is_mirrored = cx.membership().is_some_and(|it| it.exposed.is_empty());
+        let is_at_ease = is_mirrored && matches!(route, Route::Open(_));
+        cx.shared.vigil.note_copy(&mut self.is_uneasy, !is_at_ease);
         let shut_out = self.shut_out_site(cx.durable);
         self.routes =
             Site::BOTH.map(|site| match is_barred(cx.durable, site) || shut_out == Some(site) {

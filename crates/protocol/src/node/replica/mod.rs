@@ -141,6 +141,8 @@ pub(super) struct Replica {
     unlogged_cuts: cuts::UnloggedCuts,
     /// Whether the node is shutting down, and it is this copy's turn to say so.
     shutting_down: bool,
+    /// Whether it makes its lane attend the witnesses.
+    is_uneasy: bool,
     sources: Sources,
     joiner: Joiner,
     laps: Laps,
@@ -189,6 +191,7 @@ impl Replica {
             unlogged_cuts: Default::default(),
             shutting_down,
             routes: [Route::Soon; 2],
+            is_uneasy: false,
             sources: Sources::default(),
             allowances: Allowances::default(),
             joiner: Joiner::default(),
@@ -497,6 +500,7 @@ impl Replica {
         self.other_shards.connect(cx, false, false);
         self.peers.part_with(cx, |_| true);
         self.proposer_client.withdraw(cx);
+        cx.shared.vigil.note_copy(&mut self.is_uneasy, false);
         cx.shared.announce_routes(cx.group, None, |_| (Route::Closed, None));
     }
 

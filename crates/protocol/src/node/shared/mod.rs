@@ -6,6 +6,7 @@ mod calendar;
 mod clients;
 mod journal;
 mod requests;
+mod vigil;
 
 use std::collections::BTreeMap;
 
@@ -15,6 +16,7 @@ pub(super) use self::clients::{Caller, Clients, Sender};
 use self::journal::Journal;
 pub(super) use self::requests::Written;
 use self::requests::{DivergedSaves, Queries};
+use self::vigil::Vigil;
 use super::durable_state::{DurableReplica, Record, Step};
 use super::replica::Purpose;
 use super::resync::{Diverged, Room, Scheduler};
@@ -49,6 +51,7 @@ pub(super) struct Shared {
     // Other processes.
     pub(super) connections: Connections,
     pub(super) witnesses: Vec<WitnessId>,
+    pub(super) vigil: Vigil,
     pub(super) records_at_siblings: bool,
     /// The nodes that have held a replica of one of this node's shards since it started.
     pub(super) partners: BTreeMap<NodeId, Site>,
@@ -113,7 +116,7 @@ impl Shared {
         let mut witnesses = options.witnesses.clone();
         witnesses.sort();
         for witness in &witnesses {
-            connections.dial(now, Peer::Witness(*witness));
+            connections.dial_calmly(now, Peer::Witness(*witness));
         }
         Shared {
             id: options.id,
@@ -125,6 +128,7 @@ impl Shared {
             in_force: Version::FIRST,
             connections,
             witnesses,
+            vigil: Vigil::default(),
             records_at_siblings: false,
             partners: BTreeMap::new(),
             clients: Clients::default(),
@@ -177,7 +181,7 @@ impl Shared {
     pub(super) fn hears_a_node_at(&self, site: Site) -> bool {
         self.partners
             .iter()
-            .any(|(node, at)| *at == site && self.connections.is_up(Peer::Node(*node)))
+            .any(|(node, at)| *at == site && self.connections.is_heard(Peer::Node(*node)))
     }
 
     /// Asks the driver to save diverged blocks. The export of `attempt` is told when it has.

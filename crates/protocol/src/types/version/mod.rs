@@ -45,6 +45,7 @@ pub const ADDITIONS: &[Addition] = &[
     (Version::SAFEGUARDS, "ReplicaAddition", "Restores"),
     (Version::SAFEGUARDS, "StagingStep", "LastWrites"),
     (Version::SAFEGUARDS, "StagingStep", "SealWithLastWrites"),
+    (Version::TAGGED, "Message", "CalmHeartbeat"),
     (Version::TAGGED, "Fenced", "Stale"),
     (Version::TAGGED, "Fenced", "CutOff"),
     (Version::TAGGED, "FenceChange", "Replies"),

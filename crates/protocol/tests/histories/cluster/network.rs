@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use twinsite_protocol::types::ids::{GatewayId, NodeId, Peer};
 use twinsite_protocol::types::time::{Instant, TICK};
+use twinsite_protocol::wire::message::Channel;
 use twinsite_protocol::wire::message::{GroupMessage, Message, Opening};
 use twinsite_protocol::{Effect, Event, Machine};
 
@@ -156,7 +157,7 @@ impl Cluster {
             if self.slow.contains(&path) {
                 let mut waiting: VecDeque<_>;
                 (queue, waiting) =
-                    queue.into_iter().partition(|it| matches!(it, Message::Heartbeat(_)));
+                    queue.into_iter().partition(|it| it.channel() == Channel::Heartbeat);
                 queue.extend(waiting.pop_front());
                 self.in_flight.insert(path, waiting);
             }
@@ -184,7 +185,7 @@ impl Cluster {
                 Message::Group(_, message) => message.payload() > 1024,
                 other => matches!(other, Message::Padding(_) | Message::Ping(_)),
             };
-            if *is_blocked && !matches!(message, Message::Heartbeat(_)) {
+            if *is_blocked && message.channel() == Channel::Data {
                 return;
             }
         }
@@ -213,7 +214,7 @@ impl Cluster {
             Effect::Close(to) => {
                 self.in_flight.retain(|path, _| *path != (from, to) && *path != (to, from))
             }
-            Effect::Dial(_) | Effect::StopDialling(_) => {}
+            Effect::Dial(_) | Effect::StopDialling(_) | Effect::Hurry(..) => {}
             Effect::Local(output) => return Some(output),
         }
         None

@@ -23,9 +23,6 @@ const CAPACITY_PER_LANE: u64 = 4 << 30;
 /// And this much of the journal, since a smaller one is slow.
 const JOURNAL_PER_LANE: u64 = 4 << 20;
 
-/// The witness has one thread for the heartbeats of all lanes, so a large fleet's nodes get fewer.
-const LANES_IN_FLEET: usize = 1024;
-
 type Completion = Result<NodeInput, DiskError>;
 
 /// One lane's storage, after recovery.
@@ -159,11 +156,7 @@ fn by_default(settings: &NodeSettings, cores: usize, capacity: u64) -> u8 {
         settings.nodes.iter().filter(|it| (&it.host, it.site) == (&me.host, me.site)).count()
     };
     let on_this_host = me.filter(|me| me.host.is_some()).map_or(1, beside);
-    let limits = [
-        capacity / CAPACITY_PER_LANE,
-        journal_bytes(settings) / JOURNAL_PER_LANE,
-        (LANES_IN_FLEET / settings.nodes.len()) as u64,
-    ];
+    let limits = [capacity / CAPACITY_PER_LANE, journal_bytes(settings) / JOURNAL_PER_LANE];
     limits.into_iter().fold(lanes_for_cores(cores / on_this_host).into(), u64::min).max(1) as u8
 }
 
@@ -224,7 +217,7 @@ mod tests {
         assert_eq!([1, 4, 32].map(|cores| lanes(&[None; 2], cores, 1000)), [1, 2, 4]);
         assert_eq!([1, 9].map(|gib| lanes(&[None; 2], 32, gib)), [1, 2]);
         assert_eq!(lanes(&[Some("one"); 8], 32, 1000), 2);
-        assert_eq!(lanes(&[None; 1000], 32, 1000), 1);
+        assert_eq!(lanes(&[None; 1000], 32, 1000), lanes(&[None; 2], 32, 1000));
     }
 
     #[test]

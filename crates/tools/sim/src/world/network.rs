@@ -62,6 +62,8 @@ struct Path {
     connection: Option<u64>,
     wants_connection: bool,
     dialling: bool,
+    /// Whether attempts to connect again wait for a turn.
+    is_leisurely: bool,
     obstacles: Vec<Obstacle>,
     /// When it last connected, or was last relieved of an obstacle or a pause.
     disturbed: Time,
@@ -223,9 +225,18 @@ impl World {
 /// What processes do with it.
 impl World {
     pub(super) fn dial(&mut self, route: Route) {
-        self.network.path(route).wants_connection = true;
+        let path = self.network.path(route);
+        (path.wants_connection, path.is_leisurely) = (true, false);
         let handshake = self.latency(route) * 3;
         self.dial_after(route, handshake);
+    }
+
+    pub(super) fn hurry(&mut self, route: Route, hurries: bool) {
+        let path = self.network.path(route);
+        if std::mem::replace(&mut path.is_leisurely, !hurries) && hurries && path.dialling {
+            let handshake = self.latency(route) * 3;
+            self.after(handshake, Happening::Handshake(route));
+        }
     }
 
     pub(super) fn stop_dialling(&mut self, route: Route) {
@@ -273,7 +284,8 @@ impl World {
         let path = self.network.path(route);
         if path.wants_connection && path.connection.is_none() && !path.dialling {
             path.dialling = true;
-            self.after(pause, Happening::Handshake(route));
+            let turn = if path.is_leisurely { self.rng.spread(ms(1)..=ms(2000)) } else { ms(0) };
+            self.after(pause + turn, Happening::Handshake(route));
         }
     }
 

@@ -419,6 +419,7 @@ impl World {
         match (effect, from) {
             (Effect::Dial(to), _) => self.dial(Route { from, to }),
             (Effect::StopDialling(to), _) => self.stop_dialling(Route { from, to }),
+            (Effect::Hurry(to, hurries), _) => self.hurry(Route { from, to }, hurries),
             (Effect::Close(to), _) => {
                 self.process(from).inbox.retain(|event| !concerns(event, to));
                 self.hang_up(Route { from, to }, true);

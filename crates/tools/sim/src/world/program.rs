@@ -104,6 +104,7 @@ fn poll<M: Machine>(
     assert!(rejections.is_empty(), "an honest message is invalid: {rejections:?}");
     let widen = |effect| match effect {
         Effect::Dial(peer) => Effect::Dial(peer),
+        Effect::Hurry(peer, hurries) => Effect::Hurry(peer, hurries),
         Effect::StopDialling(peer) => Effect::StopDialling(peer),
         Effect::Close(peer) => Effect::Close(peer),
         Effect::Send(peer, message) => Effect::Send(peer, message),

@@ -367,7 +367,7 @@ impl Cluster {
                     self.in_flight.entry((from, to)).and_modify(|it| it.push_back(message));
                 }
                 Effect::Close(to) => self.close((from, to)),
-                Effect::Dial(_) | Effect::StopDialling(_) => {}
+                Effect::Dial(_) | Effect::StopDialling(_) | Effect::Hurry(..) => {}
                 Effect::Local(output) => outputs.push(output),
             }
         }

@@ -449,7 +449,9 @@ impl Attack {
                             *message = mutate(message, rng);
                         }
                     }
-                    Message::Heartbeat(heartbeat) if rng.random_bool(*rate / 20.0) => {
+                    Message::Heartbeat(heartbeat) | Message::CalmHeartbeat { heartbeat, .. }
+                        if rng.random_bool(*rate / 20.0) =>
+                    {
                         *heartbeat = mutate(heartbeat, rng);
                     }
                     _ => {}

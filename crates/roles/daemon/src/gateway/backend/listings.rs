@@ -106,7 +106,7 @@ impl Backend {
                 let copies = usable.flat_map(|listing| {
                     listing.placements.iter().filter(|it| it.shard == listing.address.shard)
                 });
-                copies.filter(|it| it.site == site).map(|it| it.node).collect()
+                copies.filter(|it| it.site == site).map(|it| it.node.disk()).collect()
             };
             if nodes != kept {
                 kept.clone_from(&nodes);
