@@ -19,7 +19,7 @@ use twinsite_etcd::{Client, Op};
 use twinsite_protocol::types::version::Version;
 
 use super::records::{self, Records};
-use super::{Catalog, CatalogError, Edit, Record, patch};
+use super::{Catalog, CatalogError, Download, Edit, Record, patch};
 
 /// The etcd key that names the leading manager. It is deleted when that manager's lease expires.
 pub(crate) const LEADER_KEY: &str = "twinsite/office";
@@ -27,18 +27,17 @@ const HEAD: &str = "twinsite/head";
 const FORMAT: u32 = 5;
 const FORMAT_OF_0_3: u32 = 4;
 const CHUNK_BYTES: usize = 512 << 10;
-const CHUNKS_PER_READ: u32 = 64;
 /// The log is compacted once it exceeds twice the size of the live records by this many bytes.
 const SLACK_BYTES: usize = 1 << 20;
 /// The same for what its patches add up to, which delays a takeover.
 const REPLAY_SLACK_BYTES: usize = 512 << 20;
-const CALL_TIMEOUT: Duration = Duration::from_secs(4);
+pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(4);
 /// How long a failed call is retried. This outlasts etcd's own election after the loss of a site.
-const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
-const RETRY_PAUSE: Duration = Duration::from_millis(100);
+pub(super) const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Debug, thiserror::Error)]
-enum Failure {
+pub(super) enum Failure {
     #[error("{0}; a change that was under way may or may not have been made")]
     Etcd(#[from] twinsite_etcd::Error),
     #[error(
@@ -99,8 +98,12 @@ pub(crate) struct Etcd {
 impl Etcd {
     /// Reads the log, and then rewrites the head. That fences off the delayed writes of any earlier
     /// leader, and fails if one has changed the log since it was read.
-    pub(crate) fn open(etcd: &Client, holder: &[u8]) -> Result<Etcd, CatalogError> {
-        let mut catalog = Etcd::read(etcd, holder)?;
+    pub(crate) fn open(
+        etcd: &Client,
+        holder: &[u8],
+        download: &mut Download,
+    ) -> Result<Etcd, CatalogError> {
+        let mut catalog = Etcd::read(etcd, holder, download)?;
         let upgrades = catalog.records.upgrades()?;
         // The format rises first, so that no manager of 0.3 reads a converted record.
         catalog.write(Head { format: FORMAT, ..catalog.head }, &[])?;
@@ -110,8 +113,19 @@ impl Etcd {
         Ok(catalog)
     }
 
+    /// Fetches the log as it is now, so that opening it will take little time.
+    pub(crate) fn fetch(etcd: &Client, download: &mut Download) -> Result<(), CatalogError> {
+        let found = etcd.get(HEAD).map_err(Failure::from)?;
+        let head = found.map_or(Ok(Head::EMPTY), |it| Head::parse(&it.value))?;
+        Ok(download.complete(etcd, head.first, head.end)?)
+    }
+
     /// Reads the log and writes nothing, so it works while etcd is full.
-    pub(crate) fn read(etcd: &Client, holder: &[u8]) -> Result<Etcd, CatalogError> {
+    pub(crate) fn read(
+        etcd: &Client,
+        holder: &[u8],
+        download: &mut Download,
+    ) -> Result<Etcd, CatalogError> {
         let etcd = etcd.with_timeout(CALL_TIMEOUT);
         let found = with_retries(|| etcd.get(HEAD))?.map(|entry| entry.value);
         let head = found.as_deref().map_or(Ok(Head::EMPTY), Head::parse)?;
@@ -128,7 +142,7 @@ impl Etcd {
             replay_bytes: 0,
         };
         // The damage may be one member's, so the next attempt reads from another.
-        catalog.replay_log().inspect_err(|_| catalog.etcd.try_another_member())?;
+        catalog.replay_log(download).inspect_err(|_| catalog.etcd.try_another_member())?;
         Ok(catalog)
     }
 
@@ -147,21 +161,9 @@ impl Etcd {
         self.head_tracker.clone()
     }
 
-    fn read_log(&self) -> Result<String, Failure> {
-        let (mut log, mut next, end) = (Vec::new(), self.head.first, chunk_key(self.head.end));
-        while next < self.head.end {
-            let chunks = with_retries(|| self.etcd.range(&chunk_key(next), &end, CHUNKS_PER_READ))?;
-            if chunks.is_empty() {
-                return Err(Failure::Damaged);
-            }
-            next += chunks.len() as u64;
-            chunks.iter().for_each(|chunk| log.extend_from_slice(&chunk.value));
-        }
-        String::from_utf8(log).map_err(|_| Failure::Damaged)
-    }
-
-    fn replay_log(&mut self) -> Result<(), Failure> {
-        let log = self.read_log()?;
+    fn replay_log(&mut self, download: &mut Download) -> Result<(), Failure> {
+        download.complete(&self.etcd, self.head.first, self.head.end)?;
+        let log = String::from_utf8(download.take()).map_err(|_| Failure::Damaged)?;
         for line in log.lines() {
             let (key, json) = line.split_once(' ').ok_or(Failure::Damaged)?;
             let json = patch::apply(self.records.get(key), json).ok_or(Failure::Damaged)?;
@@ -292,7 +294,7 @@ impl From<Failure> for CatalogError {
     }
 }
 
-fn chunk_key(number: u64) -> String {
+pub(super) fn chunk_key(number: u64) -> String {
     format!("twinsite/log/{number:016x}")
 }
 

@@ -3,6 +3,7 @@
 mod bundles;
 mod check;
 mod deleted;
+mod download;
 mod embedded;
 mod etcd;
 mod group;
@@ -25,6 +26,7 @@ use std::time::Duration;
 
 pub(crate) use bundles::Bundles;
 pub(crate) use deleted::Deleted;
+pub(crate) use download::Download;
 pub(crate) use embedded::Embedded;
 pub(crate) use etcd::{Etcd, HeadTracker, LEADER_KEY};
 pub(crate) use group::{Group, SCRUB_SECONDS, Tombstone, Volume};

@@ -47,7 +47,11 @@ impl Member {
     }
 
     fn elect(&self, holder: &str) {
-        assert!(self.client.transact(&[], &[Op::Put(LEADER_KEY, holder.as_bytes())]).unwrap());
+        assert!(
+            self.client
+                .transact(&[], &[Op::Put(LEADER_KEY, holder.as_bytes(), &mut Download::default())])
+                .unwrap()
+        );
     }
 
     fn open_as(&self, holder: &str) -> Etcd {
@@ -189,7 +193,7 @@ fn a_catalog_in_etcd_from_when_names_had_shorter_hashes_is_refused() {
     head["format"] = 3.into();
     let head = head.to_string().into_bytes();
     assert!(etcd.client.transact(&[], &[Op::Put(key, &head)]).unwrap());
-    let error = Etcd::open(&etcd.client, b"one").map(drop).unwrap_err();
+    let error = Etcd::open(&etcd.client, b"one", &mut Download::default()).map(drop).unwrap_err();
     assert!(error.to_string().contains("a catalog of format 3"), "{error}");
     assert_eq!(etcd.client.get(key).unwrap().unwrap().value, head);
 }
@@ -251,7 +255,7 @@ fn a_catalog_in_etcd_with_a_flipped_bit_is_refused() {
     let mut chunk = etcd.client.get(key).unwrap().unwrap().value;
     flip_a_bit(&mut chunk);
     assert!(etcd.client.transact(&[], &[Op::Put(key, &chunk)]).unwrap());
-    let error = Etcd::open(&etcd.client, b"one").map(drop).unwrap_err();
+    let error = Etcd::open(&etcd.client, b"one", &mut Download::default()).map(drop).unwrap_err();
     assert!(error.to_string().contains("damaged"), "{error}");
 }
 

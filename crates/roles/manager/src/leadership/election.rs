@@ -2,7 +2,8 @@
 //!
 //! Each manager keeps an etcd lease, and the leader is the one that has created [`LEADER_KEY`]
 //! under its lease. The preferred manager also holds [`PREFERRED_KEY`], and any other leader steps
-//! down when it sees that key.
+//! down when it sees that key. A manager takes neither until it has fetched the catalog, so one with a slow
+//! path keeps no other from leading meanwhile.
 //!
 //! Safety does not depend on any clock, because etcd checks the leader key in every catalog write.
 //! A leader that loses contact with etcd therefore keeps running, unable to change the catalog,
@@ -28,7 +29,7 @@ use super::builds::Builds;
 use super::members::Member;
 use super::succession::Succession;
 use super::{Leader, Leadership};
-use crate::catalog::{Catalog, CatalogError, Etcd, HeadTracker, LEADER_KEY};
+use crate::catalog::{Catalog, CatalogError, Download, Etcd, HeadTracker, LEADER_KEY};
 
 /// The etcd key that exists while the preferred manager's lease does.
 const PREFERRED_KEY: &str = "twinsite/claim";
@@ -77,6 +78,7 @@ struct Candidate {
     /// The administrative events that this manager could not save when it last led. It saves them
     /// when it next leads.
     unsaved_admin_events: Vec<(u64, Event)>,
+    download: Download,
     leaderless_since: Option<Instant>,
     members: Vec<Member>,
     /// Whether another manager stands for election.
@@ -114,6 +116,7 @@ pub(crate) fn start(
         is_unelected: false,
         catalog_head: None,
         unsaved_admin_events: Vec::new(),
+        download: Download::default(),
         leaderless_since: None,
         members: members.collect::<Result<_, _>>()?,
         has_rival: true,
@@ -303,7 +306,8 @@ impl Candidate {
             self.leadership.renew(term);
         } else {
             self.step_down();
-            self.install(Etcd::read(&self.etcd, &self.name)?, term, CatalogState::Down)?;
+            let catalog = Etcd::read(&self.etcd, &self.name, &mut self.download)?;
+            self.install(catalog, term, CatalogState::Down)?;
         }
         self.is_unelected = true;
         self.leadership.set_catalog(CatalogState::Down);
@@ -321,8 +325,11 @@ impl Candidate {
         self.preferred || self.catalog_head.is_some() || leaderless_for >= PREFERRED_HEAD_START
     }
 
-    fn take(&self, key: &str) -> Result<bool, twinsite_etcd::Error> {
-        self.etcd.transact(&[(key, None)], &[Op::PutLeased(key, &self.name, self.lease)])
+    fn take(&mut self, key: &str) -> anyhow::Result<bool> {
+        if self.catalog_head.is_none() {
+            Etcd::fetch(&self.etcd, &mut self.download)?;
+        }
+        Ok(self.etcd.transact(&[(key, None)], &[Op::PutLeased(key, &self.name, self.lease)])?)
     }
 
     /// Whether a command is waiting for reports. A leader does not yield to the preferred manager
@@ -343,7 +350,7 @@ impl Candidate {
         if !self.is_unelected {
             self.step_down();
         }
-        let catalog = Etcd::open(&self.etcd, &self.name)?;
+        let catalog = Etcd::open(&self.etcd, &self.name, &mut self.download)?;
         self.step_down();
         self.install(catalog, term, CatalogState::Up)?;
         tracing::info!(term, "this manager is the active one");
