@@ -35,7 +35,7 @@ async fn follow_writers(manager: &Manager) -> Result<(), Error> {
         Ok((groups.into_iter().map(Edit::from).collect(), moves))
     };
     for (group, site) in manager.edit(plan).await? {
-        let message = format!("it now prefers site {site}, its only writer for a minute");
+        let message = format!("it now prefers site {site}, its only writer");
         manager.update(|state| state.record_as(EventKind::Placement, Some(&group), message));
     }
     Ok(())

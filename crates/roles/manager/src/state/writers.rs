@@ -11,6 +11,9 @@ use crate::catalog::Group;
 /// The first and the last write of a streak must be this far apart, so one burst counts for nothing.
 const STREAK_MIN: Duration = Duration::from_secs(60);
 
+/// The same for a guest that has moved, whose writes need only show that it runs.
+const STREAK_MIN_AFTER_A_MOVE: Duration = Duration::from_secs(1);
+
 /// After so long without a write, the guest is taken to have stopped.
 const SILENCE_MAX: Duration = Duration::from_secs(15 * 60);
 
@@ -22,20 +25,34 @@ struct Streak {
     site: Site,
     first: Moment,
     last: Moment,
+    /// Whether it follows writes at the other site.
+    has_moved: bool,
 }
 
 impl Writers {
     pub(super) fn note_write(&mut self, now: Moment, group: &Group, site: Site) {
         match self.0.get_mut(&group.id) {
-            _ if site == group.prefer => self.forget(group.id),
             Some(streak) if streak.site == site => streak.last = now,
-            _ => _ = self.0.insert(group.id, Streak { site, first: now, last: now }),
+            before => {
+                let has_moved = before.is_some();
+                self.0.insert(group.id, Streak { site, first: now, last: now, has_moved });
+            }
         }
     }
 
     pub(crate) fn are_elsewhere(&self, group: &Group) -> bool {
         let streak = self.0.get(&group.id);
         streak.is_some_and(|it| it.site != group.prefer && it.last - it.first >= STREAK_MIN)
+    }
+
+    pub(crate) fn are_at_home(&self, group: &Group) -> bool {
+        self.0.get(&group.id).is_some_and(|it| it.site == group.prefer)
+    }
+
+    /// Whether the writes have gone from the preferred site to the other, however lately.
+    pub(crate) fn have_moved_away(&self, group: &Group) -> bool {
+        let streak = self.0.get(&group.id).filter(|it| it.has_moved && it.site != group.prefer);
+        streak.is_some_and(|it| it.last - it.first >= STREAK_MIN_AFTER_A_MOVE)
     }
 
     pub(crate) fn groups(&self) -> impl Iterator<Item = GroupId> {
@@ -73,5 +90,21 @@ mod tests {
         assert!(!are_elsewhere(&[(1, B), (30, A), (31, B), (90, B)], 90));
         assert!(!are_elsewhere(&[(1, B), (61, B), (62, A)], 62));
         assert!(!are_elsewhere(&[(1, B), (61, B)], 1000));
+    }
+
+    #[test]
+    fn writes_have_moved_only_if_the_preferred_site_had_them_before() {
+        let group = Group::new("g".parse().unwrap(), A, Default::default(), Vec::new());
+        let have_moved = |sites: &[Site]| {
+            let mut writers = Writers::default();
+            for (at, site) in (0..).zip(sites) {
+                writers.note_write(Moment::from_secs(at), &group, *site);
+            }
+            writers.have_moved_away(&group)
+        };
+        assert_eq!(
+            [&[A, B, B][..], &[B, B], &[A, B], &[B, A, A]].map(have_moved),
+            [true, false, false, false]
+        );
     }
 }
