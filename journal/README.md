@@ -125,6 +125,8 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [slow-or-dead](slow-or-dead.md): starved nodes, and nodes that keep freezing.
 - [a-lab-of-a-thousand](a-lab-of-a-thousand.md): a link with one listener, cheaper keys, and 1,000 nodes on one machine.
 - [a-thousand-nodes](a-thousand-nodes.md): what the witness and the manager need for a large fleet.
+- [quiet-connections](quiet-connections.md): heartbeats only where something depends on them, rounds that keep their rate, and paced redialling.
+- [rehearsals](rehearsals.md): testing a path with large messages before a failover needs it.
 - [idle-wake-ups](idle-wake-ups.md): what an idle node wakes for, and why it still beats ten times a second.
 - [waiting-when-unsure](waiting-when-unsure.md): a witness that has restarted waits until somebody vouches for it.
 
