@@ -22,6 +22,8 @@ Any heartbeat in the second half of a period began a round, also a read's lease 
 
 The nodes of a shard watch one another, and a gateway hears from the survivors when one fails. It then asks all the shard's copies, and by the time a route opens again, the dead one is late and ranks last.
 A node's lanes fail together, so its first lane beats with the witness for all. When that is late, both ends ask on the others, and count the silence from when the first lane's began.
+We first thought that enough. The simulator then cut one lane off by itself, and 2 of 80 seeds stalled for over 2 s: the witness still took the lane for connected, and gave it time to answer.
+So a node that finds a peer's lane late now tells the witness, which asks it at once.
 
 Nothing about a lease has changed: it is still the echo of a reading of the holder's clock. Only the moments at which heartbeats are sent have. So the model of membership, which has no heartbeats, is as it was.
 The simulator runs the new code, and delays a redial that is not in a hurry by up to 2 s.

@@ -7,7 +7,7 @@
 //!
 //! - when it is about to use the connection, and in each round while it does;
 //! - until its messages have arrived, and those that the peer has told of;
-//! - when another connection to the same process is late;
+//! - when another connection to the same lane or process is late;
 //! - and otherwise every few seconds, so that a path which only stands by is known to work.
 //!
 //! Silence counts only while an echo is awaited. This decides when heartbeats are sent, and not what
@@ -22,7 +22,7 @@ use crate::types::ids::{Lane, Peer};
 use crate::types::time::{Instant, LEASE};
 use crate::types::version::Version;
 use crate::wire::heartbeat::Heartbeat;
-use crate::wire::message::Channel;
+use crate::wire::message::{Channel, Message};
 
 /// For this long after an answer, its lease and its reading of the peer's clock are good for a write.
 const FRESH: Duration = Duration::from_millis(300);
@@ -216,11 +216,23 @@ impl Connections {
         &self.newly_late
     }
 
-    /// Another connection to the `process` has met with this `silence`. A process fails as a whole,
-    /// so each of ours that does not answer closes as soon as if it had not been quiet.
-    pub(crate) fn doubt(&mut self, now: Instant, process: Peer, silence: Duration) {
-        let lanes = process.with_lane(Lane(u8::MAX));
-        for (peer, state) in self.peers.range_mut(process..=lanes) {
+    /// Has `witness` doubt the lanes that are newly late, in case its own connections to them are quiet. This
+    /// lane may be the one that is cut off, so it doubts the witness too.
+    pub(crate) fn tell_of_late_lanes(&mut self, now: Instant, witness: Peer) {
+        for (peer, silence) in self.newly_late.clone() {
+            let Peer::Node(node) = peer else { continue };
+            self.doubt(now, witness, silence);
+            if self.may_be_calm && node.lane() != Lane(0) && self.is_up(witness) {
+                self.outgoing.push(Outgoing::Send(witness, Message::Late(node, silence)));
+            }
+        }
+    }
+
+    /// Another connection to `peer` has met with this `silence`. Unless ours answers, it closes as soon as if it
+    /// had not been quiet. A first lane stands for its whole process.
+    pub(crate) fn doubt(&mut self, now: Instant, peer: Peer, silence: Duration) {
+        let last = if peer == peer.process() { peer.with_lane(Lane(u8::MAX)) } else { peer };
+        for (peer, state) in self.peers.range_mut(peer..=last) {
             if state.connection.as_ref().is_some_and(|it| !it.awaits_echo()) {
                 state.ask(now, *peer, &mut self.outgoing);
                 let connection = state.connection.as_mut().expect("it has just asked");

@@ -180,6 +180,7 @@ impl Connections {
                     self.outgoing.push(Outgoing::Send(peer, Message::Padding(bytes)));
                 }
             }
+            Event::Message(_, Message::Late(..)) => {}
             Event::Receiving(peer, bytes) => {
                 let state = self.peers.get_mut(&peer)?;
                 let it = state.connection.as_mut().filter(|it| it.partly_received < bytes)?;

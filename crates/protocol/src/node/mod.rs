@@ -334,6 +334,9 @@ impl Node {
 
     fn handle_tick(&mut self, now: Instant) {
         self.mind_pace(now);
+        for witness in &self.shared.witnesses {
+            self.shared.connections.tell_of_late_lanes(now, Peer::Witness(*witness));
+        }
         let clock =
             |witness: &_| self.shared.connections.estimate_peer_clock(now, Peer::Witness(*witness));
         self.shared.resync.sync_clock(now, self.shared.witnesses.iter().find_map(clock));

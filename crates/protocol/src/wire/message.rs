@@ -66,6 +66,8 @@ pub enum Message {
         asks: bool,
         channel: Channel,
     },
+    /// Tells a witness that a lane has been silent towards the sender for so long. It is only a hint to ask.
+    Late(NodeId, Duration),
 }
 
 impl Message {
@@ -74,7 +76,7 @@ impl Message {
 
     pub fn channel(&self) -> Channel {
         match self {
-            Message::Heartbeat(_) => Channel::Heartbeat,
+            Message::Heartbeat(_) | Message::Late(..) => Channel::Heartbeat,
             Message::CalmHeartbeat { channel, .. } => *channel,
             Message::Group(..)
             | Message::RedundantHeartbeat(_)

@@ -75,7 +75,7 @@ pub(super) enum News {
     Down(NodeId),
     SlowPath(NodeId, bool),
     Woke(Instant),
-    /// The first lane of a node has been silent for so long. It speaks for those that are quiet.
+    /// A node's lane has been silent for so long. Its first stands for those that are quiet.
     Late(NodeId, Duration),
 }
 
@@ -169,12 +169,14 @@ impl Nodes {
                 }
             }
         }
-        for news in &all {
-            for lane in self.lanes.all().filter(|it| *it != self.lane) {
-                self.outboxes[usize::from(lane.0)].push(Letter::News(*news));
-            }
-        }
+        all.iter().for_each(|news| self.tell_other_lanes(*news));
         all
+    }
+
+    pub(super) fn tell_other_lanes(&mut self, news: News) {
+        for lane in self.lanes.all().filter(|it| *it != self.lane) {
+            self.outboxes[usize::from(lane.0)].push(Letter::News(news));
+        }
     }
 
     pub(super) fn learn(&mut self, now: Instant, news: News) {

@@ -50,7 +50,7 @@ use crate::types::version::Version;
 use crate::util::ready_queue::ReadyQueue;
 use crate::util::rng::Rng;
 use crate::util::tables::{Map, Set};
-use crate::wire::message::{GroupMessage, Watermark};
+use crate::wire::message::{GroupMessage, Message, Watermark};
 use crate::{Effect, Event, Machine};
 
 /// A save that takes this long marks the disk as slow. No admission then begins, and the copies
@@ -728,6 +728,10 @@ impl Machine for Witness {
     type Output = WitnessOutput;
 
     fn handle(&mut self, now: Instant, event: Event<WitnessInput>) {
+        if let Event::Message(_, Message::Late(node, silence)) = event {
+            self.nodes.tell_other_lanes(News::Late(node, silence));
+            self.nodes.learn(now, News::Late(node, silence));
+        }
         let heard = self.nodes.connections.handle(now, event);
         self.spread_news(now, matches!(heard, Some(Heard::Tick)));
         match heard {

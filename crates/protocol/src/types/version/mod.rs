@@ -46,6 +46,7 @@ pub const ADDITIONS: &[Addition] = &[
     (Version::SAFEGUARDS, "StagingStep", "LastWrites"),
     (Version::SAFEGUARDS, "StagingStep", "SealWithLastWrites"),
     (Version::TAGGED, "Message", "CalmHeartbeat"),
+    (Version::TAGGED, "Message", "Late"),
     (Version::TAGGED, "Fenced", "Stale"),
     (Version::TAGGED, "Fenced", "CutOff"),
     (Version::TAGGED, "FenceChange", "Replies"),
