@@ -47,16 +47,12 @@ impl Member {
     }
 
     fn elect(&self, holder: &str) {
-        assert!(
-            self.client
-                .transact(&[], &[Op::Put(LEADER_KEY, holder.as_bytes(), &mut Download::default())])
-                .unwrap()
-        );
+        assert!(self.client.transact(&[], &[Op::Put(LEADER_KEY, holder.as_bytes())]).unwrap());
     }
 
     fn open_as(&self, holder: &str) -> Etcd {
         self.elect(holder);
-        Etcd::open(&self.client, holder.as_bytes()).unwrap()
+        Etcd::open(&self.client, holder.as_bytes(), &mut Download::default()).unwrap()
     }
 }
 
