@@ -33,21 +33,21 @@ fn a_busy_group_returns_to_sync_beside_the_scrubs_of_many_others() {
     resync_a_busy_group(beside_many_scrubs());
 }
 
-/// The disks are many times slower, which has the effect of that many times the groups. Near the limit, the
-/// phase of the heartbeats decides whether one attempt slips through.
+/// The disks are 24 times slower, which has the effect of 24 times as many groups.
 #[test]
 #[should_panic(expected = "the resync has not ended")]
 fn known_issue_the_least_steps_of_very_many_scrubs_keep_a_busy_group_out_of_sync() {
-    for slowdown in [24, 36, 48] {
-        let mut cluster = beside_many_scrubs();
-        cluster.block_time *= slowdown;
-        resync_a_busy_group(cluster);
-    }
+    let mut cluster = beside_many_scrubs();
+    cluster.block_time *= 24;
+    resync_a_busy_group(cluster);
 }
 
 fn resync_a_busy_group(mut cluster: Cluster) {
     cluster.cut_link();
     cluster.await_members(&[A]);
+    // A copy that has missed nothing could be admitted before the first of the writes below.
+    cluster.submit(Site::A, 0..8, 2);
+    cluster.run_for(1000);
     cluster.heal_link();
     for _ in 0..600 {
         cluster.submit(Site::A, 0..8, 2);
