@@ -96,7 +96,9 @@ impl Connection {
 impl PeerState {
     /// Whether this end needs no heartbeats, and can say so.
     fn is_calm(&self) -> bool {
-        let can_say = |it: &Connection| it.up && (it.calm.is_known || self.may_be_calm);
+        // Local reads need a stream of the gateway's clock.
+        let can_say =
+            |it: &Connection| it.up && it.dated.is_none() && (it.calm.is_known || self.may_be_calm);
         self.attendants == 0
             && !self.pace.wants_padding()
             && self.connection.as_ref().is_some_and(can_say)
