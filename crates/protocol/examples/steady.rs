@@ -142,7 +142,7 @@ impl Network {
         match effect {
             Effect::Local(output) => return Some(output),
             Effect::Dial(to) => self.opened.extend([(me, to), (to, me)]),
-            Effect::StopDialling(_) | Effect::Close(_) => {}
+            Effect::StopDialling(_) | Effect::Hurry(..) | Effect::Close(_) => {}
             Effect::Send(to, message) => {
                 let is_far = matches!((me, to), (Peer::Node(_), Peer::Node(_)));
                 let at = self.now + if is_far { ACROSS_LINK } else { Duration::ZERO };
