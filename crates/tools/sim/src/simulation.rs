@@ -530,7 +530,10 @@ impl Simulation {
             }
             self.nemesis.promotions.on_status(status);
             if status.is_unsure {
-                self.manager.on_unsure(self.world.now, witness, status.group);
+                // A standby gets no reports, and a founder that is alone needs its answer to become trusted.
+                let is_newborn =
+                    status.config.id == Default::default() && !status.config.exposed.is_empty();
+                self.manager.on_unsure(self.world.now, witness, status.group, is_newborn);
             }
             // What it has not saved yet, it may never tell a node.
             if self.world.has_saved_all(witness) {
@@ -543,7 +546,7 @@ impl Simulation {
             for unsure in
                 self.world.unsure_groups(witness).iter().filter(|it| it.members.is_empty())
             {
-                self.manager.on_unsure(self.world.now, witness, unsure.group);
+                self.manager.on_unsure(self.world.now, witness, unsure.group, false);
             }
         }
         self.evidence.verdicts[usize::from(witness.0)] = groups;

@@ -259,9 +259,15 @@ impl Manager {
     }
 
     /// A witness waits. Nobody comes unless a node has restarted too, so that a wait after a single fault
-    /// shows as an outage.
-    pub(crate) fn on_unsure(&mut self, now: Time, witness: WitnessId, group: GroupId) {
-        if self.has_node_restarted && self.waits.insert((witness, group)) {
+    /// shows as an outage. The manager that has just created a group at one site is there anyway.
+    pub(crate) fn on_unsure(
+        &mut self,
+        now: Time,
+        witness: WitnessId,
+        group: GroupId,
+        is_newborn: bool,
+    ) {
+        if (self.has_node_restarted || is_newborn) && self.waits.insert((witness, group)) {
             self.agenda.add(now + ms(200), Task::Vouch(witness, group));
         }
     }
