@@ -11,13 +11,15 @@ A gateway fixes a write's mark, a committed index, before it asks for the data. 
 |---|---|---|
 | Whose index is the mark | The lane's newest, or **the path's own** | A lane may have heard an index of an era that a promotion has given up, which would lie too high. A path's answers are all of its own era. The price is one bounce for the first write of a path that has been idle. |
 | What is forgotten | An index for each path, or **the last two paths' uses** | Only the newest use by any *other* path matters, so two entries are exact, however many paths there have been. |
-| When writes are listed | Always, or **for 512 parts after another path was used or refused** | A host that keeps to one path costs two entries. |
+| When writes are listed | Always, or **for 512 parts after another path was used or refused** | A host that keeps to one path costs two entries. All but four also go after about 16,000 entries of the log, or a thousand idle lists would overfill the message that seals a resync. |
 | A window of 64 parts for each path | **None** | A write overruns the list only because 512 others have landed, so the host always makes progress. |
 | After a bounce, ask for the committed index before each write | **Not built** | A description takes a lease check, which is the round trip that the bounce costs. So round-robin on one block at depth 1 still takes two round trips a write. |
 | A write that has waited in the router | Ask the host, always bounce, or **bounce if its path has been silent for 1 s** | Asking takes up to half a keep-alive. To bounce always would never end under an overload. |
 
 `log/fence/tests/paths.rs` tries every history of four writes on three paths against the real log, with a list of two. The simulator's family `paths` adds stamps, promotions, rollbacks and writes that cross on the link.
 A host's write is never a cover, and needed no further rule to go beneath one.
+
+The simulator found one bug, in 1 of 2,000 seeds: a member that had yet to apply a host's first path refused its read as detached. A read now waits for that entry.
 
 A retry is a new write. If the first had landed and only its answer was lost, another host's write in between is undone. NBD's clients get an error there, but a host with a serving path must not, so this is in the fault model.
 
@@ -44,5 +46,7 @@ They are changes of fences, and need the seat as a write does. A conflict is sto
 
 An abort sets a floor for the victim's marks. That alone would fail the first new write on each idle path once the victim has registered again, and the log cannot tell that write from an aborted one.
 So the abort makes a roll call, and a path that is called asks for a newer mark before its next write. A change of reservations always asks first, since Linux does not retry those commands.
+
+In the simulator the hosts keep replacing their keys, by paths that they give up, and every report must have the last key that was acknowledged. Who may read and write is checked against the log alone.
 
 Detaching a host leaves its reservation, or the hosts that it had preempted would write again. A release that leaves no host in any seat clears them, so that NBD's clients can get a volume back.

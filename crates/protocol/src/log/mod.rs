@@ -174,7 +174,7 @@ impl Entry {
             | Entry::Fence { volume, .. }
             | Entry::Clone { volume, .. }
             | Entry::Format12(volume, _) => *volume == target,
-            Entry::Change(update) => update.volume == target && update.change.is_reservation(),
+            Entry::Change(update) => update.volume == target && update.change.affects_reads(),
             Entry::Rollback(_) => true,
             Entry::Snapshot(_)
             | Entry::GroupSnapshot(..)
@@ -665,6 +665,9 @@ impl Log {
         }
         self.tail.base = Position { view, index: self.tail.base.index.next() };
         self.note_author(&entry);
+        if self.tail.base.index.0.is_multiple_of(fence::LISTED_FOR) {
+            self.fences.values_mut().for_each(|it| it.forget_old_writes(self.tail.base.index));
+        }
         if entry.changes_fences() {
             // No entry of release 0.3 can follow.
             self.reservations = Default::default();

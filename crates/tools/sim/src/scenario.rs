@@ -99,12 +99,15 @@ impl Family {
             }
             Restores => restores::draw(rng),
             Paths => {
-                use Fault::{LinkCut, NodeKill, SurvivorLoss};
-                let scenario = match rng.within(0..=3) {
+                use Fault::{Blackout, LinkCut, NodeKill, PowerLoss, SurvivorLoss};
+                let scenario = match rng.within(0..=4) {
                     0 => Scenario::stopped_clocks(rng),
                     1 => Scenario { failovers: false, ..Scenario::failovers(rng) },
                     2 => Scenario::under(rng, vec![LinkCut, SurvivorLoss]),
-                    _ => Scenario::under(rng, vec![LinkCut, NodeKill]),
+                    3 => Scenario::under(rng, vec![LinkCut, NodeKill]),
+                    _ => {
+                        Scenario { moves: true, ..Scenario::under(rng, vec![PowerLoss, Blackout]) }
+                    }
                 };
                 Scenario { registered_hosts: true, hot_blocks: rng.chance(0.5), ..scenario }
             }

@@ -448,10 +448,13 @@ impl Simulation {
             HostEffect::CountUnread { of } => sockets::count_unread(world, evidence, id, of),
             HostEffect::Admitted => initiators.on_admission(world, evidence, id),
             HostEffect::DropCheck(_) => {}
+            HostEffect::Done { tag, result, .. } if initiators.has_asked(tag) => {
+                initiators.on_answer(world, evidence, tag, &result)?
+            }
             HostEffect::Done { tag, result, .. } => {
                 referee.on_answer(world, evidence, tag, &result, from)?;
                 clients.react(world, evidence.history.request(tag), result.is_ok());
-                initiators.on_answer(world, evidence, tag, result.as_ref().err().copied())?;
+                initiators.on_answer(world, evidence, tag, &result)?;
                 match result {
                     Ok(_) => {
                         let left = clients.failovers.on_success(evidence, tag, world.now);

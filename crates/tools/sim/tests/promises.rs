@@ -254,7 +254,9 @@ fn a_write_that_its_host_has_left_does_not_land_on_those_of_a_new_connection() {
 fn a_write_on_a_path_that_its_host_has_given_up_lands_on_no_later_one() {
     let summary = sweep(0..SEEDS / 10, only(Family::Paths), 20);
     assert_eq!(summary.failed(), 0, "{summary}");
-    for state in ["host Retried", "answer Bounced", "write Beneath", "fence Promotion"] {
+    for state in
+        ["host Retried", "host KeyReported", "answer Bounced", "write Beneath", "fence Promotion"]
+    {
         assert!(summary.reach.seeds(state) > 0, "no seed reached {state}\n{}", summary.reach);
     }
     let summary = sweep(0..SEEDS / 30, Options { family: Family::Paths, ..with_restores() }, 20);

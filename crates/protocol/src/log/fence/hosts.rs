@@ -193,6 +193,11 @@ impl Fences {
         }
     }
 
+    pub(in crate::log) fn forget_old_writes(&mut self, now: Index) {
+        let hosts = self.table.iter_mut().flat_map(|it| &mut it.hosts);
+        hosts.for_each(|it| it.writes.forget_old(now));
+    }
+
     /// It takes what a write takes, and is late after a change by any other path.
     pub(super) fn reserve(
         &mut self,

@@ -16,6 +16,11 @@ use crate::types::validate::{Validate, Validity, at_most, in_range};
 /// How many parts of a host's last writes are listed. A write with more since its mark is taken for late.
 const LISTED_MAX: usize = if cfg!(test) { 2 } else { 512 };
 
+/// After every so many entries, a log forgets the writes that are older than that, but for each host's last few.
+/// That bounds all its lists together, which a resync sends in one message.
+pub(in crate::log) const LISTED_FOR: u64 = 8192;
+const LISTED_MIN: usize = LISTED_MAX.div_ceil(128);
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Use {
     pub(super) path: Index,
@@ -75,6 +80,15 @@ impl PathWrites {
         }
         self.to_list -= 1;
         self.listed.push_back((write, extent));
+    }
+
+    pub(super) fn forget_old(&mut self, now: Index) {
+        while self.listed.len() > LISTED_MIN
+            && let Some((old, _)) = self.listed.pop_front_if(|it| it.0.at.0 + LISTED_FOR < now.0)
+        {
+            self.forgotten.note(old);
+        }
+        self.listed.shrink_to(2 * self.listed.len());
     }
 }
 

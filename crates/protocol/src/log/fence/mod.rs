@@ -39,6 +39,7 @@ use std::net::IpAddr;
 use serde::{Deserialize, Serialize};
 
 use self::backlogs::Backlogs;
+pub(super) use self::marks::LISTED_FOR;
 pub use self::resends::LastWritesEdit;
 use self::resends::{LastWrites, Resends};
 pub(crate) use self::splits::Splits;

@@ -182,6 +182,11 @@ impl FenceChange {
         }
     }
 
+    /// A registered host may read only once it is listed, and while no reservation keeps it out.
+    pub(crate) fn affects_reads(&self) -> bool {
+        matches!(self, FenceChange::Connect { .. } | FenceChange::Reserve { .. })
+    }
+
     pub(crate) fn is_reservation(&self) -> bool {
         matches!(self, FenceChange::Reserve { .. })
     }

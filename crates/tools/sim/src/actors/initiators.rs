@@ -10,9 +10,10 @@ use twinsite_protocol::mutants::{self, Mutant};
 use twinsite_protocol::types::extent::{Extent, SECTOR};
 use twinsite_protocol::types::fence::{Attachment, AttachmentEpoch, HostAttachment};
 use twinsite_protocol::types::ids::{GatewayId, Peer, Site, VolumeId};
-use twinsite_protocol::types::outcome::Failure;
+use twinsite_protocol::types::outcome::{Failure, Outcome};
 
 use super::clients::draw_hot_extent;
+use super::registrants::Registrants;
 use super::{Clients, sockets};
 use crate::agenda::{Agenda, NEVER, Time, ms, us};
 use crate::check::{Verdict, require};
@@ -36,7 +37,8 @@ pub(crate) struct Initiators {
     /// Those that have not been answered, by the tags of their last attempts.
     writes: BTreeMap<Tag, Write>,
     /// The attempts whose payloads have yet to be asked for, the oldest first.
-    unasked: Vec<Tag>,
+    unasked: Vec<(ConnectionId, Tag)>,
+    registrants: Registrants,
 }
 
 #[derive(Default)]
@@ -132,6 +134,7 @@ impl Initiators {
         if let Some(id) = world.rng.pick(self.open_paths(evidence, at)) {
             let extent = draw_hot_extent(&mut world.rng);
             Clients::issue(world, evidence, id, Verb::Read, extent);
+            self.unasked.extend(self.registrants.ask(world, evidence, at, id).map(|it| (id, it)));
         }
     }
 
@@ -179,7 +182,7 @@ impl Initiators {
             self.agenda.add(world.now + world.rng.spread(us(10)..=ms(300)), Task::GiveUp(id));
         }
         self.writes.insert(tag, write);
-        self.unasked.push(tag);
+        self.unasked.push((id, tag));
     }
 
     fn give_up(&mut self, world: &mut World, evidence: &mut Evidence, id: ConnectionId) {
@@ -206,8 +209,7 @@ impl Initiators {
         evidence: &Evidence,
         id: ConnectionId,
     ) {
-        let is_its = |tag: &mut Tag| evidence.history.request(*tag).connection == id;
-        let Some(tag) = self.unasked.extract_if(.., is_its).next() else { return };
+        let Some((_, tag)) = self.unasked.extract_if(.., |it| it.0 == id).next() else { return };
         if evidence.connections.get(id).ended == NEVER || mutants::active(Mutant::SendUnasked) {
             let longest = world.rng.one_of(&[us(200), us(200), ms(5), ms(1500)]);
             self.agenda.add(world.now + world.rng.spread(us(10)..=longest), Task::Payload(id, tag));
@@ -234,16 +236,24 @@ impl Initiators {
         Ok(())
     }
 
+    /// Whether the request is about reservations, of which the history knows nothing.
+    pub(crate) fn has_asked(&self, tag: Tag) -> bool {
+        self.registrants.has(tag)
+    }
+
     pub(crate) fn on_answer(
         &mut self,
         world: &mut World,
         evidence: &mut Evidence,
         tag: Tag,
-        failure: Option<Failure>,
+        result: &Result<Outcome, Failure>,
     ) -> Verdict {
-        self.unasked.retain(|it| *it != tag);
+        self.unasked.retain(|it| it.1 != tag);
+        if self.has_asked(tag) {
+            return self.registrants.on_answer(world, evidence, tag, result);
+        }
         let Some(mut write) = self.writes.remove(&tag) else { return Ok(()) };
-        match failure {
+        match result.as_ref().err() {
             None => {
                 for left in write.left {
                     world.coverage.count(Mark::new("host", "Retried"));

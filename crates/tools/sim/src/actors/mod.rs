@@ -6,6 +6,7 @@ mod hosts;
 mod initiators;
 mod manager;
 mod mover;
+mod registrants;
 mod restores;
 pub(crate) mod snapshots;
 pub(crate) mod sockets;

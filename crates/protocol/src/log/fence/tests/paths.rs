@@ -120,3 +120,15 @@ fn round_robin_over_different_sectors_is_bounced_only_as_it_begins() {
     });
     assert_eq!(Vec::from_iter(bounced), [1, 0, 0, 0, 0, 0, 0, 0]);
 }
+
+#[test]
+fn a_write_that_has_grown_too_old_to_be_listed_still_counts() {
+    let World { mut shard, paths, .. } = world(Access::Auto);
+    let [held_up, one, two] = paths.map(Option::unwrap);
+    shard.write(one.marked(&shard), 0, 1).unwrap();
+    let token = held_up.marked(&shard);
+    [(two, 1), (one, 2)].iter().for_each(|it| shard.write(it.0.marked(&shard), it.1, 1).unwrap());
+    shard.clone().write(token, 3, 1).unwrap();
+    (0..2 * LISTED_FOR).for_each(|_| _ = shard.commit(Entry::Quorum(Default::default())));
+    assert!(matches!(shard.write(token, 3, 1), Err(Failure::Late(_))));
+}
