@@ -5,7 +5,7 @@
 //! No file says that a run has drained, so that cannot be stale, copied or restored. And no other run can
 //! have served at those sockets in between. If anything is missing, the next run begins as after a crash.
 
-use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
+use std::io::{self, ErrorKind, IoSlice, IoSliceMut, Read};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::linux::net::SocketAddrExt;
@@ -84,6 +84,8 @@ impl Address {
         }
         caretaker.set_read_timeout(Some(PATIENCE))?;
         let (text, sockets) = receive(caretaker.as_fd())?;
+        // It hangs up once it has closed its own copies. Until then this run could not bind anew.
+        _ = (&caretaker).read(&mut [0])?;
         let Note { places, writes_live_for } = serde_json::from_slice(&text)?;
         Ok(Some(Bequest { sockets: places.into_iter().zip(sockets).collect(), writes_live_for }))
     }
@@ -113,7 +115,9 @@ fn give_once(message: BorrowedFd<'_>, listener: &UnixListener) -> io::Result<()>
         return Ok(());
     }
     let (text, sockets) = receive(message)?;
-    send(heir.as_fd(), &text, &sockets)
+    send(heir.as_fd(), &text, &sockets)?;
+    drop((sockets, heir));
+    Ok(())
 }
 
 fn is_own_user(peer: &UnixStream) -> io::Result<bool> {
