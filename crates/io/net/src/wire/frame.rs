@@ -207,9 +207,12 @@ fn first_frame(bytes: &[u8], known_flags: u32) -> Result<Option<Frame<'_>>, Fram
     if header.get_u32_le() != !len {
         return Err(FrameError::Header);
     }
-    let (len, flags) = ((len & !known_flags) as usize, len & known_flags);
+    // No frame is empty, and none without a checksum is long. In any other the bit counts as length.
+    let may_be_unchecked = (1..=UNCHECKED_LEN_MAX).contains(&((len & !known_flags) as usize));
+    let flags = len & known_flags & if may_be_unchecked { u32::MAX } else { !UNCHECKED };
+    let len = (len & !flags) as usize;
     let (compressed, is_checked) = (flags & COMPRESSED != 0, flags & UNCHECKED == 0);
-    if len > if is_checked { BODY_LEN_MAX } else { UNCHECKED_LEN_MAX } {
+    if len > BODY_LEN_MAX {
         return Err(FrameError::TooLong(len));
     }
     match rest.get(..len) {
