@@ -25,6 +25,7 @@ To hold the host's Identify until its paths had opened would have saved that que
 Linux gives a path up for good when a Connect fails with Do Not Retry. So a gateway that may only have yet to hear from the manager says that it is busy.
 
 ## Smaller decisions
+- **Paths open as soon as the host is proven,** since the log must know a host's far paths before a split. So a host of a set opened the draft of a `volume copy`, and the final renaming would have been refused. Drafts now admit no host.
 - **Discovery asks for no secret,** since nvme-cli passes none to the well-known NQN. Each discovery socket has a subsystem of its own, and stays among the evictable handshakes.
 - **Any keep-alive is accepted, also none.** The hold of `--resume manual` needs a host that was cut off to lose its controllers. Refusing long keep-alives would have done that, and turned some initiators away. TCP's own probes do it after 10 s.
 - **The front end's clock counts its own ticks.** A gateway that was frozen would otherwise end every controller as it woke, before it had read their keep-alives.
@@ -32,3 +33,18 @@ Linux gives a path up for good when a Connect fails with Do Not Retry. So a gate
 - **`hosts connect` does not make discovery persistent.** The udev rule of nvme-cli would then connect new subsystems without our keep-alive and without the secret.
 - **A lab names the address in the gateway's environment.** A key in the settings would stop 0.4.1, which labs start for upgrades.
 - Controllers' ids come from 63 ranges, by the portal's number. Random ones would collide in about one subsystem in 10,000 with four paths, and Linux refuses the second.
+
+## What was tried
+An emulated Linux 6.1 with four paths, ext4 and fio, in `guests::multipath`. The machine was two to three times oversubscribed, so about a second of each figure is the guest's own.
+
+| Fault | The longest request |
+|---|---|
+| A gateway dies, with round-robin | 1.1 s |
+| A gateway freezes, with round-robin | 4.2 s |
+| The host's site loses a cut | 1.6 s |
+| Its gateways and node are killed | 1.1 s |
+
+One run failed, at five times oversubscription. The guest did under 20 requests a second, missed its keep-alives at all four gateways before any fault, and had a request of 25 s.
+
+With the log's rule replaced by the stamps of anonymous clients, the test of a held-up write lost the later write, as it should.
+The fuzz target ran for five minutes on one busy core: 185,000 inputs, and no failure.

@@ -24,6 +24,13 @@ impl Name {
     pub fn as_str(&self) -> &str {
         &self.0
     }
+
+    /// Whether it is what `volume copy` or `backup restore` calls a volume until that is whole.
+    pub fn is_draft(&self) -> bool {
+        let rest = self.0.strip_prefix("copying-").or_else(|| self.0.strip_prefix("restoring-"));
+        let hash = rest.and_then(|it| it.split('-').next());
+        hash.is_some_and(|it| it.len() == 16 && u64::from_str_radix(it, 16).is_ok())
+    }
 }
 
 impl TryFrom<String> for Name {

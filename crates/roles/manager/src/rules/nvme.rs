@@ -50,6 +50,11 @@ fn complete(state: &State, group: &mut Group, may_number: bool) {
     }
 }
 
+/// A host would see half of a draft, and keep it open, so that it could never get its name.
+fn is_for(state: &State, volume: &Volume, name: &Name) -> bool {
+    host(state, name).is_some() && !volume.name.is_draft()
+}
+
 fn unadmitted<'a>(
     state: &State,
     volume: &'a Volume,
@@ -57,13 +62,13 @@ fn unadmitted<'a>(
     volume
         .hosts
         .iter()
-        .filter(|(name, _)| host(state, name).is_some() && !volume.admissions.contains_key(*name))
+        .filter(|(name, _)| is_for(state, volume, name) && !volume.admissions.contains_key(*name))
 }
 
 /// To attach a registered host again lets it write again after its grant has ended.
 pub(super) fn readmit(state: &State, volume: &mut Volume, name: &Name) {
     if let Ok((group, _)) = state.wanted.volume(&volume.name)
-        && host(state, name).is_some()
+        && is_for(state, volume, name)
     {
         let next = volume.admissions.get(name).map_or(0, |it| it.serial.0.saturating_add(1));
         let serial = volume.next_epoch().max(AttachmentEpoch(next));

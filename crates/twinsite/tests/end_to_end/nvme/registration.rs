@@ -107,3 +107,20 @@ fn namespaces_come_grow_and_go_and_keep_their_ids_when_the_catalog_is_lost() {
     assert_eq!(far.namespaces().unwrap(), [1, 2, 4]);
     io.write(id, 0, block(2)).unwrap();
 }
+
+#[test]
+fn a_host_that_gets_every_new_volume_gets_a_copy_once_that_is_whole() {
+    let lab = Lab::with_volume("1MiB");
+    let host = register(&lab, "db", "a", "");
+    lab.admin("hosts add all db").succeeds();
+    lab.admin("group attach g --hosts all").succeeds();
+    let mut path = Path::open(&lab, "a", &host, "v");
+    assert_eq!(path.write(1), Status::SUCCESS);
+    lab.admin("snapshot create s --group g").succeeds();
+    lab.admin("volume copy v@s copy --group g").succeeds();
+    lab.admin("volume clone v@s clone").succeeds();
+    for volume in ["copy", "clone"] {
+        let mut path = Path::open(&lab, "b", &host, volume);
+        assert_eq!((path.read(), path.write(2)), (1, Status::SUCCESS), "{volume}");
+    }
+}
