@@ -48,3 +48,14 @@ One run failed, at five times oversubscription. The guest did under 20 requests 
 
 With the log's rule replaced by the stamps of anonymous clients, the test of a held-up write lost the later write, as it should.
 The fuzz target ran for five minutes on one busy core: 185,000 inputs, and no failure.
+
+## Speed
+The aim was `peak` at 150,000 writes a second with a p99 within twice the floor's. **It is missed.** These are three runs of 10 s on 32 cores, with 12,000 volumes in memory, by `bench --nvme`. No read was wrong.
+
+| Cores stolen | Carried | p50, ms | p99, ms | The floor's p99 | The generator's lateness at p99 | Gateways' cores |
+|---|---|---|---|---|---|---|
+| 0.2 | 149,790 | 6.5 | 98 | 2.5 | 93 | 8.0 |
+| 1.4 | 139,243 | 62 | 9,043 | 8.1 | 198 | 7.5 |
+| 5.5 | 143,986 | 126 | 7,478 | 34 | 150 | 7.3 |
+
+In the quiet run the generator itself was late: it had the six threads that suffice for NBD, and a write now takes it two sends and two receives. Inside the gateways, a write's p99 was 14 ms.
