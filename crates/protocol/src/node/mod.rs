@@ -33,7 +33,7 @@ use self::idleness::Idleness;
 pub use self::interface::{GiveUpId, NodeInput, NodeOptions, NodeOutput, OrderRefused};
 pub use self::lane_news::LaneNews;
 use self::replica::Replica;
-pub use self::resync::{Diverged, KeptStep, ResyncBid, StagedSnapshots, StagingStep};
+pub use self::resync::{Diverged, KeptStep, StagedSnapshots, StagingStep};
 use self::shared::{Cx, Shared};
 use self::shutdown::Shutdown;
 use self::traffic::TrafficCounter;
@@ -349,10 +349,6 @@ impl Node {
         for group in self.shared.resync.quiesce_limiter.take_waiting() {
             self.wake(now, group);
         }
-        let Shared { resync, space, touched, .. } = &mut self.shared;
-        for group in resync.tick(now).into_iter().chain(space.room.tick(now, space.free())) {
-            touched.push(group);
-        }
         if let Some(shutdown) = &mut self.shutdown {
             shutdown.pass_over_stragglers(now);
         }
@@ -553,7 +549,7 @@ impl Node {
         let before = self.durable_state.resync_limit;
         if limit != before {
             self.record(Record::ResyncLimit(limit));
-            self.shared.resync.set_limit(now, limit);
+            self.shared.resync.set_limit(limit);
         }
         if limit.paused != before.paused {
             self.replicas.keys().for_each(|group| self.shared.touched.push(*group));

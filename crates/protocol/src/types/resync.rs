@@ -1,12 +1,13 @@
 //! Names for the steps of a resync, which are both stored and sent.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
 use crate::types::config::{LogPoint, Timeline};
 use crate::types::extent::Extent;
-use crate::types::ids::{VolumeId, newtype};
+use crate::types::ids::{NodeId, ShardIndex, Site, VolumeId, newtype};
 use crate::types::position::Position;
 
 newtype! {
@@ -58,7 +59,64 @@ pub struct Unchanged {
     pub extents: Vec<Extent>,
 }
 
-/// The space that a source asks its joiner to keep for the rest of an attempt.
+/// How much a group's resync matters. The lowest matters most.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Importance {
+    /// Whether both sites have every shard, as during a move, so that no write is at risk.
+    pub is_mirrored: bool,
+    pub priority: Reverse<i32>,
+}
+
+/// Where a resync's data goes, with the site that it comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Way {
+    Across(Site),
+    Within(Site),
+}
+
+/// What a source tells the witness about one resync, in order to get a [`Turn`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Need {
+    pub joiner: NodeId,
+    pub shard: ShardIndex,
+    /// How many of the group's shards must join at once.
+    pub shards: u16,
+    pub way: Way,
+    pub importance: Importance,
+    /// The bytes of data that are left, and that have been copied.
+    pub left: u64,
+    pub copied: u64,
+    /// The size of the shard's volumes.
+    pub protects: u64,
+    /// The most bytes that the rest takes on the joiner's disk, and those that are free there.
+    pub room: u64,
+    pub free: u64,
+    /// The bytes a second that hosts write, if they are at risk.
+    pub write_rate: u64,
+    pub is_comparing: bool,
+    /// Whether it would hardly use a turn, because it has caught up, rests or is stuck.
+    pub is_idle: bool,
+    /// Whether the operator's cap holds its node back.
+    pub is_capped: bool,
+    /// What it was last told. It is `Go` until its last chunk has been staged.
+    pub turn: Option<Turn>,
+}
+
+impl Need {
+    /// Greater counts are reported as this, so that the witness can add a few.
+    pub(crate) const BYTES_MAX: u64 = 1 << 60;
+}
+
+/// The witness's answer to a [`Need`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Turn {
+    Go,
+    Wait,
+    /// The joiner's disk has too little room for the group, in all its lanes, even if no other wants any.
+    NoRoom,
+}
+
+/// The space that a source of version 19 asks its joiner to keep.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RoomWanted {
     pub bytes: u64,
@@ -66,7 +124,7 @@ pub struct RoomWanted {
     pub gives_way: bool,
 }
 
-/// A joiner's answer to [`RoomWanted`], which counts what the group needs in all the node's lanes.
+/// A joiner's answer to [`RoomWanted`]. Only one of version 19 ever refuses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RoomVerdict {
     Granted,

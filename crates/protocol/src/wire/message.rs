@@ -26,7 +26,7 @@ use crate::types::layout::Placement;
 use crate::types::outcome::{Failure, Outcome};
 use crate::types::position::{Index, Position, RequestId, View};
 use crate::types::resync::{
-    Attempt, Basis, ChunkId, Lineage, ResumePoint, RoomVerdict, RoomWanted, StagingId, Unchanged,
+    Attempt, Basis, ChunkId, Lineage, Need, ResumePoint, RoomVerdict, RoomWanted, StagingId, Turn, Unchanged,
 };
 use crate::types::scrub::LostSectors;
 use crate::types::snapshot::{Bitmaps, SnapshotMark};
@@ -152,6 +152,11 @@ pub enum GroupMessage {
 
     /// A member asks a gateway to tell the log whether the client with this grant is still there.
     RollCall(Grant),
+
+    /// A source tells its witness of all the resyncs that it feeds and that need a turn.
+    Needs(Vec<Need>),
+    /// The answer about this joiner, whenever it changes.
+    Turn(NodeId, Turn),
 }
 
 impl GroupMessage {
@@ -633,7 +638,7 @@ pub enum ResyncMessage {
         volume: VolumeId,
         from: u64,
     },
-    /// `needs` is the room that the rest will take. The joiner goes by `Reserve` instead.
+    /// `needs` is the room that the rest will take. Nothing reads it.
     Chunk {
         id: ChunkId,
         volume: VolumeId,
@@ -682,10 +687,11 @@ pub enum ResyncMessage {
     MapPartStored,
     Sealed(Seal),
 
-    /// From the source, before it sends data and when its need changes. It wants none while paused.
+    /// From a source of version 19, which sends no data until it has the answer.
     Reserve(Option<RoomWanted>),
-    /// From the joiner, whenever its verdict on that changes.
     Reserved(RoomVerdict),
     /// From the source, and answered like a `MapPart`. The attempt's seal then has no last writes.
     LastWrites(Vec<LastWritesEdit>),
+    /// From the source, which waits for room. The joiner frees all that it can.
+    LacksRoom,
 }

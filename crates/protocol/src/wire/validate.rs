@@ -22,7 +22,7 @@ use crate::types::layout::PLACEMENTS_MAX;
 use crate::types::layout::SHARDS_MAX;
 use crate::types::outcome::Outcome;
 use crate::types::resync::{Basis, ChunkId, ResumePoint};
-use crate::types::resync::{Lineage, Unchanged};
+use crate::types::resync::{Lineage, Need, Unchanged};
 use crate::types::snapshot::Bitmaps;
 use crate::types::store::LostSum;
 use crate::types::validate::{
@@ -82,6 +82,7 @@ impl GroupMessage {
                 Request::Change { update, .. } => is_of(update.origin.gateway),
             },
             GroupMessage::Announcement(it, _) => sender == Peer::Witness(it.term.witness),
+            GroupMessage::Turn(..) => matches!(sender, Peer::Witness(_)),
             GroupMessage::Repeat => !matches!(sender, Peer::Gateway(_)),
             GroupMessage::Watermark(it) => {
                 let is_a_copys = it.newer.is_none() && it.recorders.is_empty();
@@ -98,6 +99,7 @@ impl GroupMessage {
             | GroupMessage::TailLimits(..)
             | GroupMessage::Withdraw
             | GroupMessage::Progress(_)
+            | GroupMessage::Needs(_)
             | GroupMessage::AskWatermark(..)
             | GroupMessage::RaiseFurther(_)
             | GroupMessage::Open(_)
@@ -123,7 +125,13 @@ impl Validate for GroupMessage {
             | GroupMessage::Withdraw
             | GroupMessage::Repeat
             | GroupMessage::Receipt
+            | GroupMessage::Turn(_, _)
             | GroupMessage::Probe => Ok(()),
+            GroupMessage::Needs(needs) => {
+                per_copy(needs)?;
+                let bytes = needs.iter().flat_map(|it| [it.left, it.copied, it.write_rate]);
+                require(bytes.max() <= Some(Need::BYTES_MAX), "a resync is too large")
+            }
             // A host may ask for a range that no volume has, so a node answers such a request with
             // an error. It validates the entry of a write before it queues it.
             GroupMessage::Request(_, request) => match request {
@@ -284,6 +292,7 @@ impl Validate for ResyncMessage {
                 edits.iter().try_for_each(Validate::validate).and(encodable(edits))
             }
             ResyncMessage::AskRoom
+            | ResyncMessage::LacksRoom
             | ResyncMessage::Delayed
             | ResyncMessage::MapPartStored
             | ResyncMessage::Readmit(_)

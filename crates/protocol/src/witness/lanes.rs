@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use crate::connections::{Change, Connections};
 use crate::types::ids::{GroupId, Lane, NodeId, Peer};
+use crate::types::resync::Need;
 use crate::types::time::Instant;
 use crate::util::rng::Rng;
 use crate::util::tables::Map;
@@ -64,6 +65,8 @@ type Serial = u64;
 pub(super) enum Letter {
     News(News),
     From(NodeId, GroupId, GroupMessage),
+    /// The group's lane has checked them, and passes them to the one that gives turns.
+    Needs(NodeId, GroupId, Vec<Need>),
     /// It is dropped if that connection has closed.
     To(NodeId, Serial, GroupId, GroupMessage),
 }
@@ -201,6 +204,15 @@ impl Nodes {
             return Some(message);
         }
         self.outboxes[usize::from(lane.0)].push(Letter::From(node, group, message));
+        None
+    }
+
+    /// Passes needs on to the first lane, or returns them if that is this one.
+    pub(super) fn route_needs(&mut self, node: NodeId, group: GroupId, needs: Vec<Need>) -> Option<Vec<Need>> {
+        if self.lane == Lane(0) {
+            return Some(needs);
+        }
+        self.outboxes[0].push(Letter::Needs(node, group, needs));
         None
     }
 

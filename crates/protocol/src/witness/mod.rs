@@ -21,6 +21,7 @@ mod quota;
 mod runs;
 mod saves;
 mod state;
+mod turns;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -33,6 +34,7 @@ pub use self::lanes::{Mail, WitnessLanes};
 use self::quota::Quotas;
 use self::saves::{Saves, Waiter};
 use self::state::GroupState;
+use self::turns::Turns;
 use crate::connections::Heard;
 use crate::machine::{GROUPS_PER_POLL, Rejection};
 use crate::membership::{Fitness, Proposer, StepContext, Timeout, Voucher};
@@ -161,6 +163,8 @@ pub struct Witness {
     nodes: Nodes,
     groups: Map<GroupId, Box<GroupState>>,
     quotas: Quotas,
+    /// Only the first lane's are used.
+    turns: Turns,
     /// The groups whose status may have changed.
     changed: Set<GroupId>,
     report: Option<Report<GroupStatus>>,
@@ -221,6 +225,7 @@ impl Witness {
             groups: group_records().cloned().map(reopen).collect(),
             report: None,
             quotas: Quotas::for_one_of(lanes),
+            turns: Turns::default(),
             pending: ReadyQueue::default(),
             timers: Timers::default(),
             progressed: Set::default(),
@@ -250,6 +255,7 @@ impl Witness {
             match letter {
                 Letter::News(news) => self.handle_news(now, news),
                 Letter::From(node, group, it) => self.handle_message(now, node, group, it),
+                Letter::Needs(node, group, it) => self.turns.hear(now, group, node, it),
                 Letter::To(node, serial, group, it) => self.nodes.send_on(node, serial, group, it),
             }
         }
@@ -323,6 +329,7 @@ impl Witness {
             News::SlowPath(..) => return self.changed.extend(self.groups.keys()),
             News::Woke(_) | News::Late(..) => return,
         };
+        self.turns.lose(node);
         for (group, state) in &mut self.groups {
             if state.proposer.concerns(node) || state.questions.has(node) {
                 state.lose(node);
@@ -373,6 +380,14 @@ impl Witness {
                 {
                     state.to_repeat.insert(node, ());
                     self.pending.push(group);
+                }
+            }
+            GroupMessage::Needs(mut needs) => {
+                let proposer = self.groups.get(&group).map(|it| &it.proposer);
+                let concerns = |node| proposer.is_some_and(|it| it.concerns(node));
+                needs.retain(|it| concerns(node) && concerns(it.joiner));
+                if let Some(needs) = self.nodes.route_needs(node, group, needs) {
+                    self.turns.hear(now, group, node, needs);
                 }
             }
             GroupMessage::Withdraw => {
@@ -478,6 +493,9 @@ impl Witness {
     fn handle_tick(&mut self, now: Instant) {
         while let Some(group) = self.timers.pop_due(now) {
             self.pending.push(group);
+        }
+        for (source, group, joiner, turn) in self.turns.tick(now) {
+            self.nodes.send(source, group, GroupMessage::Turn(joiner, turn));
         }
         let is_in_doubt = self.disk.is_in_doubt();
         let due = now >= self.next_progress_save || is_in_doubt;

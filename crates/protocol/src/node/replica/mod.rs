@@ -496,7 +496,6 @@ impl Replica {
     pub(super) fn dissolve(&mut self, cx: &mut Cx) {
         self.leave_view(cx);
         self.sources.stop(cx);
-        cx.shared.space.room.release(cx.group);
         self.other_shards.connect(cx, false, false);
         self.peers.part_with(cx, |_| true);
         self.proposer_client.withdraw(cx);
@@ -577,6 +576,9 @@ impl Replica {
                 }
                 self.request_reconcile();
             }
+            (Peer::Witness(witness), GroupMessage::Turn(joiner, turn)) => {
+                self.sources.hear_turn(witness, joiner, turn)
+            }
             (_, GroupMessage::Watermark(answer)) => self.handle_watermark(cx, from, *answer),
             (Peer::Node(node), GroupMessage::Snapshot(timeline, mark, message)) => {
                 let is_ours = self.other_shards.has(node) && timeline == cx.durable.timeline;
@@ -627,6 +629,7 @@ impl Replica {
                 message @ (ResyncMessage::Begin { .. }
                 | ResyncMessage::AskRoom
                 | ResyncMessage::Reserve(_)
+                | ResyncMessage::LacksRoom
                 | ResyncMessage::LastWrites(_)
                 | ResyncMessage::Deleted(_)
                 | ResyncMessage::Survey { .. }

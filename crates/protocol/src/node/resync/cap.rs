@@ -15,7 +15,7 @@ const SLACK_AFTER: Duration = Duration::from_secs(1);
 
 /// What one lane, or several together, put into the pool and take from it.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct CapUse {
+pub(in crate::node) struct CapUse {
     /// In bytes a second.
     rate: Option<u64>,
     /// All that has been sent, as seconds at the node's rate of the time. So what was sent under a

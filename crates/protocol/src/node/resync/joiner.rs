@@ -9,7 +9,6 @@ use super::diverged_export::{
 };
 use super::kept::KeptExport;
 use super::matching_blocks::BlockSearch;
-use super::scheduler::Importance;
 use super::{Staging, StagingStep, digest_compare};
 use crate::membership::Image;
 use crate::node::Step;
@@ -18,10 +17,10 @@ use crate::node::replica::Purpose;
 use crate::node::shared::Cx;
 use crate::types::config::Timeline;
 use crate::types::extent::{BLOCK, Piece};
-use crate::types::ids::{Lsn, NodeId, Peer, VolumeId};
+use crate::types::ids::{Lsn, NodeId, VolumeId};
 use crate::types::position::{Index, Position};
 use crate::types::resync::{
-    Attempt, Basis, ChunkId, ResumePoint, RoomVerdict, RoomWanted, Unchanged,
+    Attempt, Basis, ChunkId, ResumePoint, RoomVerdict, Unchanged,
 };
 use crate::types::scrub::LostSectors;
 use crate::types::status::Unsaved;
@@ -109,9 +108,8 @@ struct CurrentAttempt {
     /// Since when the first answer has waited for the export.
     waiting_since: Option<Instant>,
     has_told_of_delay: bool,
-    /// The room that the source wants, and the verdict that it has been told.
-    wanted: Option<RoomWanted>,
-    verdict: Option<RoomVerdict>,
+    /// Whether the source has had to wait for room.
+    lacks_room: bool,
     /// Whether the source sends its last writes apart from its seal.
     has_last_writes: bool,
     /// The images that may have the last copies of sectors. They are freed early only if room is short.
@@ -246,9 +244,6 @@ impl Joiner {
         if let Some(current) = &mut self.current {
             current.free_deleted(cx);
             current.stage_chunks(cx);
-            current.claim_room(cx);
-        } else {
-            cx.shared.space.room.release(cx.group);
         }
         match cx.durable.staging.as_ref().is_some_and(Staging::is_abandoned) {
             true => self.search.get_or_insert_with(|| Box::new(LayerSearch::new(cx))).advance(cx),
@@ -347,14 +342,10 @@ impl Joiner {
                 let room = cx.shared.space.free();
                 return send(cx, from, attempt, ResyncMessage::Room(room));
             }
-            ResyncMessage::Reserve(wanted) => {
-                current.wanted = wanted;
-                if wanted.is_none() {
-                    current.verdict = None;
-                    cx.shared.space.room.release(cx.group);
-                }
-                return;
+            ResyncMessage::Reserve(Some(_)) => {
+                return send(cx, from, attempt, ResyncMessage::Reserved(RoomVerdict::Granted));
             }
+            ResyncMessage::LacksRoom => return current.lacks_room = true,
             ResyncMessage::Deleted(volumes) => {
                 current.deleted = volumes;
                 return current.free_deleted(cx);
@@ -479,7 +470,7 @@ impl CurrentAttempt {
     /// A promotion would apply the tail, so a clone there keeps its origin.
     fn free_deleted(&mut self, cx: &mut Cx) {
         // A step would withdraw a seal.
-        let is_short = self.verdict == Some(RoomVerdict::TooLittle) || cx.shared.space.full;
+        let is_short = self.lacks_room || cx.shared.space.full;
         if is_short && cx.durable.acceptor.seal.is_none() {
             self.origins.clear();
         }
@@ -494,22 +485,6 @@ impl CurrentAttempt {
         }
         while let Some(order) = cx.durable.snapshot_to_release(&self.origins) {
             cx.record_and_wait(Step::Staging(StagingStep::Release(order)));
-        }
-    }
-
-    /// Keeps the group's claim to room up to date, and tells the source of a new verdict. The claim of
-    /// an earlier attempt stands until this one has made its own.
-    fn claim_room(&mut self, cx: &mut Cx) {
-        let space = &mut cx.shared.space;
-        if !cx.shared.connections.is_up(Peer::Node(self.source)) {
-            self.wanted = None;
-            space.room.release(cx.group);
-        }
-        let Some(wanted) = self.wanted else { return };
-        let claim = (wanted, Importance::of(cx.durable));
-        let verdict = space.room.claim(cx.now, cx.group, claim, space.free());
-        if self.verdict.replace(verdict) != Some(verdict) {
-            send(cx, self.source, self.attempt, ResyncMessage::Reserved(verdict));
         }
     }
 
@@ -645,8 +620,7 @@ impl CurrentAttempt {
             staged_salvage: Salvage::default(),
             waiting_since: None,
             has_told_of_delay: false,
-            wanted: None,
-            verdict: None,
+            lacks_room: false,
             has_last_writes: false,
             origins: lineage.clone().unwrap_or_default().origins,
             deleted: BTreeSet::new(),

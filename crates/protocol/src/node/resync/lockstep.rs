@@ -11,8 +11,7 @@
 //!
 //! - A shard that yields does not count as waiting, and one that is waiting does not yield. So when
 //!   none is waiting, at least the shard with the most left continues.
-//! - All the shards of a group use the group's rank, so all nodes order the groups alike. The first
-//!   group then runs on each of its nodes.
+//! - The witness gives turns on all nodes in one order, so the first group runs on each of its nodes.
 
 use std::time::Duration;
 
@@ -29,6 +28,8 @@ const BLOCKING_HOLD: Duration = Duration::from_secs(1);
 /// One shard's state in the lockstep of its group.
 #[derive(Default)]
 pub(super) struct ShardLockstep {
+    /// How many shards the group has.
+    pub(super) shards: u16,
     /// The backlog that the witness last reported, if it is reachable.
     pub(super) group_backlog: Option<GroupBacklog>,
     pub(super) yielding: bool,

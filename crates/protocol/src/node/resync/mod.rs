@@ -20,9 +20,9 @@
 //! A snapshot that the joiner lacks is copied in the same way, as the blocks that differ from the one
 //! before it, into a staged layer of its own ([`staged_snapshots`]).
 //!
-//! The [`scheduler`] orders a node's resyncs, a [`throttle`] limits their share of the link, and
-//! [`lockstep`] keeps the shards of a group at about the same stage. The joiner's [`room`] goes to
-//! whole groups.
+//! The witness gives each group its turn, once its joiners have room ([`turn_client`]). A [`throttle`]
+//! limits the resyncs' share of the link, the [`scheduler`] has a node's other limits, and [`lockstep`]
+//! keeps the shards of a group at about the same stage.
 //!
 //! # Why it is safe
 //!
@@ -57,9 +57,7 @@ mod origin_sectors;
 mod path;
 mod probe_rtt;
 mod quiesce_limiter;
-mod room;
 mod scheduler;
-mod setbacks;
 mod source;
 mod sources;
 mod staged_snapshots;
@@ -67,15 +65,15 @@ mod staging;
 #[cfg(test)]
 mod tests;
 mod throttle;
+mod turn_client;
 
 pub(super) use self::allowance::Allowances;
+pub(super) use self::cap::CapUse;
 pub use self::diverged_export::Diverged;
 pub(super) use self::joiner::Joiner;
 pub(super) use self::kept::Kept;
 pub use self::kept::KeptStep;
-pub(super) use self::room::{Room, RoomClaims};
-pub use self::scheduler::ResyncBid;
-pub(super) use self::scheduler::{Scheduler, SchedulerNews};
+pub(super) use self::scheduler::Scheduler;
 pub(super) use self::source::SourceQuery;
 pub(super) use self::sources::Sources;
 pub use self::staged_snapshots::StagedSnapshots;

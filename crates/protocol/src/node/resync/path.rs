@@ -25,6 +25,7 @@ pub(super) struct Path {
     pub(super) crosses_link: bool,
     /// The bytes that the joiner last reported as available for staging.
     pub(super) room: u64,
+    pub(super) room_heard: Instant,
 }
 
 impl Default for Path {
@@ -34,11 +35,16 @@ impl Default for Path {
             throttle: Throttle::default(),
             crosses_link: true,
             room: u64::MAX,
+            room_heard: Instant(0),
         }
     }
 }
 
 impl Path {
+    pub(super) fn hear_room(&mut self, now: Instant, room: u64) {
+        (self.room, self.room_heard) = (room, now);
+    }
+
     pub(super) fn enqueue(&mut self, chunk: QueuedChunk) {
         let position = match chunk.urgency {
             Urgency::Frozen => self.waiting.partition_point(|it| it.urgency == Urgency::Frozen),

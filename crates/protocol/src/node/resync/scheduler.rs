@@ -1,11 +1,8 @@
-//! The order in which a node runs its resyncs, and the limits that they share.
+//! The order in which a lane reads for its resyncs, and the limits that they share.
 //!
 //! Three limits apply. The operator's [`Cap`] is a token bucket. A window bounds the bytes that
 //! have been read and not yet staged, and so adapts to the disks. The throttle of each [`Path`]
 //! adapts to the link.
-//!
-//! Each lane of a node has a queue of its own, but they share the disk and the link. So they tell each
-//! other their [`ResyncBid`]s, and none reads for a group while another has a better one waiting.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,16 +12,13 @@ use super::cap::{Cap, CapUse};
 use super::path::Path;
 use super::probe_rtt::ProbeRtt;
 use super::quiesce_limiter::QuiesceLimiter;
-use super::setbacks::{Progress, Setbacks};
 use crate::connections::Connections;
 use crate::node::durable_state::DurableReplica;
 use crate::types::ids::{GroupId, NodeId, Peer, Site};
 use crate::types::layout::ResyncLimit;
+use crate::types::resync::Importance;
 use crate::types::time::Instant;
 use crate::window::Window;
-
-/// After a pause the lanes only bid for this long, since they hear of its end one after another.
-const BIDDING: Duration = Duration::from_millis(200);
 
 /// How long foreground traffic counts as active after the last mirrored write.
 const FOREGROUND_HOLD: Duration = Duration::from_secs(5);
@@ -41,18 +35,11 @@ pub(super) enum Rank {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct GroupRank {
-    pub(super) is_set_back: bool,
+    /// Without a turn, a group only compares.
+    pub(super) lacks_turn: bool,
     pub(super) importance: Importance,
     /// The bytes left to copy per million bytes of volume.
     pub(super) share: u64,
-}
-
-/// How much a group's resync matters. The lowest matters most.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Importance {
-    /// Whether both sites have every shard, as during a move, so that no write is at risk.
-    is_mirrored: bool,
-    priority: Reverse<i32>,
 }
 
 impl Importance {
@@ -66,35 +53,10 @@ impl Importance {
     }
 }
 
-/// The first resync that waits for its turn in a lane. The lowest bid is the best.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct ResyncBid {
-    rank: GroupRank,
-    group: GroupId,
-}
-
-impl ResyncBid {
-    /// Groups of one rank run side by side, unless the cap has proved too low for that.
-    fn beats(self, rank: Rank, group: GroupId) -> bool {
-        let Rank::Live(rank, _) = rank else { return false };
-        self.group != group
-            && (self.rank < rank || rank.is_set_back && self < ResyncBid { rank, group })
-    }
-}
-
-/// What a scheduler tells those of the other lanes.
-#[derive(Debug)]
-pub(in crate::node) struct SchedulerNews {
-    bid: Option<ResyncBid>,
-    cap: CapUse,
-    progress: Vec<(GroupId, Progress)>,
-}
-
 /// The queue and the limits of all the resyncs for which a node is the source.
 pub(in crate::node) struct Scheduler {
     pub(super) limit: ResyncLimit,
     pub(super) cap: Cap,
-    pub(super) setbacks: Setbacks,
     last_mirrored_write: Option<Instant>,
     /// The bytes of hosts' writes sent over the link since the throttles were last told.
     live_bytes: u64,
@@ -105,10 +67,6 @@ pub(in crate::node) struct Scheduler {
     queue: BTreeSet<(Rank, GroupId)>,
     ranks: BTreeMap<GroupId, Rank>,
     paths: BTreeMap<NodeId, Path>,
-    has_other_lanes: bool,
-    /// The best bid of the node's other lanes.
-    rival: Option<ResyncBid>,
-    bidding_until: Instant,
 }
 
 impl Scheduler {
@@ -116,7 +74,6 @@ impl Scheduler {
         Scheduler {
             limit,
             cap: Cap::new(now, limit.bytes_per_second),
-            setbacks: Setbacks::default(),
             last_mirrored_write: None,
             live_bytes: 0,
             probe_rtt: ProbeRtt::default(),
@@ -125,48 +82,24 @@ impl Scheduler {
             queue: BTreeSet::new(),
             ranks: BTreeMap::new(),
             paths: BTreeMap::new(),
-            has_other_lanes: false,
-            rival: None,
-            bidding_until: now,
         }
     }
 
-    pub(in crate::node) fn set_limit(&mut self, now: Instant, limit: ResyncLimit) {
-        if self.has_other_lanes && self.limit.paused && !limit.paused {
-            self.bidding_until = now + BIDDING;
-        }
+    pub(in crate::node) fn set_limit(&mut self, limit: ResyncLimit) {
         self.limit = limit;
         self.cap.set_own_rate(limit.bytes_per_second);
-    }
-
-    pub(in crate::node) fn bid(&self) -> Option<ResyncBid> {
-        self.queue.iter().find_map(|&(rank, group)| match rank {
-            Rank::Frozen => None,
-            Rank::Live(rank, _) => Some(ResyncBid { rank, group }),
-        })
     }
 
     pub(in crate::node) fn is_idle(&self) -> bool {
         self.queue.is_empty() && self.window.in_flight() == 0 && self.quiesce_limiter.is_idle()
     }
 
-    pub(in crate::node) fn news(&self) -> SchedulerNews {
-        SchedulerNews { bid: self.bid(), cap: self.cap.own_use(), progress: self.setbacks.news() }
+    pub(in crate::node) fn cap_use(&self) -> CapUse {
+        self.cap.own_use()
     }
 
-    pub(in crate::node) fn hear_other_lanes<'a>(
-        &mut self,
-        now: Instant,
-        lanes: impl Iterator<Item = &'a SchedulerNews> + Clone,
-    ) {
-        (self.has_other_lanes, self.rival) = (true, lanes.clone().filter_map(|it| it.bid).min());
-        self.cap.hear_other_lanes(now, lanes.clone().map(|it| it.cap));
-        self.setbacks.hear_other_lanes(lanes.flat_map(|it| it.progress.iter().copied()));
-    }
-
-    /// Returns the groups whose rank has changed.
-    pub(in crate::node) fn tick(&mut self, now: Instant) -> Vec<GroupId> {
-        self.setbacks.tick(now, &self.cap)
+    pub(in crate::node) fn hear_other_lanes(&mut self, now: Instant, lanes: impl Iterator<Item = CapUse>) {
+        self.cap.hear_other_lanes(now, lanes);
     }
 
     pub(super) fn enqueue(&mut self, group: GroupId, rank: Rank) {
@@ -179,20 +112,19 @@ impl Scheduler {
     /// Dequeues the group with the lowest rank, if the limits let it read now.
     pub(in crate::node) fn next_turn(&mut self, now: Instant) -> Option<GroupId> {
         let (rank, group) = *self.queue.first()?;
-        self.may_read(now, rank, group).then(|| {
+        self.may_read(now, rank).then(|| {
             self.queue.pop_first();
             self.ranks.remove(&group);
             group
         })
     }
 
-    /// Whether the window, the rate cap and the other lanes allow another read. A frozen shard heeds
+    /// Whether the window and the rate cap allow another read. A frozen shard heeds
     /// only the window, and may use the window's reserve.
-    pub(super) fn may_read(&mut self, now: Instant, rank: Rank, group: GroupId) -> bool {
+    pub(super) fn may_read(&mut self, now: Instant, rank: Rank) -> bool {
         let is_allowed = self.cap.allows_a_read(now);
         let frozen = rank == Rank::Frozen;
-        let yields = now < self.bidding_until || self.rival.is_some_and(|it| it.beats(rank, group));
-        self.window.has_room_for(frozen) && (is_allowed && !yields || frozen)
+        self.window.has_room_for(frozen) && (is_allowed || frozen)
     }
 
     pub(super) fn path(&mut self, joiner: NodeId) -> &mut Path {

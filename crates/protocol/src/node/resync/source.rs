@@ -9,8 +9,9 @@ use super::lockstep::ShardLockstep;
 use super::map_transfer::MapTransfer;
 use super::origin_sectors::Incomplete;
 use super::path::QueuedChunk;
-use super::scheduler::{GroupRank, Importance, Rank};
+use super::scheduler::{GroupRank, Rank};
 use super::throttle::Urgency;
+use super::turn_client::Giver;
 use super::unread_extents;
 use crate::dirty::DirtyLogStep;
 use crate::dirty::blocks::BlockKind;
@@ -26,12 +27,13 @@ use crate::types::extent::{BLOCK, Extent, Piece};
 use crate::types::ids::{NodeId, VolumeId};
 use crate::types::position::Index;
 use crate::types::resync::{
-    Attempt, ChunkId, ResumePoint, RoomVerdict, RoomWanted, StagingId, Unchanged,
+    Attempt, ChunkId, Importance, Need, ResumePoint, StagingId, Turn, Unchanged, Way,
 };
 use crate::types::status::ResyncState;
 use crate::types::store::{Answer, LostSum, Query};
 use crate::types::time::Instant;
 use crate::types::validate::{ITEMS_MAX, PART_MAX, SUMS_MAX};
+use crate::types::version::Version;
 use crate::window::cost;
 use crate::wire::message::{GroupMessage, ResyncMessage, ViewNonce};
 
@@ -47,7 +49,7 @@ const CHUNK_PIECES_MAX: usize = ITEMS_MAX / 2;
 /// The bytes that one step of a digest comparison takes of the resync window.
 const COMPARISON_COST: u64 = PART_MAX;
 
-/// How often the source asks a joiner that is short of space for its free space.
+/// How often the source asks for the joiner's free space, unless it hears of that anyway.
 const ASK_SPACE_PERIOD: Duration = Duration::from_millis(500);
 
 /// A joiner frees a block that it has set aside only at a checkpoint after that block has been
@@ -58,8 +60,11 @@ const RESTAGED_MAX: u64 = 1 << 30;
 /// A resync that the scheduler has not run for this long is reported as queued.
 const QUEUED_AFTER: Duration = Duration::from_millis(500);
 
-/// A resync that has been ready for this long is not about to be admitted, and lets others have its room.
-const ADMISSION_WAIT: Duration = Duration::from_secs(10);
+/// A resync that has its turn and has been told nothing for this long lets others have one too.
+const STUCK_AFTER: Duration = Duration::from_secs(5);
+
+/// With no witness to share the room out, a resync begins if it needs at most one part in this many of it.
+const PLENTY_PARTS: u64 = 16;
 
 /// Why a source sent a query to the store.
 pub(in crate::node) enum SourceQuery {
@@ -115,14 +120,16 @@ pub(super) struct Source {
     /// The bytes that the last chunk had checksums of, or named as unchanged. Such blocks count as zeros in the dirty map,
     /// but take space if the joiner finds them, and the next chunk may have as many.
     summed_bytes: u64,
-    /// Set while the resync is paused by the operator, or the joiner has no space for it.
+    /// Set while the resync is paused by the operator, has no turn, or the joiner has no space for it.
     blocked_by: Option<ResyncState>,
     /// Whether the joiner has been sent a sector as lost that another member may still have.
     has_unconfirmed: bool,
     ask_space_at: Instant,
-    /// The room that the joiner has been asked to keep, and its verdict.
-    claim: Option<(RoomWanted, RoomVerdict)>,
-    converged_since: Option<Instant>,
+    has_lacked_room: bool,
+    /// Whom it asks for its turn, and what it has been told.
+    pub(super) turn: (Giver, Option<Turn>),
+    /// When the joiner last answered, or had nothing to answer.
+    last_progress: Instant,
     /// A joiner whose disk is full is not admitted, even with nothing to stage.
     pub(super) joiner_is_full: bool,
     /// Copying goes on to a joiner whose disk or path is too slow, and so shows when that is over.
@@ -182,8 +189,9 @@ impl Source {
             blocked_by: None,
             has_unconfirmed: false,
             ask_space_at: cx.now,
-            claim: None,
-            converged_since: None,
+            has_lacked_room: false,
+            turn: Default::default(),
+            last_progress: cx.now,
             joiner_is_full: false,
             joiner_is_held_out: false,
             snapshots: cx.durable.log.snapshots().version(),
@@ -220,10 +228,6 @@ impl Source {
             .resync
             .window
             .cancel(costs.chain(self.comparison.as_ref().map(|_| COMPARISON_COST)).sum());
-        // Another attempt follows at once if this one is outdated or was thawed, and it keeps the room.
-        if self.claim.is_some() && !self.is_outdated(cx) && !self.is_sealing() {
-            self.send(cx, ResyncMessage::Reserve(None));
-        }
         if !self.sent.is_empty() {
             cx.shared.resync.cancel(self.joiner, cx.group);
         }
@@ -360,6 +364,9 @@ impl Source {
         if self.phase != Phase::Copying {
             return None;
         }
+        if self.is_idle() {
+            self.last_progress = cx.now;
+        }
         self.send_deletions(cx);
         self.finish_comparison(cx);
         let freeze_bytes = cx.shared.resync.path(self.joiner).throttle.short_burst();
@@ -460,51 +467,88 @@ impl Source {
         all.saturating_sub(self.joiner_set_aside).max(all.min(least))
     }
 
-    /// Tells the joiner what room to keep, if that has changed by more than a little. Any change counts
-    /// when the source is about to ask for the free space, so that a refusal does not rest on an old need.
-    fn claim_room(&mut self, cx: &mut Cx) {
-        self.converged_since =
-            self.auto_converge.is_converged().then(|| self.converged_since.unwrap_or(cx.now));
-        let gives_way = self.is_yielding()
-            || self.is_delayed()
-            || cx.shared.resync.setbacks.has(cx.group)
-            || self.converged_since.is_some_and(|since| cx.has_passed(since + ADMISSION_WAIT));
-        let wanted = RoomWanted { bytes: self.space_needed(cx), gives_way };
-        let is_news = |(told, verdict): (RoomWanted, RoomVerdict)| {
-            let is_exact = verdict != RoomVerdict::Granted && cx.now >= self.ask_space_at;
-            let step = if is_exact { 0 } else { PART_MAX.max(told.bytes / 64) };
-            told.gives_way != gives_way || told.bytes.abs_diff(wanted.bytes) > step
-        };
-        if self.claim.is_none_or(is_news) {
-            self.claim = Some((wanted, self.claim.map_or(RoomVerdict::Queued, |(_, it)| it)));
-            self.send(cx, ResyncMessage::Reserve(Some(wanted)));
+    fn is_paused(cx: &Cx) -> bool {
+        cx.shared.resync.limit.paused || cx.durable.layout.resync.paused
+    }
+
+    /// The bytes that the rest takes at the joiner, and those that are free there.
+    fn room(&self, cx: &mut Cx) -> (u64, u64) {
+        match self.joiner_is_full {
+            true => (self.space_needed(cx).max(BLOCK), 0),
+            false => (self.space_needed(cx), cx.shared.resync.path(self.joiner).room),
         }
     }
 
+    /// The last bytes need no turn, so neither does a group that has missed next to nothing.
+    fn is_nearly_done(&self, cx: &Cx) -> bool {
+        let dirty_log = self.dirty_log(cx);
+        let is_little = dirty_log.data_bytes().max(self.space_needed(cx)) <= PART_MAX
+            && dirty_log.next_to_compare().is_none();
+        is_little || self.auto_converge.is_converged()
+    }
+
+    /// What to tell the witness, if anything. `last` is what it has been told, perhaps of an earlier attempt.
+    pub(super) fn need(&self, cx: &mut Cx, last: Option<Need>, write_rate: u64) -> Option<Need> {
+        let is_nearly_done = self.is_nearly_done(cx);
+        if Source::is_paused(cx) || is_nearly_done && self.lockstep.is_none() && last.is_none() {
+            return None;
+        }
+        if self.phase == Phase::Handshake {
+            return last.map(|it| Need { is_idle: it.is_idle || self.is_stuck(cx), ..it });
+        }
+        let ((room, free), dirty_log) = (self.room(cx), self.dirty_log(cx));
+        let is_comparing = dirty_log.next_to_compare().is_some();
+        let unknown = self.shard_bytes.saturating_mul(u64::from(is_comparing));
+        let (site, is_resting) = (cx.durable.placement.site, self.is_yielding() || self.is_delayed());
+        let is_near = cx.durable.layout.placement_of(self.joiner).is_some_and(|it| it.site == site);
+        let is_staging = !self.sent.is_empty() || !self.reading.is_empty();
+        Some(Need {
+            joiner: self.joiner,
+            shard: cx.durable.placement.shard,
+            shards: self.lockstep.as_ref().map_or(1, |it| it.shards),
+            way: if is_near { Way::Within(site) } else { Way::Across(site) },
+            importance: self.importance,
+            left: dirty_log.data_bytes().min(Need::BYTES_MAX),
+            copied: dirty_log.copied_bytes.min(Need::BYTES_MAX),
+            protects: self.shard_bytes,
+            room: room.max(unknown.saturating_mul(1 + u64::from(self.joiner_exports))),
+            free,
+            write_rate: write_rate.min(Need::BYTES_MAX),
+            is_comparing,
+            is_idle: is_nearly_done || is_resting || self.joiner_is_held_out || self.is_stuck(cx),
+            is_capped: cx.shared.resync.cap.is_reached(cx.now),
+            turn: last.and_then(|it| it.turn).filter(|it| *it == Turn::Go && is_staging).or(self.turn.1),
+        })
+    }
+
+    fn is_stuck(&self, cx: &Cx) -> bool {
+        cx.now.since(self.last_progress) >= STUCK_AFTER
+    }
+
     fn find_blocker(&mut self, cx: &mut Cx) -> Option<ResyncState> {
-        if cx.shared.resync.limit.paused || cx.durable.layout.resync.paused {
-            if self.claim.take().is_some() {
-                self.send(cx, ResyncMessage::Reserve(None));
-            }
+        if Source::is_paused(cx) {
             return Some(ResyncState::Paused);
         }
-        self.claim_room(cx);
-        let (needed, free) = match self.joiner_is_full {
-            true => (self.space_needed(cx).max(BLOCK), 0),
-            false => (self.space_needed(cx), cx.shared.resync.path(self.joiner).room),
+        let (needed, free) = self.room(cx);
+        let blocker = match self.turn {
+            _ if needed > free => Some(ResyncState::NoRoom { needed, free }),
+            (_, Some(Turn::NoRoom)) if needed > 0 => Some(ResyncState::NoRoom { needed, free }),
+            (_, Some(Turn::Go)) | (Giver::Nobody, _) => None,
+            (Giver::Unheard, _) if needed <= free / PLENTY_PARTS => None,
+            _ => (!self.is_nearly_done(cx)).then_some(ResyncState::Queued),
         };
-        let blocker = match self.claim.filter(|_| needed > 0).map(|(_, verdict)| verdict) {
-            _ if needed > free => ResyncState::NoRoom { needed, free },
-            Some(RoomVerdict::TooLittle) => ResyncState::NoRoom { needed, free },
-            Some(RoomVerdict::Queued) => ResyncState::Queued,
-            Some(RoomVerdict::Granted) | None => return None,
-        };
-        if cx.has_passed(self.ask_space_at) {
+        let heard = cx.shared.resync.path(self.joiner).room_heard;
+        if cx.has_passed(self.ask_space_at.max(heard + ASK_SPACE_PERIOD)) {
+            self.send(cx, ResyncMessage::AskRoom);
             self.ask_space_at = cx.now + ASK_SPACE_PERIOD;
             cx.wake_at(self.ask_space_at);
-            self.send(cx, ResyncMessage::AskRoom);
         }
-        Some(blocker)
+        let lacks_room = matches!(blocker, Some(ResyncState::NoRoom { .. }));
+        if lacks_room && !self.has_lacked_room && cx.shared.in_force >= Version::TAGGED {
+            self.has_lacked_room = true;
+            self.send(cx, ResyncMessage::LacksRoom);
+        }
+        blocker
     }
 
     /// The attempt's rank in the scheduler's queue, if it has something to read.
@@ -520,9 +564,8 @@ impl Source {
         let rank = match self.urgency {
             Urgency::Frozen => Rank::Frozen,
             _ => {
-                let is_set_back = cx.shared.resync.setbacks.has(cx.group);
-                let rank =
-                    GroupRank { is_set_back, importance: self.importance, share: group.share };
+                let (lacks_turn, importance) = (!may_copy, self.importance);
+                let rank = GroupRank { lacks_turn, importance, share: group.share };
                 Rank::Live(rank, own.share)
             }
         };
@@ -568,7 +611,7 @@ impl Source {
         };
         cx.shared.resync.window.complete(COMPARISON_COST, cx.now.since(began));
         self.record(cx, result);
-        self.comparison = None;
+        (self.comparison, self.last_progress) = (None, cx.now);
     }
 
     fn end_pass(&mut self, remaining: u64) {
@@ -762,7 +805,7 @@ impl Source {
                     (Phase::Copying, reached, gives_up);
                 let remaining = self.dirty_log(cx).data_bytes();
                 let path = cx.shared.resync.path(self.joiner);
-                path.room = room;
+                path.hear_room(cx.now, room);
                 self.auto_converge = AutoConverge::begin(remaining, path.throttle.short_burst());
             }
             (Phase::Handshake, ResyncMessage::Unrelated) => {
@@ -770,10 +813,7 @@ impl Source {
                 self.record(cx, DirtyLogStep::Compare(staging));
                 self.send_begin(cx);
             }
-            (_, ResyncMessage::Room(room)) => cx.shared.resync.path(self.joiner).room = room,
-            (_, ResyncMessage::Reserved(verdict)) => {
-                self.claim = self.claim.map(|(wanted, _)| (wanted, verdict))
-            }
+            (_, ResyncMessage::Room(room)) => cx.shared.resync.path(self.joiner).hear_room(cx.now, room),
             (Phase::Copying, ResyncMessage::Surveyed(theirs)) => {
                 self.expects_blank = theirs.blocks.is_empty();
                 if let Some(query) = self.comparison.as_mut().and_then(|it| it.hear(theirs)) {
@@ -785,7 +825,8 @@ impl Source {
                     return;
                 };
                 let path = cx.shared.resync.path(self.joiner);
-                path.room = room;
+                path.hear_room(cx.now, room);
+                self.last_progress = cx.now;
                 let took = cx.now.since(pending.began).saturating_sub(path.throttle.round_trip());
                 if pending.cost > 0 {
                     cx.shared.resync.window.complete(pending.cost, took);

@@ -1,24 +1,26 @@
 //! The resyncs for which a replica is the source, and the freeze of the shard that completes them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::auto_converge::PROGRESS_TIMEOUT;
 use super::lockstep;
-use super::scheduler::Importance;
 use super::source::{Source, SourceQuery};
+use super::turn_client::{Giver, TurnClient, WriteRate};
 use crate::membership::{Announcement, Backlog};
 use crate::node::durable_state::DurableReplica;
 use crate::node::peers::PeerReplicas;
 use crate::node::shared::Cx;
 use crate::types::config::{Config, Seal};
 use crate::types::extent::Extent;
-use crate::types::ids::{NodeId, VolumeId};
+use crate::types::ids::{NodeId, VolumeId, WitnessId};
 use crate::types::layout::Placement;
-use crate::types::resync::Attempt;
+use crate::types::resync::{Attempt, Importance, Turn};
 use crate::types::status::{ResyncState, ResyncStatus};
 use crate::types::store::Answer;
 use crate::types::time::Instant;
+use crate::types::version::Version;
+use crate::util::tables::SmallVec;
 use crate::wire::message::{GroupMessage, MemberState, ResyncMessage, ViewMessage};
 
 /// The longest that a shard stays frozen for an admission. The time doubles after a timeout, at
@@ -39,6 +41,8 @@ pub(in crate::node) struct Sources {
     backlog: Option<Backlog>,
     /// The time of the chunk for which the other members were last given an allowance.
     allowed_for: Option<Instant>,
+    turns: TurnClient,
+    write_rate: WriteRate,
 }
 
 impl Sources {
@@ -66,8 +70,9 @@ impl Sources {
     /// witness reissue the configuration.
     pub(in crate::node) fn stop(&mut self, cx: &mut Cx) {
         cx.shared.resync.quiesce_limiter.release(cx.group);
-        cx.shared.resync.setbacks.forget(cx.group);
+        self.turns.send(cx, Vec::new());
         let stopped = std::mem::take(self);
+        self.write_rate = stopped.write_rate;
         (self.cooldown_until, self.failures) = (stopped.cooldown_until, stopped.failures);
         stopped.running.into_values().for_each(|source| source.stop(cx));
     }
@@ -130,8 +135,14 @@ impl Sources {
             .copied()
             .chain(readmits);
         self.freeze_or_thaw(cx, &Vec::from_iter(sealing));
-        let sharded =
-            config.members.iter().any(|placement| placement.shard != cx.durable.placement.shard);
+        let shards = BTreeSet::from_iter(config.members.iter().map(|it| it.shard)).len() as u16;
+        let omits = cx.membership().is_some_and(|it| it.members.len() > config.members.len());
+        let giver = match announcement {
+            _ if omits || cx.shared.in_force < Version::TAGGED => Giver::Nobody,
+            Some(announcement) => Giver::Witness(announcement.term.witness),
+            None => Giver::Unheard,
+        };
+        self.turns.turn_to(cx, giver);
 
         for peer in peers.iter().filter(|peer| !config.has(peer.placement.node)) {
             let ours = config.source_of(peer.placement) == Some(cx.shared.id);
@@ -151,13 +162,14 @@ impl Sources {
                 source.joiner_is_full = peer.full_since.is_some();
                 source.joiner_is_held_out = peer.is_held_out(cx.shared);
                 let mut lockstep = source.lockstep.take().unwrap_or_default();
+                lockstep.shards = shards;
                 lockstep.group_backlog =
                     announcement.and_then(|announcement| announcement.group_backlog);
                 let joins_too =
                     |it: Placement| it.node.shares_disk_with(joiner) && !config.has(it.node);
                 let needs_every_shard = !config.has_site(peer.placement.site)
                     || config.is_covered_by(&cx.durable.layout.placements, joins_too);
-                source.lockstep = (sharded && needs_every_shard).then_some(lockstep);
+                source.lockstep = (shards > 1 && needs_every_shard).then_some(lockstep);
                 if let Some(seal) = source.seal().filter(|_| readmits == Some(joiner)) {
                     let message = Box::new(ResyncMessage::Readmit(seal));
                     cx.send(joiner, GroupMessage::Resync(source.attempt, message));
@@ -196,17 +208,16 @@ impl Sources {
         let has_ended = !outdated.is_empty();
         outdated.into_iter().for_each(|(_, source)| source.stop(cx));
         let frozen = self.is_frozen();
+        for (joiner, source) in &mut self.running {
+            source.turn = (self.turns.giver(), self.turns.turn_of(*joiner));
+        }
         if let Some(rank) = self.running.values_mut().filter_map(|it| it.advance(cx, frozen)).min()
         {
             cx.shared.resync.enqueue(cx.group, rank);
         }
-        match self.running.is_empty() {
-            true if has_ended => {}
-            true => cx.shared.resync.setbacks.forget(cx.group),
-            false => {
-                let left = self.left(cx);
-                cx.shared.resync.setbacks.note_left(cx.group, left);
-            }
+        // Another attempt follows at once.
+        if !has_ended && !cx.durable.dirty_logs.is_empty() {
+            self.ask_for_turns(cx);
         }
         let offers = self.offers();
         let backlog = self.running.values().filter_map(|source| source.backlog(cx)).min();
@@ -216,24 +227,30 @@ impl Sources {
         changed || has_ended
     }
 
+    fn ask_for_turns(&mut self, cx: &mut Cx) {
+        let write_rate = self.write_rate.note(cx.now, cx.durable.at_risk.total().bytes);
+        let needs: SmallVec<_> = self
+            .running
+            .iter()
+            .filter_map(|(joiner, it)| it.need(cx, self.turns.last_need(*joiner), write_rate))
+            .collect();
+        self.turns.tell(cx, &needs);
+    }
+
+    pub(in crate::node) fn hear_turn(&mut self, from: WitnessId, joiner: NodeId, turn: Turn) {
+        self.turns.hear(from, joiner, turn);
+    }
+
     /// Reads chunks for as long as the node's resync window and rate cap allow.
     pub(in crate::node) fn take_turn(&mut self, cx: &mut Cx) {
         loop {
             let ranked = self.running.values_mut().filter_map(|it| Some((it.rank(cx)?, it)));
             let Some((rank, source)) = ranked.min_by_key(|(rank, _)| *rank) else { return };
-            if !cx.shared.resync.may_read(cx.now, rank, cx.group) {
+            if !cx.shared.resync.may_read(cx.now, rank) {
                 return cx.shared.resync.enqueue(cx.group, rank);
             }
             source.take_turn(cx);
-            let (left, resync) = (self.left(cx), &mut cx.shared.resync);
-            resync.setbacks.note_turn(cx.now, cx.group, left, &resync.cap);
         }
-    }
-
-    /// The bytes of data that all joiners lack, unless a comparison may find more.
-    fn left(&self, cx: &Cx) -> Option<u64> {
-        let mut work = self.running.values().map(|source| source.work(cx));
-        work.try_fold(0, |sum: u64, it| (!it.comparing).then(|| sum.saturating_add(it.left)))
     }
 
     /// Whether auto-converge requires new writes to wait. Only data counts towards its ceiling, so

@@ -75,10 +75,10 @@ fn the_block() -> Answer {
 #[test]
 fn a_group_at_risk_goes_before_a_move_of_any_priority() {
     as_survivor(|cx, _| {
-        let at_risk = scheduler::Importance::of(cx.durable);
+        let at_risk = crate::types::resync::Importance::of(cx.durable);
         cx.durable.acceptor.active_config = Some(Config::first(&cx.durable.layout));
         cx.durable.layout.resync.priority = i32::MAX;
-        assert!(at_risk < scheduler::Importance::of(cx.durable));
+        assert!(at_risk < crate::types::resync::Importance::of(cx.durable));
     });
 }
 

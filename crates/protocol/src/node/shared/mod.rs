@@ -19,7 +19,7 @@ use self::requests::{DivergedSaves, Queries};
 use self::vigil::Vigil;
 use super::durable_state::{DurableReplica, Record, Step};
 use super::replica::Purpose;
-use super::resync::{Diverged, Room, Scheduler};
+use super::resync::{Diverged, Scheduler};
 use super::{NodeOptions, NodeOutput};
 use crate::connections::Connections;
 use crate::pace::{DiskVerdict, Pauses};
@@ -91,8 +91,6 @@ pub(super) struct DiskSpace {
     pub(super) full: bool,
     /// The bytes that resyncs may use for staging, once the driver has said.
     pub(super) free: Option<u64>,
-    /// Which groups may use it.
-    pub(super) room: Room,
 }
 
 impl DiskSpace {

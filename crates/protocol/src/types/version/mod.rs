@@ -77,6 +77,9 @@ pub const ADDITIONS: &[Addition] = &[
     (Version::TAGGED, "GatewayOrder", "Portals"),
     (Version::TAGGED, "Resume", "AutoAfter"),
     (Version::TAGGED, "PromotionRefused", "OtherImages"),
+    (Version::TAGGED, "GroupMessage", "Needs"),
+    (Version::TAGGED, "GroupMessage", "Turn"),
+    (Version::TAGGED, "ResyncMessage", "LacksRoom"),
 ];
 
 /// What to tell an operator who tries to run this build beside one from before [`Version::OLDEST`].

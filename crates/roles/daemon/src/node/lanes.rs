@@ -15,7 +15,7 @@ use twinsite_protocol::types::ids::Lane;
 use twinsite_settings::{LANES_MAX, NodeSettings};
 
 use super::assistant::{Assistant, Delegation};
-use super::bids::{Bidder, Bids};
+use super::lane_news::{Board, Poster};
 use super::diverged::DivergedHandle;
 use super::engines::{Engines, Storage};
 use super::orders::LaneHandle;
@@ -41,7 +41,7 @@ pub(super) struct Lanes {
     pub monitor: Monitor,
     pub space: SpaceWatcher,
     pub handover: Handover,
-    pub bids: Arc<Bids>,
+    pub board: Arc<Board>,
     pub assistant: Option<Assistant>,
     pub threads: Threads,
     pub main_runtime: Handle,
@@ -90,7 +90,7 @@ impl Lanes {
             mailbox,
             shutdown: self.handover.add_lane(),
             version: LaneVersion::new(self.manager.in_force.clone()),
-            bidder: Bidder::new(self.bids.clone(), lane),
+            poster: Poster::new(self.board.clone(), lane),
         };
         let witnesses = settings.witnesses.iter().map(|witness| witness.id).collect();
         let options = NodeOptions { id: settings.id.with_lane(lane), witnesses, seed: self.seed };

@@ -14,7 +14,7 @@
 //! The state machine decides when a write is committed and may be acknowledged.
 
 mod assistant;
-mod bids;
+mod lane_news;
 mod disk_probe;
 mod diverged;
 mod engines;
@@ -115,7 +115,7 @@ async fn serve(
         seed: rand::random(),
         main_runtime: tokio::runtime::Handle::current(),
         running: Vec::new(),
-        bids: Default::default(),
+        board: Default::default(),
         assistant: process::polls(settings.poll).then(Assistant::start).transpose()?,
         threads: Threads::new(process::polls(settings.poll)),
         settings,
@@ -184,7 +184,7 @@ struct NodeEnvironment {
     diverged_data: DivergedHandle,
     shutdown: Shutdown,
     version: version::LaneVersion,
-    bidder: bids::Bidder,
+    poster: lane_news::Poster,
     mailbox: Mailbox<NodeInput, orders::News>,
 }
 
@@ -213,7 +213,7 @@ impl Environment<Node> for NodeEnvironment {
             self.complete(completion?, inputs);
         }
         self.shutdown.poll(node, inputs);
-        inputs.extend(self.bidder.poll(cx, node));
+        inputs.extend(self.poster.poll(node));
         let first_order = inputs.len();
         self.mailbox.poll(cx, inputs, || {
             Some((node.take_changes(clock::now())?, node.take_traffic(clock::now())))
@@ -237,7 +237,7 @@ impl Environment<Node> for NodeEnvironment {
 
     fn tick(&mut self, _: &mut Vec<NodeInput>) {
         self.written.tick();
-        self.bidder.note_tick();
+        self.poster.note_tick();
     }
 
     fn begin_turn(&mut self, now: Instant, node: &Node, network: &mut Network<Message>) {
