@@ -92,6 +92,9 @@ pub enum GatewayInput {
     Placements(GroupId, Vec<Placement>),
     /// All the volumes that have a limit, or whose group has. Every lane is told. It replaces the previous list.
     Limits(Vec<(VolumeAddress, VolumeLimits)>),
+    /// The bytes a second that each volume may be written, so that resync gets its share of the link. Every lane
+    /// is told. It lapses unless it is repeated.
+    LimitWrites(std::num::NonZeroU64),
     /// See [`RouterInput::KeepConnected`].
     KeepConnected(BTreeSet<NodeId>),
     /// See [`RouterInput::Removed`].
@@ -248,6 +251,9 @@ impl Machine for Gateway {
             }
             Event::Local(GatewayInput::Limits(it)) => {
                 return self.hosts.admission().set_limits(now, it);
+            }
+            Event::Local(GatewayInput::LimitWrites(rate)) => {
+                return self.hosts.admission().limit_writes(now, rate);
             }
             Event::Local(GatewayInput::Stop) => return self.hosts.stop(),
             Event::Local(GatewayInput::Placements(group, it)) => RouterInput::Placements(group, it),

@@ -168,6 +168,12 @@ pub struct ResyncStatus {
     pub remaining_bytes: u64,
     /// The data that has been staged, zeros not included.
     pub copied_bytes: u64,
+    /// The zeros among the bytes that remain.
+    #[serde(default, with = "crate::util::since_20")]
+    pub zero_bytes: u64,
+    /// Whether it is the link's queue that holds it back.
+    #[serde(default, with = "crate::util::since_20")]
+    pub fills_link: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

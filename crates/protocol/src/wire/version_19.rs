@@ -30,6 +30,7 @@ pub(crate) fn tells_of_lost_file(index: Index) -> bool {
 pub(crate) fn status(in_force: Version, mut status: ReplicaStatus) -> ReplicaStatus {
     if in_force < Version::TAGGED {
         status.within_reach.append(&mut status.connected_peers);
+        status.resyncs.iter_mut().for_each(|it| (it.zero_bytes, it.fills_link) = (0, false));
     }
     status
 }

@@ -97,6 +97,7 @@ function resync({ totals, resync_control: control }) {
   const orders = [
     control.paused && "paused by the operator",
     control.cap_bytes_per_second && `capped at ${byteRate(control.cap_bytes_per_second)}`,
+    control.share_percent && `given ${control.share_percent}% of the link`,
   ];
   const remarks = (...parts) => html("p.muted", [...parts, ...orders].filter(Boolean).join(" · "));
   if (Object.keys(phases).length === 0) {

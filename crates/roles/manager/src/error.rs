@@ -88,6 +88,10 @@ pub(crate) enum Error {
     LossNotAccepted,
     #[error("a cap is at least {} KiB/s; `twinsite resync pause` stops resync", CAP_MIN >> 10)]
     CapTooLow,
+    #[error("a share is from 1% to 90% of the link")]
+    BadShare,
+    #[error("the link's rate is at least {} KiB/s", CAP_MIN >> 10)]
+    LinkTooSlow,
     #[error("a scrub period must be between a second and ten years")]
     BadScrubPeriod,
     #[error("a limit on bandwidth must be at least 1MiB/s")]

@@ -71,6 +71,39 @@ pub struct ResyncControl {
     pub paused: bool,
     /// The limit on all resync traffic, in each direction of the link. Null if there is none.
     pub cap_bytes_per_second: Option<u64>,
+    /// The part of the link that hosts are slowed to leave to resync. Absent if they are not.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub share_percent: Option<u8>,
+    /// What the link carries each way, if the operator has said. Only estimates use it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub link_bytes_per_second: Option<u64>,
+}
+
+/// How long a site that is away would take to catch up, if it returned now and the load stayed as it is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct WayBack {
+    pub to_site: Site,
+    /// The data that it is known to have missed, without zeros.
+    pub remaining_bytes: u64,
+    pub link_bytes_per_second: u64,
+    pub link_known: LinkKnown,
+    /// With no host slowed. Null if their writes would fill the link.
+    pub seconds: Option<u64>,
+    /// The share that is set, or else an example.
+    pub share_percent: u8,
+    pub seconds_with_share: u64,
+    /// How much of their present rate that share would leave to hosts' writes.
+    pub writes_percent_with_share: u8,
+}
+
+/// Where the link's rate comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum LinkKnown {
+    Set,
+    /// By the last resync that filled the link, since the manager started.
+    Measured,
+    Assumed,
 }
 
 /// A request to change one of the settings for all resyncs.
@@ -79,6 +112,9 @@ pub struct ResyncControl {
 pub enum ControlResync {
     Paused(bool),
     CapBytesPerSecond(Option<u64>),
+    /// From 1 to 90.
+    SharePercent(Option<u8>),
+    LinkBytesPerSecond(Option<u64>),
 }
 
 /// A request to change a group's settings. Those that are omitted stay as they are.

@@ -17,6 +17,8 @@ pub struct Status {
     pub groups: Vec<GroupView>,
     pub resync: ResyncControl,
     #[serde(default)]
+    pub ways_back: Vec<super::WayBack>,
+    #[serde(default)]
     pub versions: Option<UpgradeStatus>,
     /// The nodes that have only their reserved space left, so that writes to them fail with
     /// `ENOSPC`.

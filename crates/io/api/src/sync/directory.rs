@@ -140,6 +140,7 @@ impl Directory {
                     (name, listing.address.group, listing.address.volume)
                 }
                 GatewayOrder::Withdraw(name, group, volume) => (name, *group, *volume),
+                GatewayOrder::LimitWrites(_) => continue,
                 GatewayOrder::Snapshots(..) => {
                     changed.snapshots |= self.apply(order);
                     continue;
@@ -250,6 +251,7 @@ impl Directory {
             GatewayOrder::Portals(portals) => {
                 std::mem::replace(&mut self.nvme.portals, portals) != self.nvme.portals
             }
+            GatewayOrder::LimitWrites(_) => false,
             GatewayOrder::Snapshots(group, snapshots) => match self.snapshots.get(&group) {
                 Some(known) if known.revision > snapshots.revision || *known == snapshots => false,
                 _ if snapshots.names.is_empty() => self.snapshots.remove(&group).is_some(),

@@ -1,6 +1,7 @@
 //! The sync client of each role: node, gateway and witness.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::num::NonZeroU64;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use twinsite_protocol::types::ids::{GatewayId, GroupId, Lane, NodeId, WitnessId};
@@ -67,10 +68,11 @@ pub fn gateway(
     directory: Directory,
     introducer: Introducer,
     publish: impl FnMut(&Directory, Changed) + Send + 'static,
+    limit_writes: impl FnMut([Option<NonZeroU64>; 2]) + Send + 'static,
     status: impl FnMut() -> Option<GatewayStatus> + Send + 'static,
 ) -> SyncThread {
-    let (publish, status) = (Box::new(publish), Box::new(status));
-    exchange::spawn(manager, id, Gateway { directory, introducer, publish, status })
+    let (publish, limit_writes, status) = (Box::new(publish), Box::new(limit_writes), Box::new(status));
+    exchange::spawn(manager, id, Gateway { directory, introducer, publish, limit_writes, status })
 }
 
 /// Starts a witness's sync thread. The callbacks are as for a [`node`].
@@ -193,6 +195,7 @@ struct Gateway {
     directory: Directory,
     introducer: Introducer,
     publish: Publish,
+    limit_writes: Box<dyn FnMut([Option<NonZeroU64>; 2]) + Send>,
     status: CollectStatus<GatewayStatus>,
 }
 
@@ -215,7 +218,11 @@ impl Role for Gateway {
         Some(&self.introducer)
     }
 
-    fn apply_orders(&mut self, orders: Vec<GatewayOrder>) {
+    fn apply_orders(&mut self, mut orders: Vec<GatewayOrder>) {
+        if let Some(&GatewayOrder::LimitWrites(limits)) = orders.last() {
+            (self.limit_writes)(limits);
+            orders.pop();
+        }
         if orders.is_empty() {
             return;
         }

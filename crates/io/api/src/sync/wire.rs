@@ -246,6 +246,8 @@ pub enum GatewayOrder {
     Host(Name, Registration),
     /// Those of all gateways.
     Portals(Portals),
+    /// The bytes a second that each site's hosts may write to one volume. Each reply has it while it holds.
+    LimitWrites([Option<std::num::NonZeroU64>; 2]),
 }
 
 /// An instruction from the manager to a witness.

@@ -30,6 +30,7 @@ mod tests;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap, VecDeque};
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use self::aging::Aging;
@@ -218,6 +219,10 @@ impl Admission {
         self.rate_limits.set(now, limited);
     }
 
+    pub(super) fn limit_writes(&mut self, now: Instant, rate: NonZeroU64) {
+        self.rate_limits.limit_writes(now, rate);
+    }
+
     pub(super) fn open_image(&mut self, image: VolumeId, of: VolumeId) {
         self.images.insert(image, of);
     }
@@ -249,7 +254,7 @@ impl Admission {
         let request = Request { address, bytes: charge(demand), writes, since, flow };
         let at_head = if demand.is_exempt { Instant(0) } else { last_admitted.max(request.since) };
         if !(self.resuming || demand.is_exempt)
-            && let Some(until) = self.rate_limits.charge(now, payer, demand.bytes)
+            && let Some(until) = self.rate_limits.charge(now, payer, demand.bytes, writes)
         {
             let request = Request { since: demand.since, ..request };
             self.rate_limits.hold(now, until, payer, Waiter { connection, request, at_head });
@@ -278,13 +283,13 @@ impl Admission {
     /// Gives back what a request that will not be sent has used of the operator's limits.
     pub(super) fn refund(&mut self, id: ConnectionId, address: VolumeAddress, demand: Demand) {
         if !demand.is_exempt {
-            self.rate_limits.refund((self.payer(address.volume), id), demand.bytes);
+            self.rate_limits.refund((self.payer(address.volume), id), demand.bytes, demand.writes);
         }
     }
 
     /// Charges the operator's limits for a request that has passed them earlier.
     pub(super) fn charge(&mut self, now: Instant, id: ConnectionId, volume: VolumeId, bytes: u64) {
-        self.rate_limits.charge(now, (volume, id), bytes);
+        self.rate_limits.charge(now, (volume, id), bytes, true);
     }
 
     pub(super) fn is_limited(&self, volume: VolumeId) -> bool {

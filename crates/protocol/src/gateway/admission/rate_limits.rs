@@ -12,6 +12,7 @@ mod holds;
 mod tests;
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU64;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -20,12 +21,15 @@ use self::holds::Holds;
 use crate::gateway::VolumeAddress;
 use crate::gateway::interface::ConnectionId;
 use crate::types::ids::{GroupId, VolumeId};
-use crate::types::limit::VolumeLimits;
+use crate::types::limit::{IoLimit, VolumeLimits};
 use crate::types::time::Instant;
 use crate::util::tables::Map;
 
 /// After this long, a request from before the last hold is overdue anyway.
 const HOLD_MEMORY: Duration = Duration::from_secs(10);
+
+/// The limit on writes lasts this long after it was last repeated.
+const WRITE_LIMIT_LIFE: Duration = Duration::from_secs(2);
 
 fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
     shared.lock().expect("a panic ends the process")
@@ -41,10 +45,18 @@ struct Limited {
     group: Option<Arc<Mutex<Bucket>>>,
 }
 
+/// The limit on each volume's writes that gives resync its share of the link.
+struct WriteLimit {
+    limit: IoLimit,
+    until: Instant,
+    buckets: Map<VolumeId, Bucket>,
+}
+
 /// One lane's limited volumes, and their requests that wait. Without limits, all its tables are empty.
 pub(super) struct RateLimits<T> {
     groups: GroupBuckets,
     volumes: Map<VolumeId, Limited>,
+    writes: Option<WriteLimit>,
     /// They outlast the limit, as the host's queue does.
     holds: Map<VolumeId, Holds>,
     waiting: BTreeMap<(Instant, ConnectionId), (VolumeId, T)>,
@@ -59,7 +71,7 @@ impl<T> Default for RateLimits<T> {
 impl<T> RateLimits<T> {
     pub(super) fn new(groups: GroupBuckets) -> RateLimits<T> {
         let (volumes, holds, waiting) = Default::default();
-        RateLimits { groups, volumes, holds, waiting }
+        RateLimits { groups, volumes, writes: None, holds, waiting }
     }
 
     /// Replaces all limits. The requests that wait for one that has changed are looked at again at once.
@@ -86,31 +98,44 @@ impl<T> RateLimits<T> {
         groups.retain(|_, bucket| Arc::strong_count(bucket) > 1);
     }
 
-    pub(super) fn has(&self, volume: VolumeId) -> bool {
-        self.volumes.contains_key(&volume)
+    pub(super) fn limit_writes(&mut self, now: Instant, rate: NonZeroU64) {
+        let limit = IoLimit { bytes_per_second: Some(rate), ..IoLimit::default() };
+        let buckets = self.writes.take().map(|it| it.buckets).unwrap_or_default();
+        self.writes = Some(WriteLimit { limit, until: now + WRITE_LIMIT_LIFE, buckets });
     }
 
-    fn each_bucket(&mut self, volume: VolumeId, mut change: impl FnMut(&mut Bucket)) {
+    /// Whether the volume has a limit of its own or of its group, or that on writes has lately held it back.
+    pub(super) fn has(&self, volume: VolumeId) -> bool {
+        self.volumes.contains_key(&volume) || self.writes.is_some() && self.holds.contains_key(&volume)
+    }
+
+    fn each_bucket(&mut self, volume: VolumeId, writes: bool, mut change: impl FnMut(&mut Bucket)) {
         if let Some(Limited { own, group, .. }) = self.volumes.get_mut(&volume) {
             change(own);
             group.iter().for_each(|it| change(&mut lock(it)));
         }
+        if let Some(WriteLimit { limit, buckets, .. }) = self.writes.as_mut().filter(|_| writes) {
+            let bucket = buckets.entry(volume).or_default();
+            bucket.adjust(*limit);
+            change(bucket);
+        }
     }
 
     /// Charges for a request, and returns until when it must wait at least, if it must.
-    pub(super) fn charge(&mut self, now: Instant, payer: Payer, bytes: u64) -> Option<Instant> {
-        self.each_bucket(payer.0, |it| it.charge(now, payer, bytes));
+    pub(super) fn charge(&mut self, now: Instant, payer: Payer, bytes: u64, writes: bool) -> Option<Instant> {
+        self.each_bucket(payer.0, writes, |it| it.charge(now, payer, bytes));
         self.turn(now, payer)
     }
 
+    /// A read follows its connection's last write, which has had its turn.
     fn turn(&mut self, now: Instant, payer: Payer) -> Option<Instant> {
         let mut turn = now;
-        self.each_bucket(payer.0, |it| turn = turn.max(it.turn(now, payer)));
+        self.each_bucket(payer.0, true, |it| turn = turn.max(it.turn(now, payer)));
         (turn > now).then_some(turn)
     }
 
-    pub(super) fn refund(&mut self, payer: Payer, bytes: u64) {
-        self.each_bucket(payer.0, |it| it.refund(payer, bytes));
+    pub(super) fn refund(&mut self, payer: Payer, bytes: u64, writes: bool) {
+        self.each_bucket(payer.0, writes, |it| it.refund(payer, bytes));
     }
 
     pub(super) fn hold(&mut self, now: Instant, until: Instant, (volume, who): Payer, item: T) {
@@ -141,6 +166,12 @@ impl<T> RateLimits<T> {
     }
 
     pub(super) fn tick(&mut self, now: Instant) {
+        if self.writes.take_if(|it| now >= it.until).is_some() {
+            for ((_, connection), (volume, item)) in std::mem::take(&mut self.waiting) {
+                self.holds.entry(volume).or_default().cut_short(now);
+                self.waiting.insert((now, connection), (volume, item));
+            }
+        }
         self.holds.retain(|_, it| now < it.end() + HOLD_MEMORY);
     }
 }

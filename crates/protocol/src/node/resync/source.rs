@@ -126,6 +126,7 @@ pub(super) struct Source {
     has_unconfirmed: bool,
     ask_space_at: Instant,
     has_lacked_room: bool,
+    pub(super) fills_link: bool,
     /// Whom it asks for its turn, and what it has been told.
     pub(super) turn: (Giver, Option<Turn>),
     /// When the joiner last answered, or had nothing to answer.
@@ -190,6 +191,7 @@ impl Source {
             has_unconfirmed: false,
             ask_space_at: cx.now,
             has_lacked_room: false,
+            fills_link: false,
             turn: Default::default(),
             last_progress: cx.now,
             joiner_is_full: false,
@@ -387,6 +389,8 @@ impl Source {
         self.transfer_maps(cx, is_complete);
         self.blocked_by = self.find_blocker(cx);
         self.update_lockstep(cx, frozen);
+        let is_full = cx.shared.resync.path(self.joiner).throttle.is_full(cx.now);
+        self.fills_link = is_full && self.blocked_by.is_none() && !self.is_converged();
         if self.blocked_by.is_some()
             || self.joiner_is_held_out
             || self.is_yielding()

@@ -333,6 +333,8 @@ impl Sources {
                     .map_or(ResyncState::Away, |(source, dirty_log)| source.state(now, dirty_log)),
                 remaining_bytes: dirty_log.map_or(0, |dirty_log| dirty_log.remaining_bytes()),
                 copied_bytes: dirty_log.map_or(0, |dirty_log| dirty_log.copied_bytes),
+                zero_bytes: dirty_log.map_or(0, |it| it.remaining_bytes() - it.data_bytes()),
+                fills_link: self.running.get(&joiner).is_some_and(|it| it.fills_link),
             }
         };
         ours.map(|placement| status(placement.node)).collect()

@@ -52,6 +52,9 @@ const ROUND_TIMEOUT: Duration = Duration::from_millis(100);
 const ROUNDS_BELOW_TARGET: u32 = 8;
 const ROUNDS_ABOVE_TARGET: u32 = 4;
 
+/// The path counts as full for this long after its queue has last held a chunk back.
+const FULL_FOR: Duration = Duration::from_secs(2);
+
 const PROBE_GAP: Duration = Duration::from_micros(400);
 
 /// The clock's resolution. Round trips are rounded up to it, which avoids division by zero.
@@ -98,6 +101,7 @@ pub(super) struct Throttle {
     round: Round,
     rounds_below_target: u32,
     rounds_above_target: u32,
+    last_full: Option<Instant>,
 }
 
 enum Sent {
@@ -133,6 +137,7 @@ impl Default for Throttle {
             round: Round::default(),
             rounds_below_target: ROUNDS_BELOW_TARGET,
             rounds_above_target: 0,
+            last_full: None,
         }
     }
 }
@@ -155,6 +160,10 @@ impl Throttle {
 
     pub(super) fn round_trip(&self) -> Duration {
         self.round_trip
+    }
+
+    pub(super) fn is_full(&self, now: Instant) -> bool {
+        self.last_full.is_some_and(|at| now.since(at) < FULL_FOR)
     }
 
     pub(super) fn awaits_receipts(&self) -> bool {
@@ -244,6 +253,9 @@ impl Throttle {
             && (receipts >= ROUND_RECEIPTS || now.since(began) >= ROUND_TIMEOUT)
         {
             self.adjust(shortest);
+            if self.rounds_above_target > 0 && self.round.held_back.is_some() {
+                self.last_full = Some(now);
+            }
             self.round = Round { began: now, ..Round::default() };
         }
     }

@@ -79,6 +79,7 @@ pub const ADDITIONS: &[Addition] = &[
     (Version::TAGGED, "PromotionRefused", "OtherImages"),
     (Version::TAGGED, "GroupMessage", "Needs"),
     (Version::TAGGED, "GroupMessage", "Turn"),
+    (Version::TAGGED, "GatewayOrder", "LimitWrites"),
     (Version::TAGGED, "ResyncMessage", "LacksRoom"),
 ];
 

@@ -41,6 +41,21 @@ enum Command {
         #[arg(value_name = "RATE|none", value_parser = parse_cap)]
         cap: Cap,
     },
+    /// Give resync at least this much of the link, and slow the busiest volumes' writes if need be.
+    // With writes at 82% of the link, a share of half ends a resync about three times sooner. There is
+    // none by default, because it slows hosts. Set one when `status` shows a way back that leaves writes
+    // at risk for too long. See `journal/a-share-for-resync.md`.
+    Share {
+        /// From 1% to 90%, or none.
+        #[arg(value_name = "PERCENT|none", value_parser = parse_share)]
+        share: Share,
+    },
+    /// Say what the link carries each way, for the estimate that `status` shows during a cut.
+    Link {
+        /// Such as 10Gbit, or none to go by the last resync that filled it.
+        #[arg(value_name = "RATE|none", value_parser = parse_cap)]
+        rate: Cap,
+    },
     /// Show progress until every group is in sync.
     Watch,
 }
@@ -50,6 +65,16 @@ struct Cap(Option<u64>);
 
 fn parse_cap(text: &str) -> Result<Cap, String> {
     Ok(Cap(if text == "none" { None } else { Some(size::parse_rate(text)?) }))
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Share(Option<u8>);
+
+fn parse_share(text: &str) -> Result<Share, String> {
+    match text.strip_suffix('%').and_then(|it| it.parse().ok()) {
+        None if text != "none" => Err("expected a whole percentage up to 90%, or none".to_owned()),
+        percent => Ok(Share(percent)),
+    }
 }
 
 pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Result<()> {
@@ -63,6 +88,20 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
             };
             let ordered = client.control_resync(ControlResync::CapBytesPerSecond(cap))?;
             format.print(&ordered, |ordered| done + &unheard(ordered))
+        }
+        Command::Share { share: Share(percent) } => {
+            let done = match percent {
+                Some(it) => format!("Resync gets at least {it}% of the link, and hosts are slowed if need be."),
+                None => "Resync takes what hosts leave of the link.".to_owned(),
+            };
+            format.print(&client.control_resync(ControlResync::SharePercent(percent))?, |_| done)
+        }
+        Command::Link { rate: Cap(rate) } => {
+            let done = match rate {
+                Some(it) => format!("Estimates take the link to carry {}.", size::show_rate(it)),
+                None => "Estimates go by the last resync that filled the link.".to_owned(),
+            };
+            format.print(&client.control_resync(ControlResync::LinkBytesPerSecond(rate))?, |_| done)
         }
         Command::Watch => progress::watch(client, format),
     }

@@ -1,7 +1,7 @@
 //! Describes resyncs in text.
 
 use twinsite_api::Name;
-use twinsite_api::admin::{Resync, ResyncControl, ResyncPhase};
+use twinsite_api::admin::{LinkKnown, Resync, ResyncControl, ResyncPhase, WayBack};
 pub(crate) use twinsite_api::words::shortage;
 use twinsite_protocol::types::ids::Site;
 
@@ -28,9 +28,30 @@ pub(crate) fn describe(group: &Name, resync: &Resync, all_paused: bool) -> Strin
 
 pub(crate) fn control(control: ResyncControl) -> Option<String> {
     let cap = control.cap_bytes_per_second.map(|cap| format!("capped at {}", show_rate(cap)));
+    let share = control.share_percent.map(|it| format!("given {it}% of the link"));
     let parts: Vec<_> =
-        control.paused.then(|| "paused".to_owned()).into_iter().chain(cap).collect();
+        control.paused.then(|| "paused".to_owned()).into_iter().chain(cap).chain(share).collect();
     (!parts.is_empty()).then(|| format!("Resync is {}.", parts.join(" and ")))
+}
+
+/// What a site's return would take, at the present load.
+pub(crate) fn way_back(way: &WayBack) -> Vec<String> {
+    let (site, left, percent) = (way.to_site, show(way.remaining_bytes), way.share_percent);
+    let time = match way.seconds {
+        Some(seconds) => format!("would take about {} at this load", roughly(seconds)),
+        None => "cannot be copied at this load without slowing hosts".to_owned(),
+    };
+    let rate = show_rate(way.link_bytes_per_second);
+    let link = match way.link_known {
+        LinkKnown::Set => format!("on a link of {rate}"),
+        LinkKnown::Measured => format!("on a link of {rate}, as last measured"),
+        LinkKnown::Assumed => format!("if the link carries {rate}: say with `resync link RATE`"),
+    };
+    let share = (way.writes_percent_with_share < 100).then(|| {
+        let (time, writes) = (roughly(way.seconds_with_share), way.writes_percent_with_share);
+        format!("with `resync share {percent}%`, about {time}, and writes slowed to {writes}%")
+    });
+    [format!("site {site} has missed {left}, which {time},"), link].into_iter().chain(share).collect()
 }
 
 /// The sums over all resyncs towards one site.

@@ -129,7 +129,8 @@ fn resync(status: &Status) -> impl Iterator<Item = String> {
     let resyncs = || status.groups.iter().filter_map(|group| group.resync.as_ref());
     let totals_by_site =
         Site::BOTH.into_iter().filter_map(move |site| ResyncTotals::of(site, resyncs()));
-    totals_by_site.map(|direction| direction.to_string()).chain(words::control(status.resync))
+    let ways_back = status.ways_back.iter().flat_map(words::way_back);
+    totals_by_site.map(|it| it.to_string()).chain(ways_back).chain(words::control(status.resync))
 }
 
 /// Lists the least healthy groups, in at most `room` lines. Groups without notes are shown only if

@@ -43,6 +43,8 @@ pub(super) struct Volumes {
     vouch: Vouch,
     /// How many reports have been gathered. Each follows an answer of the manager.
     reports: watch::Sender<u64>,
+    /// The limit on each volume's writes at this site, each time that the manager repeats it.
+    pub(super) write_limit: watch::Sender<Option<std::num::NonZeroU64>>,
     /// The volume of each connection, which the thread reports to the manager.
     open: Arc<Mutex<HashMap<ConnectionId, VolumeId>>>,
     latencies: Arc<Mutex<Latencies>>,
@@ -83,7 +85,9 @@ impl Volumes {
             let nvme = nvme.filter(|_| in_force.get() >= Version::TAGGED);
             Some(GatewayStatus { open, latencies, has_socket, serves_unattached, nvme })
         };
-        Ok((volumes, sync::gateway(manager, settings.id, cached, introducer, publish, status)))
+        let (write_limit, site) = (volumes.write_limit.clone(), settings.site);
+        let limit = move |limits: [_; 2]| _ = write_limit.send_replace(limits[site.index()]);
+        Ok((volumes, sync::gateway(manager, settings.id, cached, introducer, publish, limit, status)))
     }
 
     pub(super) fn new(directory: watch::Receiver<Directory>, vouch: Vouch) -> Volumes {
@@ -92,6 +96,7 @@ impl Volumes {
             vouch,
             refresh_wait_until: Instant::now() + CACHE_REFRESH_WAIT,
             reports: watch::Sender::new(0),
+            write_limit: watch::Sender::new(None),
             open: Arc::default(),
             latencies: Arc::default(),
         }

@@ -89,6 +89,7 @@ pub(super) async fn run(
     backend.follow_groups_of(&points);
     spawn_on_lane(backend.clone().follow_directory());
     spawn_on_lane(backend.clone().follow_limits());
+    spawn_on_lane(backend.clone().follow_write_limit());
     spawn_on_lane(backend.clone().follow_removals(revoked));
     spawn_on_lane(backend.clone().follow_saves(settings.dir));
     spawn_on_lane(backend.clone().follow_orders(orders));

@@ -115,6 +115,8 @@ fn status_of(error: &Error) -> StatusCode {
         | RepeatedRow(_)
         | MixedPreference { .. }
         | CapTooLow
+        | BadShare
+        | LinkTooSlow
         | TooManyHosts
         | BadScrubPeriod
         | LimitTooLow

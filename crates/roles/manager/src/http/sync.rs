@@ -149,6 +149,7 @@ async fn exchange<R: Role>(
         let due = arrived + if is_fast { fast_poll_time } else { LONG_POLL_MAX };
         let mut reply = reply::<R>(&manager, id, applied, heard.wants_full);
         if is_greeting || reply.wants_full || !reply.orders.is_empty() || Instant::now() >= due {
+            reply.orders.extend(R::standing_order(&manager.state()));
             reply.removals = removals_for(&manager, &enforced, signed.as_ref(), proven);
             return Ok(codec.encode(&reply));
         }

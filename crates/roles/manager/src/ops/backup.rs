@@ -297,6 +297,11 @@ fn check(records: &[Record]) -> Result<(), String> {
             }) => {
                 return Err("its cap on resync is too low".to_owned());
             }
+            Record::ResyncControl(ResyncControl { share_percent: Some(share), .. })
+                if !super::resync::SHARES.contains(share) =>
+            {
+                return Err("its share for resync is out of range".to_owned());
+            }
             Record::Node(node) if !can_rise(node.removal_revision) => {
                 return Err(format!("the removal of node {} is out of range", node.name));
             }

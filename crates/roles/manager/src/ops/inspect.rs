@@ -72,6 +72,7 @@ pub(crate) fn status(state: &State) -> Status {
         encrypted_nodes: nodes_that_encrypt(true),
         plain_nodes: nodes_that_encrypt(false),
         resync: state.resync_control,
+        ways_back: state.ways_back(),
         versions: Some(super::upgrade::status(state)),
         full_nodes,
         filling_nodes,

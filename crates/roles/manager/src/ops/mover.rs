@@ -27,6 +27,7 @@ pub(crate) async fn run(manager: Manager, repair_after: Duration) {
         let began = manager.now();
         manager.state().review_traffic();
         manager.state().review_growth();
+        manager.state().review_link();
         manager.state().order_probes();
         match manager.edit(|state| Ok(plan(state))).await {
             Ok(planned) if planned.moves.is_empty() && !planned.is_balanced => {}

@@ -1,5 +1,7 @@
 //! The commands that show, pause and cap resync, and `group set`.
 
+use std::ops::RangeInclusive;
+
 use twinsite_api::admin::{
     ControlResync, GroupResync, GroupState, OrderReceipt, Resyncs, SetGroup,
 };
@@ -19,6 +21,9 @@ use crate::state::State;
 
 /// The lowest cap, in bytes per second. A lower one is probably a mistake, such as a missing unit.
 pub(crate) const CAP_MIN: u64 = 64 << 10;
+
+/// The shares that resync may have. Hosts always keep a tenth of the link.
+pub(crate) const SHARES: RangeInclusive<u8> = 1..=90;
 
 pub(crate) fn overview(state: &State) -> Resyncs {
     let mut overview =
@@ -43,12 +48,27 @@ pub(crate) async fn control(
         ControlResync::CapBytesPerSecond(Some(cap)) => {
             format!("resync capped at {}/s each way", words::size(cap))
         }
+        ControlResync::SharePercent(None) => "resync no longer has a share of the link".to_owned(),
+        ControlResync::SharePercent(Some(percent)) if SHARES.contains(&percent) => {
+            format!("resync given {percent}% of the link")
+        }
+        ControlResync::SharePercent(Some(_)) => return Err(Error::BadShare),
+        ControlResync::LinkBytesPerSecond(None) => "the link's rate is no longer set".to_owned(),
+        ControlResync::LinkBytesPerSecond(Some(..CAP_MIN)) => return Err(Error::LinkTooSlow),
+        ControlResync::LinkBytesPerSecond(Some(rate)) => {
+            format!("the link's rate set to {}/s", words::size(rate))
+        }
     };
     let change = move |state: &State| {
         let mut control = state.resync_control;
         match request {
             ControlResync::Paused(paused) => control.paused = paused,
             ControlResync::CapBytesPerSecond(cap) => control.cap_bytes_per_second = cap,
+            ControlResync::SharePercent(percent) => control.share_percent = percent,
+            ControlResync::LinkBytesPerSecond(rate) => control.link_bytes_per_second = rate,
+        }
+        if control.share_percent.is_some() || control.link_bytes_per_second.is_some() {
+            state.versions.require(Version::TAGGED, "a share or a rate of the link")?;
         }
         let nodes = state.fleet.present().map(|node| node.id).collect();
         Ok((vec![Edit::Put(Record::ResyncControl(control))], nodes))

@@ -43,6 +43,11 @@ pub(crate) trait Role: 'static {
     /// Returns the orders newer than `version`, and the version that the process has once it
     /// applies them.
     fn orders(state: &State, id: Self::Id, version: u64) -> (Vec<Self::Order>, u64);
+
+    /// An order that lapses by itself, and so ends every reply while it holds.
+    fn standing_order(_: &State) -> Option<Self::Order> {
+        None
+    }
 }
 
 pub(crate) struct CallOutcome {
@@ -196,6 +201,10 @@ impl Role for Gateways {
         let has_answered = state.directories.has_answered(call.id);
         let had_changes = has_answered && !had_answered || has_other_portal;
         Ok(CallOutcome { wants_full: !has_answered, had_changes })
+    }
+
+    fn standing_order(state: &State) -> Option<GatewayOrder> {
+        Some(state.write_limits()).filter(|it| *it != [None; 2]).map(GatewayOrder::LimitWrites)
     }
 
     fn orders(state: &State, id: GatewayId, version: u64) -> (Vec<GatewayOrder>, u64) {

@@ -13,6 +13,7 @@ mod fleet;
 mod growth;
 mod history;
 mod introductions;
+mod link_share;
 mod meter;
 mod metrics;
 mod orders;
@@ -105,6 +106,7 @@ pub(crate) struct State {
     /// When this manager last saved each of them.
     pub last_known_saved_at: Map<GroupId, Moment>,
     pub resync_control: ResyncControl,
+    link_share: link_share::LinkShare,
     pub meters: Map<GroupId, RateMeter>,
     pub failure_detector: failure_detector::FailureDetector,
     pub reconfig_debounce: reconfig_debounce::ReconfigDebounce,
@@ -154,6 +156,7 @@ impl State {
             saved_last_known_states: Map::default(),
             last_known_saved_at: Map::default(),
             resync_control: ResyncControl::default(),
+            link_share: Default::default(),
             meters: Map::default(),
             failure_detector: Default::default(),
             reconfig_debounce: Default::default(),

@@ -62,7 +62,7 @@ impl State {
     /// Every other lane gets the part that it would have if all were sending, so that it can start a
     /// resync while the manager is down.
     pub(super) fn share_resync_cap(&mut self) {
-        let ResyncControl { paused, cap_bytes_per_second: cap } = self.resync_control;
+        let ResyncControl { paused, cap_bytes_per_second: cap, .. } = self.resync_control;
         for site in Site::BOTH {
             let shares = cap.map(|cap| cap_shares::of(cap, &self.streams_from(site)));
             let nodes = self.fleet.present().filter(|node| node.site == site);

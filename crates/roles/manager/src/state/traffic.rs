@@ -52,7 +52,7 @@ impl MovingAverage {
     }
 }
 
-fn decay(elapsed: Duration) -> f64 {
+pub(super) fn decay(elapsed: Duration) -> f64 {
     (-elapsed.div_duration_f64(SMOOTHING)).exp()
 }
 
@@ -61,6 +61,11 @@ impl Traffic {
     pub(crate) fn of(&self, now: Moment, group: GroupId, volume: VolumeId) -> Option<Rates> {
         let [at_a, at_b] = self.volumes.get(&(group, volume))?.at(now);
         Some(at_a + at_b)
+    }
+
+    /// The rates of each volume at each site, with its group.
+    pub(super) fn by_site(&self, now: Moment) -> impl Iterator<Item = (GroupId, [Rates; 2])> {
+        self.volumes.iter().map(move |((group, _), average)| (*group, average.at(now)))
     }
 
     fn by_shard(&self, now: Moment) -> Map<(GroupId, ShardIndex), ShardTraffic> {

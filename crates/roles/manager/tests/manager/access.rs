@@ -44,6 +44,7 @@ fn nobody_reports_or_takes_orders_as_another() {
             move |_, _| {
                 let _ = publish.send(role);
             },
+            |_| {},
             || Some(Default::default()),
         )
     };

@@ -174,6 +174,7 @@ impl Deployment {
             cached,
             Default::default(),
             move |it, _| world.lock().unwrap().directory = it.clone(),
+            |_| {},
             move || Some(reported.lock().unwrap().gateways[site.index()].clone()),
         )
     }

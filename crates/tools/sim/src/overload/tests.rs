@@ -201,6 +201,25 @@ fn a_groups_volumes_share_its_limit_and_each_keeps_to_its_own() {
 }
 
 #[test]
+fn the_limit_for_resync_slows_only_busy_volumes_fails_no_write_and_lapses() {
+    let mut run = Overload::new(0, LINK);
+    let busy = [(0, 16), (1, 500)].map(|(it, n)| run.start(it, 4 * KIB, Pace::Depth(n)));
+    let calm = [run.start(10, 4 * KIB, Pace::Rate(40 * KIB))];
+    for second in 0..12 {
+        run.tell(GatewayInput::LimitWrites((100 * KIB + second).try_into().unwrap()));
+        let during = run.run_for(ms(1500));
+        for (host, kib) in [(busy[0], 100), (busy[1], 100), (calm[0], 40)] {
+            let carried = run.carried(&[host], &during) / (kib * KIB) as f64;
+            assert!(second == 0 || (0.9..1.1).contains(&carried), "{carried} of {kib} KiB/s");
+        }
+    }
+    run.run_for(ms(1000));
+    let during = run.run_for(ms(1000));
+    assert!(run.carried(&busy[..1], &during) > 400.0 * KIB as f64);
+    assert_eq!(run.errors(&busy) + run.errors(&calm), 0);
+}
+
+#[test]
 fn a_limit_fails_no_write_however_long_the_queue_and_nor_does_its_removal() {
     let mut run = Overload::new(0, LINK);
     let limits = VolumeLimits { own: limit(10, 0), ..VolumeLimits::default() };

@@ -103,6 +103,12 @@ impl World {
                 }
                 return;
             }
+            &Input::Gateway(GatewayInput::LimitWrites(rate)) => {
+                for lane in self.topology.process_of(Peer::Gateway(id)) {
+                    self.deliver(lane, Event::Local(Input::Gateway(GatewayInput::LimitWrites(rate))));
+                }
+                return;
+            }
             Input::Gateway(GatewayInput::Limits(limits)) => {
                 for lane in self.topology.process_of(Peer::Gateway(id)) {
                     let input = GatewayInput::Limits(limits.clone());

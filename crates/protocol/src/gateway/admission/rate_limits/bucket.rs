@@ -33,6 +33,11 @@ impl Bucket {
         }
     }
 
+    /// Keeps the debts, for a limit that is often adjusted.
+    pub(super) fn adjust(&mut self, limit: IoLimit) {
+        self.limit = limit;
+    }
+
     fn prices(&mut self, bytes: u64) -> impl Iterator<Item = (&mut Debts, u64)> {
         let prices = [(1, self.limit.requests_per_second), (bytes, self.limit.bytes_per_second)]
             .map(|(units, rate)| rate.map_or(0, |rate| units.saturating_mul(1_000_000_000) / rate));

@@ -8,6 +8,15 @@ use twinsite_protocol::gateway::GatewayInput;
 use super::Backend;
 
 impl Backend {
+    /// Passes on the limit that gives resync its share of the link.
+    pub(in crate::gateway) async fn follow_write_limit(self: Rc<Backend>) {
+        let mut limits = self.volumes.write_limit.subscribe();
+        while limits.changed().await.is_ok() {
+            let limit = *limits.borrow_and_update();
+            limit.into_iter().for_each(|it| self.machine.tell(GatewayInput::LimitWrites(it)));
+        }
+    }
+
     /// Passes on the operator's limits, now and whenever they change.
     pub(in crate::gateway) async fn follow_limits(self: Rc<Backend>) {
         let (mut volumes, mut told) = (self.volumes.clone(), Vec::new());
