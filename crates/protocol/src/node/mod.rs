@@ -418,7 +418,7 @@ impl Node {
             }
             // A node with a stalled disk goes silent, since its peers already handle that failure.
             NodeInput::DiskStalled(stalled) => self.shared.connections.withdraw(now, stalled),
-            NodeInput::ResyncLimit(limit) => self.limit_resync(now, limit),
+            NodeInput::ResyncLimit(limit) => self.limit_resync(limit),
             NodeInput::Probe(nodes) => self.probe(now, nodes),
             NodeInput::OtherLanes(lanes) => self.hear_other_lanes(now, &lanes),
             NodeInput::Shutdown => self.shutdown = Some(Shutdown::of(self.durable_state.groups())),
@@ -545,7 +545,7 @@ impl Node {
         }
     }
 
-    fn limit_resync(&mut self, now: Instant, limit: ResyncLimit) {
+    fn limit_resync(&mut self, limit: ResyncLimit) {
         let before = self.durable_state.resync_limit;
         if limit != before {
             self.record(Record::ResyncLimit(limit));

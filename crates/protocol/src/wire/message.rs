@@ -26,7 +26,8 @@ use crate::types::layout::Placement;
 use crate::types::outcome::{Failure, Outcome};
 use crate::types::position::{Index, Position, RequestId, View};
 use crate::types::resync::{
-    Attempt, Basis, ChunkId, Lineage, Need, ResumePoint, RoomVerdict, RoomWanted, StagingId, Turn, Unchanged,
+    Attempt, Basis, ChunkId, Lineage, Need, ResumePoint, RoomVerdict, RoomWanted, StagingId, Turn,
+    Unchanged,
 };
 use crate::types::scrub::LostSectors;
 use crate::types::snapshot::{Bitmaps, SnapshotMark};

@@ -208,7 +208,12 @@ impl Nodes {
     }
 
     /// Passes needs on to the first lane, or returns them if that is this one.
-    pub(super) fn route_needs(&mut self, node: NodeId, group: GroupId, needs: Vec<Need>) -> Option<Vec<Need>> {
+    pub(super) fn route_needs(
+        &mut self,
+        node: NodeId,
+        group: GroupId,
+        needs: Vec<Need>,
+    ) -> Option<Vec<Need>> {
         if self.lane == Lane(0) {
             return Some(needs);
         }

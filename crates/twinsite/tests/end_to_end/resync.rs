@@ -3,12 +3,14 @@
 use std::io::{BufReader, Read};
 use std::os::unix::fs::MetadataExt;
 use std::process::Stdio;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Instant;
 
 use serde_json::Value;
 
 use crate::harness::nbd::TRIM;
-use crate::harness::{CRAWL, Expect, KIB, Lab, MIB, TWINSITE, copied, eventually};
+use crate::harness::{CRAWL, Expect, KIB, Lab, MIB, TWINSITE, copied, eventually, noise};
 
 const MISSED: u64 = 32 * MIB;
 
@@ -233,4 +235,48 @@ fn progress_is_a_bar_on_a_terminal_and_lines_elsewhere() {
         assert!(child.wait().unwrap().success());
     }
     assert_eq!(lab.group("g")["resync"], Value::Null);
+}
+
+/// Group `busy` is in sync again at once, and its host could fill the link by itself.
+#[test]
+fn a_share_slows_a_host_until_the_resync_has_ended() {
+    let lab = Lab::up("--bandwidth 40Mbit --lanes 1");
+    lab.add_volume("v", "g", "a", "64MiB");
+    lab.add_volume("w", "busy", "a", "16MiB");
+    lab.admin("volume set w --access shared").succeeds();
+    lab.split(&[("g", "a"), ("busy", "a")]);
+    let data = lab.fill("a", "v", 0, 48 * MIB);
+    lab.admin("resync share 95%").fails_saying("from 1% to 90%");
+    lab.admin("resync share half").fails_saying("a whole percentage");
+    lab.admin("resync link 40Mbit").succeeds();
+    lab.expect_status_says(&["site b has missed 48.0 MiB", "on a link of 4.8 MiB/s"]);
+    for step in ["resync share 75%", "resync pause --group g"] {
+        lab.admin(step).succeeds();
+    }
+    lab.control("heal").succeeds();
+    eventually("the other group is in sync", || lab.group("busy")["state"] == "in-sync");
+
+    let (written, is_over) = (AtomicU64::new(0), AtomicBool::new(false));
+    std::thread::scope(|scope| {
+        for nth in 0..4 {
+            let (mut host, written, is_over) = (lab.connect("a", "w"), &written, &is_over);
+            scope.spawn(move || {
+                // The deadline ends the test if the other thread has failed.
+                let began = Instant::now();
+                while !is_over.load(Relaxed) && began.elapsed().as_secs() < 120 {
+                    let seed = written.fetch_add(32 * KIB, Relaxed);
+                    host.write(nth * MIB, &noise(seed, 32 * KIB)).expect("no write fails");
+                }
+            });
+        }
+        lab.admin("resync resume --group g").succeeds();
+        lab.wait_for_resync("g", |it| copied(it) > 24 * MIB);
+        let before = written.load(Relaxed);
+        lab.wait_for_resync("g", |it| copied(it) > 40 * MIB);
+        let meanwhile = written.load(Relaxed) - before;
+        lab.wait_in_sync();
+        is_over.store(true, Relaxed);
+        assert!((MIB..12 * MIB).contains(&meanwhile), "{meanwhile} bytes beside 16 MiB");
+    });
+    lab.expect_mirrored("g", "v", &data);
 }

@@ -71,7 +71,8 @@ pub fn gateway(
     limit_writes: impl FnMut([Option<NonZeroU64>; 2]) + Send + 'static,
     status: impl FnMut() -> Option<GatewayStatus> + Send + 'static,
 ) -> SyncThread {
-    let (publish, limit_writes, status) = (Box::new(publish), Box::new(limit_writes), Box::new(status));
+    let (publish, limit_writes, status) =
+        (Box::new(publish), Box::new(limit_writes), Box::new(status));
     exchange::spawn(manager, id, Gateway { directory, introducer, publish, limit_writes, status })
 }
 

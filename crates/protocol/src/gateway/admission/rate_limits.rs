@@ -106,7 +106,8 @@ impl<T> RateLimits<T> {
 
     /// Whether the volume has a limit of its own or of its group, or that on writes has lately held it back.
     pub(super) fn has(&self, volume: VolumeId) -> bool {
-        self.volumes.contains_key(&volume) || self.writes.is_some() && self.holds.contains_key(&volume)
+        self.volumes.contains_key(&volume)
+            || self.writes.is_some() && self.holds.contains_key(&volume)
     }
 
     fn each_bucket(&mut self, volume: VolumeId, writes: bool, mut change: impl FnMut(&mut Bucket)) {
@@ -122,7 +123,13 @@ impl<T> RateLimits<T> {
     }
 
     /// Charges for a request, and returns until when it must wait at least, if it must.
-    pub(super) fn charge(&mut self, now: Instant, payer: Payer, bytes: u64, writes: bool) -> Option<Instant> {
+    pub(super) fn charge(
+        &mut self,
+        now: Instant,
+        payer: Payer,
+        bytes: u64,
+        writes: bool,
+    ) -> Option<Instant> {
         self.each_bucket(payer.0, writes, |it| it.charge(now, payer, bytes));
         self.turn(now, payer)
     }

@@ -19,9 +19,7 @@ use crate::types::config::Timeline;
 use crate::types::extent::{BLOCK, Piece};
 use crate::types::ids::{Lsn, NodeId, VolumeId};
 use crate::types::position::{Index, Position};
-use crate::types::resync::{
-    Attempt, Basis, ChunkId, ResumePoint, RoomVerdict, Unchanged,
-};
+use crate::types::resync::{Attempt, Basis, ChunkId, ResumePoint, RoomVerdict, Unchanged};
 use crate::types::scrub::LostSectors;
 use crate::types::status::Unsaved;
 use crate::types::store::{Answer, KeptId, LostSum};

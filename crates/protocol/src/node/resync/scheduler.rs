@@ -98,7 +98,11 @@ impl Scheduler {
         self.cap.own_use()
     }
 
-    pub(in crate::node) fn hear_other_lanes(&mut self, now: Instant, lanes: impl Iterator<Item = CapUse>) {
+    pub(in crate::node) fn hear_other_lanes(
+        &mut self,
+        now: Instant,
+        lanes: impl Iterator<Item = CapUse>,
+    ) {
         self.cap.hear_other_lanes(now, lanes);
     }
 

@@ -503,7 +503,8 @@ impl Source {
         let ((room, free), dirty_log) = (self.room(cx), self.dirty_log(cx));
         let is_comparing = dirty_log.next_to_compare().is_some();
         let unknown = self.shard_bytes.saturating_mul(u64::from(is_comparing));
-        let (site, is_resting) = (cx.durable.placement.site, self.is_yielding() || self.is_delayed());
+        let (site, is_resting) =
+            (cx.durable.placement.site, self.is_yielding() || self.is_delayed());
         let is_near = cx.durable.layout.placement_of(self.joiner).is_some_and(|it| it.site == site);
         let is_staging = !self.sent.is_empty() || !self.reading.is_empty();
         Some(Need {
@@ -521,7 +522,10 @@ impl Source {
             is_comparing,
             is_idle: is_nearly_done || is_resting || self.joiner_is_held_out || self.is_stuck(cx),
             is_capped: cx.shared.resync.cap.is_reached(cx.now),
-            turn: last.and_then(|it| it.turn).filter(|it| *it == Turn::Go && is_staging).or(self.turn.1),
+            turn: last
+                .and_then(|it| it.turn)
+                .filter(|it| *it == Turn::Go && is_staging)
+                .or(self.turn.1),
         })
     }
 
@@ -817,7 +821,9 @@ impl Source {
                 self.record(cx, DirtyLogStep::Compare(staging));
                 self.send_begin(cx);
             }
-            (_, ResyncMessage::Room(room)) => cx.shared.resync.path(self.joiner).hear_room(cx.now, room),
+            (_, ResyncMessage::Room(room)) => {
+                cx.shared.resync.path(self.joiner).hear_room(cx.now, room)
+            }
             (Phase::Copying, ResyncMessage::Surveyed(theirs)) => {
                 self.expects_blank = theirs.blocks.is_empty();
                 if let Some(query) = self.comparison.as_mut().and_then(|it| it.hear(theirs)) {

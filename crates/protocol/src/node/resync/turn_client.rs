@@ -88,7 +88,11 @@ impl TurnClient {
             && !(needs.is_empty() && self.told.is_empty())
         {
             (self.told, self.told_at) = (needs.clone(), cx.now);
-            cx.shared.connections.send(Peer::Witness(witness), cx.group, GroupMessage::Needs(needs));
+            cx.shared.connections.send(
+                Peer::Witness(witness),
+                cx.group,
+                GroupMessage::Needs(needs),
+            );
         }
     }
 }

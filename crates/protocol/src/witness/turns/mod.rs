@@ -136,7 +136,9 @@ impl Group {
     fn rank(&self, mean_write_rate: Option<f64>) -> f64 {
         let bonus = if self.sources.iter().any(Source::is_busy) { INCUMBENCY } else { 1.0 };
         match mean_write_rate {
-            None => self.sum(|it| it.left) as f64 / bonus / (1.0 + self.sum(|it| it.protects) as f64),
+            None => {
+                self.sum(|it| it.left) as f64 / bonus / (1.0 + self.sum(|it| it.protects) as f64)
+            }
             Some(mean) => {
                 let writes = self.sum(|it| it.write_rate) as f64 + MEAN_WEIGHT * mean;
                 writes / bonus / (1.0 + self.sum(|it| it.left + it.copied) as f64)
@@ -167,7 +169,14 @@ impl Group {
         for Source { need, .. } in &self.sources {
             let disk = need.joiner.disk();
             if rooms.iter().all(|it| it.disk != disk) {
-                rooms.push(Room { disk, bytes: 0, unwritten: 0, free: u64::MAX, may_shrink: false, may_grow });
+                rooms.push(Room {
+                    disk,
+                    bytes: 0,
+                    unwritten: 0,
+                    free: u64::MAX,
+                    may_shrink: false,
+                    may_grow,
+                });
             }
             for room in rooms.iter_mut().filter(|it| it.disk == disk) {
                 room.bytes = room.bytes.saturating_add(need.room);
@@ -243,7 +252,8 @@ impl Turns {
         if needs.is_empty() && !self.groups.contains_key(&id) {
             return;
         }
-        let new = || Group { sources: SmallVec::new(), first_heard: now, trial: None, outrun_at: None };
+        let new =
+            || Group { sources: SmallVec::new(), first_heard: now, trial: None, outrun_at: None };
         let sources = &mut self.groups.entry(id).or_insert_with(new).sources;
         for old in sources.iter().filter(|it| it.node == node) {
             let copied = match needs.iter().find(|it| it.joiner == old.need.joiner) {
@@ -256,7 +266,12 @@ impl Turns {
             self.routes.entry(old.need.way).or_default().note_copied(now, copied);
         }
         sources.retain(|it| it.node != node);
-        sources.extend(needs.into_iter().map(|need| Source { node, need, heard: now, turn: need.turn }));
+        sources.extend(needs.into_iter().map(|need| Source {
+            node,
+            need,
+            heard: now,
+            turn: need.turn,
+        }));
     }
 
     /// Forgets what was said on a connection that has ended.
@@ -303,9 +318,10 @@ impl Turns {
             for source in &mut group.sources {
                 let (from, to) = (source.node.disk(), source.need.joiner.disk());
                 let lead = route.lead(self.disks.get(&from).map_or(0, |it| it.recent(now)));
-                let is_free = disks.get(&from).is_none_or(|(of, work)| *of == class && *work < lead);
+                let is_free =
+                    disks.get(&from).is_none_or(|(of, work)| *of == class && *work < lead);
                 let is_short = |it: &Room| it.disk == to && it.bytes > it.free && !it.may_shrink;
- let is_short = rooms.iter().any(is_short);
+                let is_short = rooms.iter().any(is_short);
                 let turn = match fitting.contains(&to) {
                     true if is_free && is_due && route.admits(*width) => Turn::Go,
                     false if is_short && !was_active => Turn::NoRoom,

@@ -95,7 +95,8 @@ impl Route {
         if took < STEP {
             return;
         }
-        let rate = (std::mem::take(&mut self.copied) as f64 / (took - SETTLING).as_secs_f64()) as u64;
+        let rate =
+            (std::mem::take(&mut self.copied) as f64 / (took - SETTLING).as_secs_f64()) as u64;
         self.step_began = Some(now);
         self.too_narrow.take_if(|(_, at)| now >= *at + MEMORY);
         let binding = self.width.filter(|width| demand.busy >= *width);

@@ -53,7 +53,11 @@ impl Fleet {
     /// Runs until `count` groups have ended, and returns the seconds since the start.
     fn finish(&mut self, count: usize) -> u64 {
         while self.ended.len() < count {
-            assert!(self.now.since(Instant(0)).as_secs() < 2000, "only {:?} have ended", self.ended);
+            assert!(
+                self.now.since(Instant(0)).as_secs() < 2000,
+                "only {:?} have ended",
+                self.ended
+            );
             self.now = self.now + TICK;
             let going = self.behind.values().filter(|it| it.1.turn == Some(Turn::Go)).count();
             let each = self.disk.min((self.link - self.mirrored) / going.max(1) as u64) / 10;

@@ -91,7 +91,9 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
         }
         Command::Share { share: Share(percent) } => {
             let done = match percent {
-                Some(it) => format!("Resync gets at least {it}% of the link, and hosts are slowed if need be."),
+                Some(it) => format!(
+                    "Resync gets at least {it}% of the link, and hosts are slowed if need be."
+                ),
                 None => "Resync takes what hosts leave of the link.".to_owned(),
             };
             format.print(&client.control_resync(ControlResync::SharePercent(percent))?, |_| done)

@@ -51,7 +51,10 @@ pub(crate) fn way_back(way: &WayBack) -> Vec<String> {
         let (time, writes) = (roughly(way.seconds_with_share), way.writes_percent_with_share);
         format!("with `resync share {percent}%`, about {time}, and writes slowed to {writes}%")
     });
-    [format!("site {site} has missed {left}, which {time},"), link].into_iter().chain(share).collect()
+    [format!("site {site} has missed {left}, which {time},"), link]
+        .into_iter()
+        .chain(share)
+        .collect()
 }
 
 /// The sums over all resyncs towards one site.

@@ -87,7 +87,10 @@ impl Volumes {
         };
         let (write_limit, site) = (volumes.write_limit.clone(), settings.site);
         let limit = move |limits: [_; 2]| _ = write_limit.send_replace(limits[site.index()]);
-        Ok((volumes, sync::gateway(manager, settings.id, cached, introducer, publish, limit, status)))
+        Ok((
+            volumes,
+            sync::gateway(manager, settings.id, cached, introducer, publish, limit, status),
+        ))
     }
 
     pub(super) fn new(directory: watch::Receiver<Directory>, vouch: Vouch) -> Volumes {

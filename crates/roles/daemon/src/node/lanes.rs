@@ -15,9 +15,9 @@ use twinsite_protocol::types::ids::Lane;
 use twinsite_settings::{LANES_MAX, NodeSettings};
 
 use super::assistant::{Assistant, Delegation};
-use super::lane_news::{Board, Poster};
 use super::diverged::DivergedHandle;
 use super::engines::{Engines, Storage};
+use super::lane_news::{Board, Poster};
 use super::orders::LaneHandle;
 use super::shutdown::Handover;
 use super::space::SpaceWatcher;

@@ -14,11 +14,11 @@
 //! The state machine decides when a write is committed and may be acknowledged.
 
 mod assistant;
-mod lane_news;
 mod disk_probe;
 mod diverged;
 mod engines;
 mod keys;
+mod lane_news;
 mod lanes;
 mod orders;
 mod shutdown;

@@ -85,11 +85,4 @@ mod tests {
         assert_eq!(of_100(&[within]), [(0, 100)]);
         assert_eq!(of_100(&[within, stream(1, 5, 900)]), [(1, 100)]);
     }
-
-    #[test]
-    #[should_panic(expected = "neither can end")]
-    fn known_issue_two_nodes_whose_groups_each_write_over_half_the_cap_keep_half_each() {
-        let shares = of_100(&[stream(0, 50, 900), stream(1, 50, 900)]);
-        assert!(shares.iter().any(|(_, share)| *share > 60), "neither can end");
-    }
 }

@@ -170,7 +170,8 @@ impl State {
         for (group, rates) in self.traffic.by_site(self.now) {
             for ((sample, behind), rates) in samples.iter_mut().zip(&backlogs).zip(rates) {
                 sample.writes.extend(Some(rates.written_bytes).filter(|it| *it > 0.0));
-                sample.mirrored += if behind.contains_key(&group) { 0.0 } else { rates.written_bytes };
+                sample.mirrored +=
+                    if behind.contains_key(&group) { 0.0 } else { rates.written_bytes };
             }
         }
         let share = self.resync_control.share_percent.map(|it| f64::from(it) / 100.0);
@@ -178,8 +179,10 @@ impl State {
         let all = self.link_share.directions.iter_mut().zip(samples).zip(backlogs);
         for ((direction, mut sample), backlogs) in all {
             for (group, old) in &direction.backlogs {
-                let ended = Backlog { left: 0, copied: old.copied.saturating_add(old.left), ..*old };
-                let Some(new) = backlogs.get(group).or(Some(&ended).filter(|_| !old.is_away)) else {
+                let ended =
+                    Backlog { left: 0, copied: old.copied.saturating_add(old.left), ..*old };
+                let Some(new) = backlogs.get(group).or(Some(&ended).filter(|_| !old.is_away))
+                else {
                     continue;
                 };
                 let copied = new.copied.saturating_sub(old.copied);
@@ -237,7 +240,9 @@ mod tests {
             let limit = direction.limit.unwrap_or(f64::MAX);
             let writes = Vec::from_iter(wanted.iter().map(|it| limit.min(it * MB)));
             let spare = 100.0 * MB - writes.iter().sum::<f64>();
-            seen.iter_mut().zip(&writes).for_each(|(it, now)| *it = now + (*it - now) * decay(PERIOD));
+            seen.iter_mut()
+                .zip(&writes)
+                .for_each(|(it, now)| *it = now + (*it - now) * decay(PERIOD));
             let sample = Sample {
                 left: 1 << 40,
                 copied: spare.min(most * MB) as u64,
@@ -259,13 +264,18 @@ mod tests {
         assert_eq!(settle(&wanted, 100.0, Some(0.5)), (vec![2, 8, 20, 20], 50));
         assert_eq!(settle(&wanted, 100.0, Some(0.1)), (vec![2, 8, 30, 42], 18));
         assert_eq!(settle(&wanted, 100.0, None), (vec![2, 8, 30, 42], 18));
-        assert_eq!(settle(&wanted, 5.0, Some(0.5)), (vec![2, 8, 30, 42], 5), "the link is not full");
+        assert_eq!(
+            settle(&wanted, 5.0, Some(0.5)),
+            (vec![2, 8, 30, 42], 5),
+            "the link is not full"
+        );
     }
 
     #[test]
     fn the_way_back_allows_for_the_load() {
         let back = |written: f64| {
-            let direction = Direction { left: 9500, written, dirtied: written, ..Default::default() };
+            let direction =
+                Direction { left: 9500, written, dirtied: written, ..Default::default() };
             let it = direction.way_back(Site::B, (1000, LinkKnown::Set), 50);
             (it.seconds, it.seconds_with_share, it.writes_percent_with_share)
         };

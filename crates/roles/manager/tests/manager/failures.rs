@@ -64,8 +64,14 @@ fn a_split_is_followed_from_start_to_finish() {
 
     lab.start_node(B0);
     let (remaining_bytes, copied_bytes) = (9, 3);
-    let resync =
-        ResyncStatus { zero_bytes: 0, fills_link: false, joiner: B0, state: ResyncState::Copying, remaining_bytes, copied_bytes };
+    let resync = ResyncStatus {
+        zero_bytes: 0,
+        fills_link: false,
+        joiner: B0,
+        state: ResyncState::Copying,
+        remaining_bytes,
+        copied_bytes,
+    };
     lab.world().only_group().resyncs.push(resync);
     eventually((Resyncing, Some((remaining_bytes, copied_bytes))), || {
         let GroupView { state, resync, .. } = lab.group();

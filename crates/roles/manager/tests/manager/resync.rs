@@ -45,7 +45,14 @@ fn the_cap_is_shared_by_the_nodes_that_send() {
     lab.arbitrate(&[Site::A], Rule::Silence);
     for (state, of_a) in [(ResyncState::Copying, [2, 3, 3]), (ResyncState::Paused, [2, 2, 2])] {
         let joiner = lab.world().only_group().config.absent[0].node;
-        let resync = ResyncStatus { zero_bytes: 0, fills_link: false, joiner, state, remaining_bytes: 9, copied_bytes: 3 };
+        let resync = ResyncStatus {
+            zero_bytes: 0,
+            fills_link: false,
+            joiner,
+            state,
+            remaining_bytes: 9,
+            copied_bytes: 3,
+        };
         lab.world().only_group().resyncs = vec![resync];
         eventually([of_a, [2, 2, 2]], shares);
     }
@@ -228,7 +235,14 @@ fn expect_one_move_back_in_a_crossed_group(old_is_draining: bool, new_was_member
         };
         config.removed_replicas = config.absent.iter().map(removed).collect();
         let state = ResyncState::NoRoom { needed: 2, free: 1 };
-        let resync = |joiner| ResyncStatus { zero_bytes: 0, fills_link: false, joiner, state, remaining_bytes: 2, copied_bytes: 0 };
+        let resync = |joiner| ResyncStatus {
+            zero_bytes: 0,
+            fills_link: false,
+            joiner,
+            state,
+            remaining_bytes: 2,
+            copied_bytes: 0,
+        };
         group.resyncs = vec![resync(old.node), resync(spare)];
     }
     let moves = || {

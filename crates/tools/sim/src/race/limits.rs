@@ -1,9 +1,10 @@
 //! Once the cut has healed, every group that fits returns to sync, with several lanes, under a cap and
 //! on tight disks.
 
+use std::num::NonZeroU64;
 use std::time::Duration;
 
-use twinsite_protocol::gateway::VolumeAddress;
+use twinsite_protocol::gateway::{GatewayInput, VolumeAddress};
 use twinsite_protocol::node::NodeInput;
 use twinsite_protocol::types::extent::{BLOCK, Extent};
 use twinsite_protocol::types::ids::{Lane, NodeId, Site};
@@ -11,10 +12,11 @@ use twinsite_protocol::types::layout::ResyncLimit;
 use twinsite_protocol::types::status::ResyncState;
 use twinsite_protocol::types::version::Version;
 
-use super::{MIB, Race, Shard, WRITE};
+use super::{GATEWAY, MIB, Race, Shard, WRITE};
 use crate::agenda::ms;
 use crate::evidence::sector;
 use crate::rng::Rng;
+use crate::world::Input;
 
 const LANES: u8 = 4;
 const STEP: Duration = ms(25);
@@ -52,6 +54,8 @@ struct LimitedRace {
     writers: Vec<Writer>,
     /// The bytes that each node of site b has for staging. An admission gives them back.
     room: u64,
+    /// The limit on each volume's writes that a share of the link has set.
+    write_limit: Option<NonZeroU64>,
 }
 
 impl LimitedRace {
@@ -78,10 +82,13 @@ impl LimitedRace {
                 writers.push(writer);
             }
         });
-        LimitedRace { race, writers, room }
+        LimitedRace { race, writers, room, write_limit: None }
     }
 
     fn step(&mut self) {
+        if let Some(rate) = self.write_limit {
+            self.race.world.tell(GATEWAY, Input::Gateway(GatewayInput::LimitWrites(rate)));
+        }
         for writer in &mut self.writers {
             writer.due += writer.rate * STEP.as_millis() as u64 / 1000;
             writer.write_what_is_due(&mut self.race);
@@ -169,8 +176,7 @@ fn crosswise() -> Vec<Shard> {
 }
 
 #[test]
-#[should_panic(expected = "group 0 never ended")]
-fn known_issue_two_tight_nodes_that_each_hear_another_group_first_block_both() {
+fn two_tight_nodes_that_each_hear_another_group_first_block_neither() {
     let mut race = LimitedRace::begin(0, &crosswise(), None, 5 * MIB);
     for paused in [true, false] {
         let limit = ResyncLimit { paused, bytes_per_second: None };
@@ -180,6 +186,7 @@ fn known_issue_two_tight_nodes_that_each_hear_another_group_first_block_both() {
         (0..400).for_each(|_| race.step());
     }
     race.finish(0);
+    race.finish(1);
 }
 
 #[test]
@@ -209,5 +216,30 @@ fn every_group_that_fits_returns_to_sync() {
         {
             race.finish(shards[0].group);
         }
+    }
+}
+
+/// Each group has shards on both nodes of site b. The first outwrites any cap, unless a share slows it.
+#[test]
+fn so_does_every_group_on_two_tight_nodes_beside_one_that_cannot_end() {
+    for seed in 0..6 {
+        let rng = &mut Rng::new(seed);
+        let mut on_two = |id| {
+            let from = rng.below(3) as u32;
+            let halves = [[from, 0], [(from + 1) % 3, 1]];
+            halves.map(|nodes| group(id, nodes, [0; 4].map(|_| rng.one_of(&[1, 1, 2])))).concat()
+        };
+        let groups = [0, 1, 2].map(&mut on_two);
+        let cap = [None, Some(MIB), Some(MIB / 2)][seed as usize % 3];
+        let mut race = LimitedRace::begin(seed, &groups.concat(), cap, 18 * MIB);
+        race.race.set_priority(0, 1);
+        race.writers[..8].iter_mut().for_each(|writer| writer.rate = MIB / 2);
+        race.write_limit = NonZeroU64::new(WRITE).filter(|_| seed >= 3);
+        race.finish(1);
+        race.finish(2);
+        if race.write_limit.is_none() {
+            race.writers.iter_mut().for_each(|writer| writer.rate = 0);
+        }
+        race.finish(0);
     }
 }

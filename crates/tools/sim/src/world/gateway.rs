@@ -105,7 +105,10 @@ impl World {
             }
             &Input::Gateway(GatewayInput::LimitWrites(rate)) => {
                 for lane in self.topology.process_of(Peer::Gateway(id)) {
-                    self.deliver(lane, Event::Local(Input::Gateway(GatewayInput::LimitWrites(rate))));
+                    self.deliver(
+                        lane,
+                        Event::Local(Input::Gateway(GatewayInput::LimitWrites(rate))),
+                    );
                 }
                 return;
             }

@@ -99,7 +99,9 @@ impl Fixture {
 
     /// The copy that reported last is the source.
     fn feeding(mut self, joiner: &str, state: ResyncState) -> Fixture {
-        self.copies.last_mut().unwrap().resyncs.push(ResyncStatus { zero_bytes: 0, fills_link: false,
+        self.copies.last_mut().unwrap().resyncs.push(ResyncStatus {
+            zero_bytes: 0,
+            fills_link: false,
             joiner: node(joiner),
             state,
             remaining_bytes: 30,
