@@ -96,6 +96,8 @@ pub struct Need {
     pub is_comparing: bool,
     /// Whether it would hardly use a turn, because it has caught up, rests or is stuck.
     pub is_idle: bool,
+    /// Whether so little is left that it goes on without a turn.
+    pub is_ending: bool,
     /// Whether the operator's cap holds its node back.
     pub is_capped: bool,
     /// What it was last told. It is `Go` until its last chunk has been staged.

@@ -521,6 +521,7 @@ impl Source {
             write_rate: write_rate.min(Need::BYTES_MAX),
             is_comparing,
             is_idle: is_nearly_done || is_resting || self.joiner_is_held_out || self.is_stuck(cx),
+            is_ending: is_nearly_done,
             is_capped: cx.shared.resync.cap.is_reached(cx.now),
             turn: last
                 .and_then(|it| it.turn)

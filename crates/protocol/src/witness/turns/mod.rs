@@ -147,7 +147,8 @@ impl Group {
     }
 
     fn gives_way(&self) -> bool {
-        self.outrun_at.is_some() || self.sources.iter().all(|it| it.need.is_idle)
+        let all = |is: fn(&Need) -> bool| self.sources.iter().all(|it| is(&it.need));
+        (self.outrun_at.is_some() || all(|it| it.is_idle)) && !all(|it| it.is_ending)
     }
 
     fn is_active(&self) -> bool {
@@ -165,6 +166,9 @@ impl Group {
 
     fn rooms(&self, now: Instant) -> SmallVec<Room> {
         let may_grow = now < self.first_heard + GATHERING || !self.is_covered(|_| true);
+        // It may wait for its admission for any time.
+        let has_ended = self.sources.iter().all(|it| it.need.is_ending);
+        let unwritten_max = if has_ended { 0 } else { UNWRITTEN_MAX };
         let mut rooms = SmallVec::<Room>::new();
         for Source { need, .. } in &self.sources {
             let disk = need.joiner.disk();
@@ -180,7 +184,7 @@ impl Group {
             }
             for room in rooms.iter_mut().filter(|it| it.disk == disk) {
                 room.bytes = room.bytes.saturating_add(need.room);
-                room.unwritten = UNWRITTEN_MAX.min(room.unwritten + need.copied);
+                room.unwritten = unwritten_max.min(room.unwritten + need.copied);
                 room.free = room.free.min(need.free);
                 room.may_shrink |= need.is_comparing;
             }

@@ -34,6 +34,7 @@ fn need(left: u64, write_rate: u64) -> Need {
         write_rate,
         is_comparing: false,
         is_idle: false,
+        is_ending: false,
         is_capped: false,
         turn: None,
     }
