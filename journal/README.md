@@ -141,6 +141,8 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [shards-in-convoy](shards-in-convoy.md): keeping a group's shards together, so that none copies in vain.
 - [lulls](lulls.md): telling a queue from delays that wander.
 - [sharing-the-resync-cap](sharing-the-resync-cap.md): one cap among many nodes.
+- [one-turn-for-each-group](one-turn-for-each-group.md): who resyncs next, and the orders that were compared.
+- [a-share-for-resync](a-share-for-resync.md): slowing hosts evenly, and estimating the way back.
 - [deep-reads](deep-reads.md): many reads in flight, a joiner with no data, and the long cut as a whole.
 - [rot-and-resync](rot-and-resync.md): not passing a rotten block on.
 - [what-the-joiner-had](what-the-joiner-had.md): one record of the unwritten sectors, which no resync resets.

@@ -17,3 +17,5 @@ A claim ends with its attempt, its connection or a pause. One that is not advanc
 So can two groups that both have shards on two tight nodes, if each node hears from a different group first, by over a second. That is staged by `known_issue_two_tight_nodes_that_each_hear_another_group_first_block_both`.
 
 **Tests.** In the simulator's `race/limits.rs`: `groups_that_fit_one_at_a_time_all_return_and_one_that_does_not_stages_nothing`, `groups_with_shards_on_the_same_two_tight_nodes_both_return` and `every_group_that_fits_returns_to_sync`.
+
+**Since then** [the witness gives the turns](../one-turn-for-each-group.md), and the code and the known issues above have changed with that.

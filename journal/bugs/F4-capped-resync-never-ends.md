@@ -16,3 +16,5 @@ Any long resync could have done the same. So such groups still never end side by
 **Cost.** Each lane takes one lock in each tick. A move under a cap now copies at up to the cap, and not at a small part of it.
 
 **Tests.** `a_busy_lane_gets_the_part_of_the_cap_that_the_others_leave` in the simulator's `race/limits.rs`, and those of `state/cap_shares.rs`.
+
+**Since then** [the witness gives the turns](../one-turn-for-each-group.md), and the code and the known issues above have changed with that.

@@ -14,3 +14,5 @@ Time left is shown only after 15 s without such a window, and a total only if ev
 **Cost.** Priority no longer puts a move before a group at risk, or keeps a group first that cannot end.
 
 **Tests.** `a_group_that_outwrites_the_cap_lets_the_others_pass` in the simulator's `race/limits.rs`, `a_group_at_risk_goes_before_a_move_of_any_priority`, `a_remainder_that_rises_and_falls_has_no_time_left`, and `queued_groups_add_to_the_time_that_a_direction_needs`.
+
+**Since then** [the witness gives the turns](../one-turn-for-each-group.md), and the code and the known issues above have changed with that.

@@ -12,3 +12,5 @@ It lost its grant at once, the next group got what was free, and then neither co
 **Test.** `a_group_that_has_begun_loses_its_room_only_if_it_goes_on_not_fitting`, and that seed.
 
 **What remains.** A group whose need really outgrows the room keeps what it has staged. An earlier failure of that test, after a third group had been admitted, may have had this cause too, but its seed is gone. Both are known issues.
+
+**Since then** [the witness gives the turns](../one-turn-for-each-group.md), and the code and the known issues above have changed with that.

@@ -1,0 +1,26 @@
+# A share of the link for resync
+
+**Problem.** Resync yields to hosts, so at 82% of the link no order ends a cut in less than 2.3 times its length. An operator could not trade hosts' speed for a shorter time at risk, nor see during the cut how long it would be.
+
+## Options
+These were reasoned about, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| A higher floor or target in the throttle | Hosts then queue on the link, and their writes time out. |
+| Each node divides its own traffic | One node may have only resync left, and another only mirrored writes. |
+| Slow only the groups that are in sync | The others go on dirtying blocks, so nothing is gained until most are admitted. |
+| Slow every volume by one factor | Each needs a limit of its own, and every quiet guest feels it. |
+| **One limit for each volume's writes, at the gateways (chosen)** | |
+
+A gateway's limits already hold requests without failing them. The manager knows each volume's rate, so it computes the highest limit that leaves the share, and needs no loop that searches for it.
+The limit ends every reply to a gateway, and lapses after 2 s. So nothing is stored, and a manager that dies leaves nobody slowed.
+
+**The share is of the gain,** and not of the bytes copied. Just after a heal resync has the whole link, and still gains little, because the groups that wait dirty 70% as much.
+
+**What the link carries** is what crosses while a throttle says that the link's queue holds it back. A first design took the highest rate ever seen instead. Beside a resync that its disk limits, that would either have slowed hosts
+further and further for no gain, or have missed a link that had become slower.
+
+## The estimate
+It divides the backlog by what the load leaves, with half the groups admitted. In the [model](one-turn-for-each-group.md#the-order) that gives 1.52 times the least, and the chosen order takes 1.53.
+The link's rate cannot be measured during a cut, and a test that filled it beforehand would cost hosts their latency. So it is set, remembered from the last resync, or assumed, and `status` says which.
