@@ -44,7 +44,7 @@ Needs and turns are messages of their own, and no part of a report. So the rules
 A group whose need is unknown, because a shard is missing or it is being compared, begins only if that cannot matter.
 
 ## What went, and what did not
-The lanes' bids, the joiner's reservations and the lanes' setbacks are deleted, about 480 lines. The witness's plan and the sources' client have about 690, so there is more code than before, in one place.
+The lanes' bids, the joiner's reservations and the lanes' setbacks are deleted. Without tests, that took out 640 lines and added 970, so there is more code than before, in one place.
 A trial of 5 s still finds a group that outruns the cap. Lockstep stays, since a shard may have its turn while its sibling's node is busy.
 At version 19 every source goes ahead if its own lane fits, and a joiner grants whatever an old source asks.
 
