@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
-use crate::types::time::Instant;
+use crate::types::time::{Instant, TICK};
 
-/// The depth of the bucket, as time at the capped rate.
-const BURST: Duration = Duration::from_millis(50);
+/// The depth of the bucket, as time at the capped rate. Its last tick is only for reads that go first.
+const BURST: Duration = Duration::from_millis(75);
 
 /// If the cap has delayed nothing for this long, it is not what limits the resyncs.
 const SLACK_AFTER: Duration = Duration::from_secs(1);
@@ -70,12 +70,15 @@ impl Cap {
         self.tokens = (tokens, now);
     }
 
-    pub(super) fn allows_a_read(&mut self, now: Instant) -> bool {
+    /// A read that `goes_first` is allowed a tick sooner, since another lane could take all that comes in.
+    pub(super) fn allows_a_read(&mut self, now: Instant, goes_first: bool) -> bool {
         self.fill(now, 0.0);
-        if self.tokens.0 <= 0 {
+        let rate = self.rate().filter(|_| !goes_first).unwrap_or(0);
+        let is_allowed = self.tokens.0 > (rate as f64 * TICK.as_secs_f64()) as i64;
+        if !is_allowed {
             self.last_held = Some(now);
         }
-        self.tokens.0 > 0
+        is_allowed
     }
 
     pub(super) fn is_reached(&self, now: Instant) -> bool {

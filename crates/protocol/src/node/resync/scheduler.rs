@@ -35,11 +35,18 @@ pub(super) enum Rank {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct GroupRank {
-    /// Without a turn, a group only compares.
-    pub(super) lacks_turn: bool,
+    pub(super) standing: Standing,
     pub(super) importance: Importance,
     /// The bytes left to copy per million bytes of volume.
     pub(super) share: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Standing {
+    /// The next group has been given its turn already, and must not keep this one from its last bytes.
+    Ending,
+    HasTurn,
+    OnlyCompares,
 }
 
 impl Importance {
@@ -126,7 +133,8 @@ impl Scheduler {
     /// Whether the window and the rate cap allow another read. A frozen shard heeds
     /// only the window, and may use the window's reserve.
     pub(super) fn may_read(&mut self, now: Instant, rank: Rank) -> bool {
-        let is_allowed = self.cap.allows_a_read(now);
+        let is_ending = matches!(rank, Rank::Live(it, _) if it.standing == Standing::Ending);
+        let is_allowed = self.cap.allows_a_read(now, is_ending);
         let frozen = rank == Rank::Frozen;
         self.window.has_room_for(frozen) && (is_allowed || frozen)
     }

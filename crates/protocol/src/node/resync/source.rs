@@ -9,7 +9,7 @@ use super::lockstep::ShardLockstep;
 use super::map_transfer::MapTransfer;
 use super::origin_sectors::Incomplete;
 use super::path::QueuedChunk;
-use super::scheduler::{GroupRank, Rank};
+use super::scheduler::{GroupRank, Rank, Standing};
 use super::throttle::Urgency;
 use super::turn_client::Giver;
 use super::unread_extents;
@@ -573,8 +573,12 @@ impl Source {
         let rank = match self.urgency {
             Urgency::Frozen => Rank::Frozen,
             _ => {
-                let (lacks_turn, importance) = (!may_copy, self.importance);
-                let rank = GroupRank { lacks_turn, importance, share: group.share };
+                let standing = match may_copy {
+                    true if self.is_nearly_done(cx) => Standing::Ending,
+                    true => Standing::HasTurn,
+                    false => Standing::OnlyCompares,
+                };
+                let rank = GroupRank { standing, importance: self.importance, share: group.share };
                 Rank::Live(rank, own.share)
             }
         };

@@ -2,7 +2,8 @@
 //!
 //! Groups that share the link all end late, so the fewer the better. But nobody knows how much the link
 //! carries, or one group can fill. So a route begins with no limit, and then halves its **width** for as long as
-//! that costs little of the rate. A test can cost some, so only a long resync under load or a cap has any.
+//! the rate holds. If that falls, only a step with no limit shows whether the width or the load has done it.
+//! A trial can cost some of the rate, so only a long resync under load or a cap has any.
 
 use std::time::Duration;
 
@@ -11,14 +12,17 @@ use super::meter::Meter;
 use crate::types::time::Instant;
 
 /// A width is kept for one step. Its first part does not count, because windows and shares of the cap adapt.
-const STEP: Duration = Duration::from_secs(5);
+const STEP: Duration = Duration::from_secs(6);
 const SETTLING: Duration = Duration::from_secs(2);
 
-/// A width is too narrow if it carries less than this much of the rate with no limit.
-const GOOD_ENOUGH: f64 = 0.8;
+/// A width is too narrow if it carries less than this much of the rate with no limit. Under load, most of
+/// that rate only makes up for new writes. Under a cap, it is worth more that one group ends at all.
+const GOOD_ENOUGH: f64 = 0.95;
+const GOOD_ENOUGH_CAPPED: f64 = 0.8;
 
-/// For this long neither such a verdict nor that rate is tested again.
+/// For this long no verdict is tested again. That doubles with each width in a row that proves too narrow.
 const MEMORY: Duration = Duration::from_secs(60);
+const DOUBLINGS_MAX: u32 = 4;
 
 /// A resync is long if it has this many seconds to go.
 const LONG_SECONDS: u64 = 30;
@@ -45,12 +49,13 @@ pub(super) struct Route {
     step_began: Option<Instant>,
     /// The bytes that count for this step.
     copied: u64,
-    /// The rate in bytes a second when the width last held nothing back, and when that was.
-    full: (u64, Instant),
-    /// The width before that was measured again.
-    last_width: Option<usize>,
-    /// A width that has proved too narrow, and when it did.
+    /// The best rate in bytes a second since the width last held nothing back, and when that was.
+    best: (u64, Instant),
+    /// The width that this step is compared with, and its rate.
+    on_trial: Option<(usize, u64)>,
+    /// A width that has proved too narrow, and until when that counts.
     too_narrow: Option<(usize, Instant)>,
+    failures: u32,
 }
 
 impl Route {
@@ -76,7 +81,7 @@ impl Route {
     }
 
     fn is_loaded(&self) -> bool {
-        self.demand.write_rate > self.full.0 / LOADED_PARTS
+        self.demand.write_rate > self.best.0 / LOADED_PARTS
     }
 
     /// What its groups' hosts write on average, if that matters.
@@ -86,7 +91,7 @@ impl Route {
 
     /// Whether its groups have as much of it as they will get.
     pub(super) fn is_settled(&self, now: Instant) -> bool {
-        self.demand.busy <= 1 || self.too_narrow.is_some_and(|(_, at)| now < at + MEMORY)
+        self.demand.busy <= 1 || self.too_narrow.is_some_and(|(_, until)| now < until)
     }
 
     pub(super) fn tick(&mut self, now: Instant, demand: Demand) {
@@ -98,29 +103,35 @@ impl Route {
         let rate =
             (std::mem::take(&mut self.copied) as f64 / (took - SETTLING).as_secs_f64()) as u64;
         self.step_began = Some(now);
-        self.too_narrow.take_if(|(_, at)| now >= *at + MEMORY);
-        let binding = self.width.filter(|width| demand.busy >= *width);
-        if binding.is_none() {
-            self.full = (rate, now);
-        }
-        let is_long = demand.left / LONG_SECONDS > rate.saturating_sub(demand.write_rate);
-        let least = self.too_narrow.map_or(1, |(width, _)| 2 * width);
-        self.width = match binding {
-            _ if !demand.is_capped && !self.is_loaded() => None,
-            None if demand.is_capped || is_long => {
-                Some(self.last_width.take().unwrap_or(demand.busy / 2).max(least))
+        self.too_narrow.take_if(|(_, until)| now >= *until);
+        let enough = if demand.is_capped { GOOD_ENOUGH_CAPPED } else { GOOD_ENOUGH };
+        let is_worse = |one: u64, other: u64| (one as f64) < other as f64 * enough;
+        let next = match self.width.filter(|width| demand.busy >= *width) {
+            Some(width) => {
+                // Under a cap, more groups would get no more.
+                let is_due = now >= self.best.1 + MEMORY && !demand.is_capped;
+                self.on_trial = (is_due || is_worse(rate, self.best.0)).then_some((width, rate));
+                self.best.0 = self.best.0.max(rate);
+                self.on_trial.is_none().then_some(width / 2)
             }
-            None => None,
-            Some(width) if (rate as f64) < self.full.0 as f64 * GOOD_ENOUGH => {
-                self.too_narrow = Some((width, now));
-                Some(2 * width)
+            None => {
+                self.best = (rate, now);
+                let is_long = demand.left / LONG_SECONDS > rate.saturating_sub(demand.write_rate);
+                match self.on_trial.take() {
+                    Some((width, narrow)) if is_worse(narrow, rate) => {
+                        self.too_narrow = Some((width, now + MEMORY * (1 << self.failures)));
+                        self.failures = DOUBLINGS_MAX.min(self.failures + 1);
+                        Some(width)
+                    }
+                    Some((width, _)) => {
+                        self.failures = if self.too_narrow.is_some() { self.failures } else { 0 };
+                        Some(width)
+                    }
+                    None => (is_long || demand.is_capped).then_some(demand.busy / 2),
+                }
             }
-            // Under a cap, more groups would get no more.
-            Some(width) if now >= self.full.1 + MEMORY && !demand.is_capped => {
-                self.last_width = Some(width);
-                None
-            }
-            Some(width) => Some((width / 2).max(least)),
         };
+        let least = self.too_narrow.map_or(1, |(width, _)| 2 * width);
+        self.width = next.filter(|_| demand.is_capped || self.is_loaded()).map(|it| it.max(least));
     }
 }
