@@ -364,6 +364,7 @@ impl Turns {
             demand.groups += 1;
             demand.busy += usize::from(group.sources.iter().any(Source::is_busy));
             demand.is_capped |= group.sources.iter().any(|it| it.is_busy() && it.need.is_capped);
+            demand.is_full |= group.sources.iter().any(|it| it.is_busy() && it.need.fills_link);
             demand.left = demand.left.saturating_add(group.sum(|it| it.left));
             demand.write_rate = demand.write_rate.saturating_add(group.sum(|it| it.write_rate));
         }

@@ -37,6 +37,8 @@ pub(super) struct Demand {
     /// Those that use their turns.
     pub(super) busy: usize,
     pub(super) is_capped: bool,
+    /// Whether the link may be what holds them back.
+    pub(super) is_full: bool,
     pub(super) left: u64,
     pub(super) write_rate: u64,
 }
@@ -112,7 +114,8 @@ impl Route {
                 let is_due = now >= self.best.1 + MEMORY && !demand.is_capped;
                 self.on_trial = (is_due || is_worse(rate, self.best.0)).then_some((width, rate));
                 self.best.0 = self.best.0.max(rate);
-                self.on_trial.is_none().then_some(width / 2)
+                let may_narrow = demand.is_full || demand.is_capped;
+                self.on_trial.is_none().then_some(if may_narrow { width / 2 } else { width })
             }
             None => {
                 self.best = (rate, now);
@@ -127,7 +130,9 @@ impl Route {
                         self.failures = if self.too_narrow.is_some() { self.failures } else { 0 };
                         Some(width)
                     }
-                    None => (is_long || demand.is_capped).then_some(demand.busy / 2),
+                    None => {
+                        (is_long && demand.is_full || demand.is_capped).then_some(demand.busy / 2)
+                    }
                 }
             }
         };

@@ -16,6 +16,8 @@ struct Fleet {
     disk: u64,
     mirrored: u64,
     is_capped: bool,
+    /// Whether the sources take their own delays for the link's.
+    has_busy_threads: bool,
     ended: Vec<u64>,
 }
 
@@ -36,6 +38,7 @@ fn need(left: u64, write_rate: u64) -> Need {
         is_idle: false,
         is_ending: false,
         is_capped: false,
+        fills_link: false,
         turn: None,
     }
 }
@@ -46,9 +49,9 @@ impl Fleet {
         let group = |(id, (left, rate)): (u64, &(u64, u64))| {
             (GroupId(id.into()), (NodeId(id), need(left * MIB, rate * MIB)))
         };
-        let (turns, now, mirrored, is_capped, ended) = Default::default();
+        let (turns, now, mirrored, is_capped, has_busy_threads, ended) = Default::default();
         let (behind, link, disk) = ((0..).zip(groups).map(group).collect(), link * MIB, disk * MIB);
-        Fleet { turns, now, behind, link, disk, mirrored, is_capped, ended }
+        Fleet { turns, now, behind, link, disk, mirrored, is_capped, has_busy_threads, ended }
     }
 
     /// Runs until `count` groups have ended, and returns the seconds since the start.
@@ -66,6 +69,7 @@ impl Fleet {
                 let copied = if need.turn == Some(Turn::Go) { each } else { 0 };
                 need.left = (need.left + need.write_rate / 10).saturating_sub(copied);
                 (need.copied, need.is_capped) = (need.copied + copied, self.is_capped);
+                need.fills_link = each < self.disk / 10 || self.has_busy_threads;
                 let needs = Vec::from_iter((need.left > 0).then_some(*need));
                 self.turns.hear(self.now, *id, *node, needs);
                 if need.left == 0 {
@@ -95,6 +99,8 @@ fn on_a_loaded_link_the_group_that_has_missed_the_most_has_it_alone() {
 fn sources_that_cannot_fill_the_link_alone_go_on_side_by_side() {
     let took = Fleet::of(&[(4000, 5); 8], 1000, 20).finish(8);
     assert!(took < 4000 / (20 - 5) * 11 / 10, "{took} s");
+    let took = Fleet { has_busy_threads: true, ..Fleet::of(&[(4000, 5); 8], 1000, 20) }.finish(8);
+    assert!(took < 4000 / (20 - 5) * 12 / 10, "{took} s with trials");
 }
 
 #[test]
