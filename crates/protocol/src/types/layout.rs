@@ -119,6 +119,9 @@ pub struct ResyncPolicy {
 pub struct ResyncLimit {
     pub paused: bool,
     pub bytes_per_second: Option<u64>,
+    /// Whether resync has a share of the link, for which it accepts a longer queue there.
+    #[serde(default, with = "crate::util::since_20")]
+    pub has_share: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,7 +9,14 @@ use crate::cluster::{A, B, Cluster, WITNESS};
 /// Site a has won a split, and will not resync site b.
 fn split() -> Cluster {
     let mut cluster = Cluster::in_sync();
-    cluster.tell(A, NodeInput::ResyncLimit(ResyncLimit { paused: true, bytes_per_second: None }));
+    cluster.tell(
+        A,
+        NodeInput::ResyncLimit(ResyncLimit {
+            paused: true,
+            bytes_per_second: None,
+            has_share: false,
+        }),
+    );
     cluster.cut_link();
     cluster.run_for(3000);
     cluster

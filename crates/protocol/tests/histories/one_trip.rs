@@ -13,7 +13,14 @@ const SURVIVOR: Peer = Peer::Node(A);
 /// Site a has won a split, has taken one write, and will not resync site b.
 fn split() -> Cluster {
     let mut cluster = Cluster::in_sync();
-    cluster.tell(A, NodeInput::ResyncLimit(ResyncLimit { paused: true, bytes_per_second: None }));
+    cluster.tell(
+        A,
+        NodeInput::ResyncLimit(ResyncLimit {
+            paused: true,
+            bytes_per_second: None,
+            has_share: false,
+        }),
+    );
     cluster.cut_link();
     cluster.run_for(3000);
     cluster.write(Site::A, 30..31, 7);

@@ -16,7 +16,7 @@ const B: Peer = Peer::Node(NodeId(1));
 pub(crate) fn split(witnesses: u8) -> Cluster {
     let mut cluster = Cluster::new(&layout(), witnesses);
     cluster.run_until("both serve", |it| it.serving_nodes() == [A, B]);
-    let paused = ResyncLimit { paused: true, bytes_per_second: None };
+    let paused = ResyncLimit { paused: true, bytes_per_second: None, has_share: false };
     cluster.tell(A, NodeInput::ResyncLimit(paused));
     cluster.cut(&[A], &[B]);
     cluster.run_for(3000);
@@ -877,7 +877,14 @@ fn a_listed_recorder_that_its_old_layout_lacks_is_waited_for() {
     }
     [A, B].into_iter().for_each(|node| cluster.tell(node, NodeInput::Layout(layout())));
     cluster.run_until("both serve", |it| it.serving_nodes() == [A, B]);
-    cluster.tell(A, NodeInput::ResyncLimit(ResyncLimit { paused: true, bytes_per_second: None }));
+    cluster.tell(
+        A,
+        NodeInput::ResyncLimit(ResyncLimit {
+            paused: true,
+            bytes_per_second: None,
+            has_share: false,
+        }),
+    );
     cluster.stop(B);
     cluster.run_for(3000);
     let old = cluster.disk(A);

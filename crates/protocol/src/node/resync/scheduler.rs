@@ -183,6 +183,7 @@ impl Scheduler {
             if path.is_on_link() {
                 path.throttle.note_live(now, live_bytes / on_link);
             }
+            path.throttle.has_share = self.limit.has_share && path.crosses_link;
             path.throttle.probe_rtt = self.probe_rtt;
             path.throttle.no_foreground = !(path.crosses_link && foreground_active);
             path.send(now, Peer::Node(*joiner), connections);

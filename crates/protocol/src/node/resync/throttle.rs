@@ -86,6 +86,8 @@ impl Urgency {
 pub(super) struct Throttle {
     /// Whether no mirrored write is known to share the link.
     pub(super) no_foreground: bool,
+    /// Whether hosts are slowed for it if need be, so that it must not leave the link unused.
+    pub(super) has_share: bool,
     pub(super) probe_rtt: ProbeRtt,
     /// The chunks and probes that await a receipt, each with the time of sending.
     sent: VecDeque<(Sent, Instant)>,
@@ -125,6 +127,7 @@ impl Default for Throttle {
     fn default() -> Throttle {
         Throttle {
             no_foreground: false,
+            has_share: false,
             probe_rtt: ProbeRtt::default(),
             sent: VecDeque::new(),
             in_flight: 0,
@@ -227,7 +230,7 @@ impl Throttle {
             _ if self.probe_rtt.phase(now) != Phase::Sending => 0,
             Urgency::BlockingWrites => window,
             _ if self.probe_rtt.active_time(now, now.since(gap_began)) < pacing_gap => 0,
-            _ if self.no_foreground => window,
+            _ if self.no_foreground || self.has_share => window,
             Urgency::Background => {
                 let window = window as f64 - self.burst_estimator.bytes().max(-(window as f64));
                 // After a probe pause the window opens gradually over one round trip, so that the
@@ -287,6 +290,7 @@ impl Throttle {
         let target = least.max(base_rtt / 20).max(noise).mul_f64(bias);
         match self.round.held_back {
             Some(Urgency::BlockingWrites | Urgency::Frozen) => target.max(base_rtt / 2),
+            _ if self.has_share => target.max(base_rtt / 2).max(TARGET_NO_FOREGROUND + 2 * noise),
             Some(Urgency::Background) | None => target,
         }
     }

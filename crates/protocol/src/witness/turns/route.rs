@@ -20,6 +20,12 @@ const SETTLING: Duration = Duration::from_secs(2);
 const GOOD_ENOUGH: f64 = 0.95;
 const GOOD_ENOUGH_CAPPED: f64 = 0.8;
 
+/// A step ends at once if the rate falls to one part in this many. One throttle can be far too timid for a while.
+const COLLAPSE_PARTS: u64 = 2;
+
+/// Without a cap, a second group makes up for that, and for the gap between two turns.
+const WIDTH_MIN: usize = 2;
+
 /// For this long no verdict is tested again. That doubles with each width in a row that proves too narrow.
 const MEMORY: Duration = Duration::from_secs(60);
 const DOUBLINGS_MAX: u32 = 4;
@@ -99,7 +105,11 @@ impl Route {
     pub(super) fn tick(&mut self, now: Instant, demand: Demand) {
         self.demand = demand;
         let took = now.since(*self.step_began.get_or_insert(now));
-        if took < STEP {
+        let has_collapsed = self.width.is_some_and(|width| demand.busy >= width)
+            && !demand.is_capped
+            && took > SETTLING + SETTLING / 4
+            && self.recent(now) < self.best.0 / COLLAPSE_PARTS;
+        if took < STEP && !has_collapsed {
             return;
         }
         let rate =
@@ -112,7 +122,8 @@ impl Route {
             Some(width) => {
                 // Under a cap, more groups would get no more.
                 let is_due = now >= self.best.1 + MEMORY && !demand.is_capped;
-                self.on_trial = (is_due || is_worse(rate, self.best.0)).then_some((width, rate));
+                self.on_trial = (is_due || has_collapsed || is_worse(rate, self.best.0))
+                    .then_some((width, rate));
                 self.best.0 = self.best.0.max(rate);
                 let may_narrow = demand.is_full || demand.is_capped;
                 self.on_trial.is_none().then_some(if may_narrow { width / 2 } else { width })
@@ -136,7 +147,8 @@ impl Route {
                 }
             }
         };
-        let least = self.too_narrow.map_or(1, |(width, _)| 2 * width);
+        let least = if demand.is_capped { 1 } else { WIDTH_MIN };
+        let least = self.too_narrow.map_or(least, |(width, _)| least.max(2 * width));
         self.width = next.filter(|_| demand.is_capped || self.is_loaded()).map(|it| it.max(least));
     }
 }

@@ -87,12 +87,12 @@ impl Fleet {
 }
 
 #[test]
-fn on_a_loaded_link_the_group_that_has_missed_the_most_has_it_alone() {
-    let mut fleet = Fleet::of(&[(500, 2), (4000, 10), (1000, 4), (600, 2)], 50, 1000);
+fn on_a_loaded_link_the_two_groups_that_have_missed_the_most_have_it_alone() {
+    let mut fleet = Fleet::of(&[(500, 2), (4000, 5), (3000, 5), (600, 2), (400, 1)], 50, 1000);
     let took = fleet.finish(1);
-    assert_eq!(fleet.ended, [1]);
-    assert!(took < 4000 / (50 - 10) * 12 / 10, "{took} s");
-    fleet.finish(4);
+    assert_eq!(fleet.ended, [2]);
+    assert!(took < 3000 / (25 - 5) * 12 / 10, "{took} s");
+    fleet.finish(5);
 }
 
 #[test]

@@ -62,7 +62,8 @@ impl State {
     /// Every other lane gets the part that it would have if all were sending, so that it can start a
     /// resync while the manager is down.
     pub(super) fn share_resync_cap(&mut self) {
-        let ResyncControl { paused, cap_bytes_per_second: cap, .. } = self.resync_control;
+        let ResyncControl { paused, cap_bytes_per_second: cap, share_percent, .. } =
+            self.resync_control;
         for site in Site::BOTH {
             let shares = cap.map(|cap| cap_shares::of(cap, &self.streams_from(site)));
             let nodes = self.fleet.present().filter(|node| node.site == site);
@@ -75,7 +76,8 @@ impl State {
                 let part = share.map(|share| share / pool.len() as u64);
                 let bytes_per_second =
                     cap.map(|cap| part.unwrap_or(cap / lanes.len() as u64).max(1));
-                let limit = ResyncLimit { paused, bytes_per_second };
+                let limit =
+                    ResyncLimit { paused, bytes_per_second, has_share: share_percent.is_some() };
                 for (_, lane) in pool {
                     self.orders.tell(*lane, Subject::ResyncLimit, NodeOrder::ResyncLimit(limit));
                 }

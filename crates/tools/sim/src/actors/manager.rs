@@ -378,7 +378,8 @@ impl Manager {
     fn hinder_resync(&mut self, world: &mut World, evidence: &mut Evidence) {
         let nodes = world.topology.nodes();
         let Some(node) = world.rng.pick(nodes) else { return };
-        let limit = |paused, bytes_per_second| ResyncLimit { paused, bytes_per_second };
+        let limit =
+            |paused, bytes_per_second| ResyncLimit { paused, bytes_per_second, has_share: false };
         let input = match world.rng.within(0..=3) {
             0 => NodeInput::ResyncLimit(limit(true, None)),
             1 => NodeInput::ResyncLimit(limit(false, Some(world.rng.within(4096..=1 << 20)))),

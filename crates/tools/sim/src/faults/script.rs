@@ -66,7 +66,7 @@ impl Nemesis {
                 self.swap_witness_disk(world, evidence, WitnessId(0), capture);
             }
             Action::PauseResync(node, paused) => {
-                let limit = ResyncLimit { paused, bytes_per_second: None };
+                let limit = ResyncLimit { paused, bytes_per_second: None, has_share: false };
                 for lane in world.topology.lanes_of(node) {
                     world.tell(Peer::Node(lane), Input::Node(NodeInput::ResyncLimit(limit)));
                 }

@@ -68,7 +68,11 @@ impl LimitedRace {
                 race.tell(lane, NodeInput::InForce(Version::NEWEST));
                 race.tell(
                     lane,
-                    NodeInput::ResyncLimit(ResyncLimit { paused: false, bytes_per_second }),
+                    NodeInput::ResyncLimit(ResyncLimit {
+                        paused: false,
+                        bytes_per_second,
+                        has_share: false,
+                    }),
                 );
                 race.tell(lane, NodeInput::FreeSpace(room));
             }
@@ -179,7 +183,7 @@ fn crosswise() -> Vec<Shard> {
 fn two_tight_nodes_that_each_hear_another_group_first_block_neither() {
     let mut race = LimitedRace::begin(0, &crosswise(), None, 5 * MIB);
     for paused in [true, false] {
-        let limit = ResyncLimit { paused, bytes_per_second: None };
+        let limit = ResyncLimit { paused, bytes_per_second: None, has_share: false };
         for lane in race.race.world.topology.lanes_of(NodeId(2)) {
             race.race.tell(lane, NodeInput::ResyncLimit(limit));
         }
