@@ -100,8 +100,6 @@ pub struct Need {
     pub is_ending: bool,
     /// Whether the operator's cap holds its node back.
     pub is_capped: bool,
-    /// Whether a queue on its path does. That may be the link's.
-    pub fills_link: bool,
     /// What it was last told. It is `Go` until its last chunk has been staged.
     pub turn: Option<Turn>,
 }

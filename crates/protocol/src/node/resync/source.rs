@@ -522,7 +522,6 @@ impl Source {
             is_comparing,
             is_idle: is_nearly_done || is_resting || self.joiner_is_held_out || self.is_stuck(cx),
             is_ending: is_nearly_done,
-            fills_link: self.fills_link,
             is_capped: cx.shared.resync.cap.is_reached(cx.now),
             turn: last
                 .and_then(|it| it.turn)

@@ -5,7 +5,7 @@
 //!
 //! 1. the joining disks have room for the whole group, beside what the groups that have begun still need;
 //! 2. the groups before it do not keep its own disk busy; and
-//! 3. they do not [fill its route](route).
+//! 3. under a cap, they do not [fill its route](route).
 //!
 //! A group that has begun goes first for room, so two cannot each take half of it. One that cannot end now
 //! holds neither room, disk nor link. Nothing here is saved, and no rule of safety rests on it.
@@ -364,8 +364,6 @@ impl Turns {
             demand.groups += 1;
             demand.busy += usize::from(group.sources.iter().any(Source::is_busy));
             demand.is_capped |= group.sources.iter().any(|it| it.is_busy() && it.need.is_capped);
-            demand.is_full |= group.sources.iter().any(|it| it.is_busy() && it.need.fills_link);
-            demand.left = demand.left.saturating_add(group.sum(|it| it.left));
             demand.write_rate = demand.write_rate.saturating_add(group.sum(|it| it.write_rate));
         }
         self.routes.retain(|way, _| demands.contains_key(way));

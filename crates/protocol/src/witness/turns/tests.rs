@@ -16,8 +16,6 @@ struct Fleet {
     disk: u64,
     mirrored: u64,
     is_capped: bool,
-    /// Whether the sources take their own delays for the link's.
-    has_busy_threads: bool,
     ended: Vec<u64>,
 }
 
@@ -38,7 +36,6 @@ fn need(left: u64, write_rate: u64) -> Need {
         is_idle: false,
         is_ending: false,
         is_capped: false,
-        fills_link: false,
         turn: None,
     }
 }
@@ -49,9 +46,9 @@ impl Fleet {
         let group = |(id, (left, rate)): (u64, &(u64, u64))| {
             (GroupId(id.into()), (NodeId(id), need(left * MIB, rate * MIB)))
         };
-        let (turns, now, mirrored, is_capped, has_busy_threads, ended) = Default::default();
+        let (turns, now, mirrored, is_capped, ended) = Default::default();
         let (behind, link, disk) = ((0..).zip(groups).map(group).collect(), link * MIB, disk * MIB);
-        Fleet { turns, now, behind, link, disk, mirrored, is_capped, has_busy_threads, ended }
+        Fleet { turns, now, behind, link, disk, mirrored, is_capped, ended }
     }
 
     /// Runs until `count` groups have ended, and returns the seconds since the start.
@@ -69,7 +66,6 @@ impl Fleet {
                 let copied = if need.turn == Some(Turn::Go) { each } else { 0 };
                 need.left = (need.left + need.write_rate / 10).saturating_sub(copied);
                 (need.copied, need.is_capped) = (need.copied + copied, self.is_capped);
-                need.fills_link = each < self.disk / 10 || self.has_busy_threads;
                 let needs = Vec::from_iter((need.left > 0).then_some(*need));
                 self.turns.hear(self.now, *id, *node, needs);
                 if need.left == 0 {
@@ -87,20 +83,19 @@ impl Fleet {
 }
 
 #[test]
-fn on_a_loaded_link_the_two_groups_that_have_missed_the_most_have_it_alone() {
-    let mut fleet = Fleet::of(&[(500, 2), (4000, 5), (3000, 5), (600, 2), (400, 1)], 50, 1000);
-    let took = fleet.finish(1);
-    assert_eq!(fleet.ended, [2]);
-    assert!(took < 3000 / (25 - 5) * 12 / 10, "{took} s");
-    fleet.finish(5);
+fn under_load_a_node_first_sends_the_group_that_has_missed_the_most_and_otherwise_the_least() {
+    for (rate, order) in [(2, [1, 2, 0]), (0, [0, 2, 1])] {
+        let mut fleet = Fleet::of(&[(100, rate), (4000, 2 * rate), (600, 2 * rate)], 20, 1000);
+        fleet.behind.values_mut().for_each(|(node, _)| *node = NodeId(0));
+        fleet.finish(3);
+        assert_eq!(fleet.ended, order);
+    }
 }
 
 #[test]
 fn sources_that_cannot_fill_the_link_alone_go_on_side_by_side() {
     let took = Fleet::of(&[(4000, 5); 8], 1000, 20).finish(8);
     assert!(took < 4000 / (20 - 5) * 11 / 10, "{took} s");
-    let took = Fleet { has_busy_threads: true, ..Fleet::of(&[(4000, 5); 8], 1000, 20) }.finish(8);
-    assert!(took < 4000 / (20 - 5) * 12 / 10, "{took} s with trials");
 }
 
 #[test]
