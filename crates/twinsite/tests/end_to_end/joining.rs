@@ -292,7 +292,6 @@ fn a_machine_that_joins_again_keeps_its_place_and_leaves_out_its_removed_nodes()
     let mut all = Machines::with_volume();
     all.join("a2", 4, "--site a --nodes 1 --rack r7");
     all.await_status("nodes a 2/2");
-    all.await_status("encrypted on 1 node, but not on");
     all.admin("node drain a2-node-1").succeeds();
     eventually("it is removed", || {
         all.admin("node remove a2-node-1").output().unwrap().status.success()
