@@ -115,6 +115,23 @@ fn a_node_without_its_key_changes_nothing_and_an_old_or_empty_folder_is_refilled
 }
 
 #[test]
+fn a_backup_is_encrypted_although_the_manager_has_heard_no_node_when_it_begins() {
+    let lab = Lab::up("--encrypt");
+    lab.add_volume("v", "g", "a", "4MiB");
+    write(&lab, "a", &mut vec![0; 4 << 20], 0, &marked(1, MIB));
+    for step in ["cut manager-0 a", "cut manager-0 b", "stop manager-0", "start manager-0"] {
+        lab.control(step).succeeds();
+    }
+    let mut backup =
+        lab.admin(&format!("backup update kept --group g --gateway {}", lab.gateway("a")));
+    let mut backup = backup.env("XDG_CONFIG_HOME", lab.path("home")).spawn().unwrap();
+    eventually("it has begun", || lab.path("kept/1").exists());
+    lab.control("heal").succeeds();
+    assert!(backup.wait().unwrap().success());
+    assert_eq!(showing(&lab, "kept"), "");
+}
+
+#[test]
 fn a_deployment_is_encrypted_node_by_node_and_its_backups_then_need_their_own_key() {
     let (lab, image) = (Lab::with_volume("4MiB"), &mut vec![0; 4 << 20]);
     write(&lab, "a", image, 512, &marked(1, MIB));

@@ -46,7 +46,7 @@ pub(super) fn run(
     gateway.reach()?;
     let is_source_encrypted = client.group(&group)?.encrypted;
     let (mut folder, _lock) = locks::to_change(path, &group)?;
-    let key = encryption.apply(&mut folder, is_source_encrypted)?;
+    let mut key = encryption.apply(&mut folder, is_source_encrypted)?;
     let can_go_on = |point: &Point| {
         snapshots.iter().any(|it| it.name == point.snapshot && it.state == SnapshotState::Ready)
             && volumes.iter().filter(|it| point.has(it)).count() == point.volumes.len()
@@ -61,6 +61,13 @@ pub(super) fn run(
         drop_unsound(&mut folder)?;
     } else {
         begin(client, gateway, &mut folder, &volumes)?;
+        // A manager that has just started may have heard no node until they took the snapshot.
+        if !folder.is_encrypted() && client.group(&group)?.encrypted {
+            let empty = folder.unfinished.take();
+            key = encryption.apply(&mut folder, true)?;
+            folder.unfinished = empty;
+            folder.save()?;
+        }
     }
     let point = folder.unfinished.clone().expect("it has been begun");
     bar.set_length(point.volumes.values().map(|image| image.extent.size_bytes).sum());
