@@ -405,9 +405,10 @@ impl Shard {
         }
         let takes_writes =
             |route| matches!(route, Some(Route::Open(it)) if it != Preference::HoldsWrites);
-        let mut opens = false;
+        let mut turns = false;
         for (_, known) in self.routes.iter_mut().filter(|(replica, _)| *replica == node) {
-            opens = reaches(route) && !reaches(*known);
+            // A lost connection is left out, since the others have had no time to answer.
+            turns = route.is_some() && reaches(route) != reaches(*known);
             if takes_writes(route) && !takes_writes(*known) {
                 self.rerouted_at = self.rerouted_at.max(self.stalls.last(now));
             }
@@ -415,8 +416,8 @@ impl Shard {
                 self.route_changed_at = now;
             }
         }
-        let may_end_a_cut = opens && !self.is_surely_reached_beside(now, context, node);
-        if self.is_reached() != was_reached || may_end_a_cut {
+        let may_be_cut = turns && !self.is_surely_reached_beside(now, context, node);
+        if self.is_reached() != was_reached || may_be_cut {
             context.news.push(RouterOutput::Lapse(self.group, self.index));
         }
         if let Some(Route::Open(preference)) = route {

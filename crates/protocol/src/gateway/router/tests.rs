@@ -41,6 +41,7 @@ struct Fixture {
     to_confirm: Option<WriterStamp>,
     /// How often it has asked to have a write's host checked.
     host_checks: usize,
+    lapses: usize,
     /// How many promotions the timeline of each next commit has had. After these it has had none.
     promotions: Vec<u32>,
     saved: Acknowledged,
@@ -71,6 +72,7 @@ impl Fixture {
             applied: Vec::new(),
             to_confirm: None,
             host_checks: 0,
+            lapses: 0,
             promotions: Vec::new(),
             saved: Acknowledged::new(),
             saving: VecDeque::new(),
@@ -140,6 +142,7 @@ impl Fixture {
                 Effect::Local(RouterOutput::Done(_, answer, _)) => self.answer = Some(answer),
                 Effect::Local(RouterOutput::Confirm(_, stamp)) => self.to_confirm = Some(stamp),
                 Effect::Local(RouterOutput::CheckHost(_)) => self.host_checks += 1,
+                Effect::Local(RouterOutput::Lapse(..)) => self.lapses += 1,
                 Effect::Local(RouterOutput::SavePoints(changes)) => {
                     self.saving.push_back(changes);
                 }
@@ -829,4 +832,23 @@ fn bulk_waits_briefly_for_a_near_copy_that_is_changing_its_view() {
     assert!(fixture.unanswered.is_none(), "it has crossed the link");
     fixture.run([soon, open], 150);
     assert!(fixture.unanswered.is_some() || fixture.host_checks > 0, "it still waits");
+}
+
+#[test]
+fn a_brief_split_is_a_lapse_although_the_quiet_connection_across_the_link_outlasts_it() {
+    let open = Some(Route::Open(Preference::Leader));
+    for (far, lapses) in [(open, 0), (None, 1)] {
+        let mut fixture = Fixture::new([open; 2]);
+        fixture
+            .nodes
+            .iter_mut()
+            .for_each(|it| it.set_version(crate::types::version::Version::TAGGED));
+        fixture.run([open; 2], 1000);
+        fixture.lapses = 0;
+        for (near, millis) in [(open, 500), (Some(Route::Soon), 300), (Some(Route::Closed), 50)] {
+            fixture.run([near, far], millis);
+        }
+        assert!(fixture.connected[1]);
+        assert_eq!(fixture.lapses, lapses);
+    }
 }
