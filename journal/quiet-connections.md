@@ -49,7 +49,7 @@ which is on the branch `fleet-gateway-rest` and was not measured alone. The earl
 | A write's p99 | 35 to 225 ms | 4 ms, and 10 while each volume gets its first write | 10 ms |
 | The cut's stall, and errors at the heal | 3.8 s, 699 | 1.2 s, none | None |
 
-Idle hosts now add nothing to a fleet's cost, and 36 more gateways add 0.3 cores. **The aims for the cores are missed, and so is that of 1,000 nodes at 10,000 requests a second.**
+Idle hosts now add nothing to that fleet's cost, and 36 more gateways add 0.3 cores. **The aims for the cores are missed, and so is that of 1,000 nodes at 10,000 requests a second.**
 
 | Cores, and wake-ups a millisecond | Nodes' lanes | The link | Gateways' lanes | Manager and witness |
 |---|---|---|---|---|
