@@ -40,6 +40,7 @@ A steady copy stays so only through the hosts' traffic, so an event that somebod
 
 ## On real processes
 Release builds on 32 quiet AMD EPYC cores, in memory, with four lanes, 2 s of warm-up and 4 s measured, in turn. *After* has the first three changes. No read was wrong.
+The last two have not been measured, and should go if they gain nothing. *Before* is `c45b7d8f`, which itself took about 15% more than 0.4.1 (98 to 103 µs against 87, offered 400,000). That cause was not isolated.
 The first run of all met memory that had never been touched, so it flatters the change.
 
 | Volumes | Offered | Carried before, and µs a write | After |
