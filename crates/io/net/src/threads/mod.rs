@@ -12,6 +12,7 @@
 mod balance;
 pub(crate) mod here;
 mod lane;
+mod machine;
 mod post;
 #[cfg(test)]
 mod tests;
