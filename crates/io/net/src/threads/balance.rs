@@ -9,13 +9,7 @@ use std::time::{Duration, Instant};
 
 /// A process's only thread is overloaded once so many requests wait for it. With more threads the limit is
 /// divided by their number, since a further one then adds less to the process's cost.
-fn knob(i: usize) -> f64 {
-    static K: std::sync::LazyLock<Vec<f64>> = std::sync::LazyLock::new(|| {
-        let s = std::env::var("KNOBS").unwrap_or("32,9,0,96".into());
-        s.split(',').map(|it| it.parse().unwrap()).collect()
-    });
-    K[i]
-}
+const WAITING_MAX: f64 = 32.0;
 
 /// Two threads become one only if that is expected to stay below this part of its limit.
 const MERGE_BELOW: f64 = 0.5;
@@ -139,8 +133,6 @@ fn deal(heats: &[Duration], parts: usize) -> Vec<usize> {
 /// or empty if all stay.
 pub(super) struct Board<Door> {
     places: Vec<Place<Door>>,
-    /// The share of the machine's cores that is at work.
-    pub(super) machine_busy: f64,
     hold: Duration,
     last_split: Option<Instant>,
     /// The last merge since then.
@@ -157,13 +149,7 @@ struct Place<Door> {
 
 impl<Door> Default for Board<Door> {
     fn default() -> Self {
-        Board {
-            places: Vec::new(),
-            machine_busy: 0.0,
-            hold: HOLD_MIN,
-            last_split: None,
-            last_merge: None,
-        }
+        Board { places: Vec::new(), hold: HOLD_MIN, last_split: None, last_merge: None }
     }
 }
 
@@ -182,7 +168,7 @@ impl<Door: Clone> Board<Door> {
         heats: &[Duration],
         waiting: f64,
     ) -> Vec<Option<Door>> {
-        let parts = (waiting / self.limit(self.in_use())).ceil() as usize;
+        let parts = (waiting * self.in_use() as f64 / WAITING_MAX).ceil() as usize;
         let hottest = heats.iter().copied().max().unwrap_or_default();
         let parts = parts.min(heats.iter().filter(|heat| **heat >= hottest / IDLE_BELOW).count());
         if parts < 2 {
@@ -217,7 +203,7 @@ impl<Door: Clone> Board<Door> {
         let rank = |number: usize, load: Load| (load.rate as u64, Reverse(number));
         let steady =
             self.places.iter().enumerate().filter_map(|(number, it)| Some((number, it.load?)));
-        let limit = MERGE_BELOW * self.limit(self.in_use() - 1);
+        let limit = MERGE_BELOW * WAITING_MAX / (self.in_use() - 1).max(1) as f64;
         let roomy = steady.filter(|(_, other)| other.and(load).waiting() < limit);
         let best = roomy.map(|(number, other)| rank(number, other)).max();
         let Some((_, Reverse(taker))) = best.filter(|it| *it > rank(giver, load)) else {
@@ -225,12 +211,6 @@ impl<Door: Clone> Board<Door> {
         };
         self.last_merge = Some(now);
         Vec::from_iter((0..lanes).map(|_| self.shift(giver, taker)))
-    }
-
-    /// How many requests may wait for each of so many threads. A thread is dearer on a machine that is nearly full.
-    fn limit(&self, threads: usize) -> f64 {
-        let price = ((self.machine_busy - knob(1)).max(0.0) * knob(2)).exp2();
-        (price * knob(0) / threads.max(1) as f64).min(knob(3))
     }
 
     fn in_use(&self) -> usize {

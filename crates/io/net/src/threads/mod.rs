@@ -12,7 +12,6 @@
 mod balance;
 pub(crate) mod here;
 mod lane;
-mod machine;
 mod post;
 #[cfg(test)]
 mod tests;

@@ -14,7 +14,6 @@ use twinsite_busy_poll::errands;
 use super::balance::{Board, Meter, Verdict};
 use super::here::{AWAITS_ERRAND, with_busy_poll};
 use super::lane::Lane;
-use super::machine::Machine;
 use super::post::run_errand;
 use crate::alarm::Alarm;
 
@@ -28,7 +27,6 @@ pub(super) struct Worker {
     arrivals: mpsc::UnboundedReceiver<Lane>,
     lanes: Vec<Lane>,
     meter: Meter,
-    machine: Machine,
     alarm: Alarm,
 }
 
@@ -40,7 +38,7 @@ impl Worker {
         lane: Lane,
     ) -> Worker {
         let (meter, alarm) = (Meter::new(Instant::now()), Alarm::default());
-        Worker { number, board, arrivals, lanes: vec![lane], meter, machine: Machine::new(), alarm }
+        Worker { number, board, arrivals, lanes: vec![lane], meter, alarm }
     }
 
     pub(super) async fn run(mut self) -> Infallible {
@@ -97,17 +95,12 @@ impl Worker {
 
     fn balance(&mut self, verdict: Verdict, now: Instant) {
         let (count, heats) = (self.lanes.len(), self.lanes.iter().map(|lane| lane.heat));
-        let busy = self.machine.busy(now);
         // No thread waits for another. The next verdict comes soon.
         let takers = match (verdict, self.board.try_lock().as_deref_mut()) {
             (Verdict::Waiting(waiting), Ok(board)) if count > 1 => {
-                board.machine_busy = busy;
                 board.split(now, self.number, &Vec::from_iter(heats), waiting)
             }
-            (Verdict::Steady(load), Ok(board)) => {
-                board.machine_busy = busy;
-                board.merge(now, self.number, count, load)
-            }
+            (Verdict::Steady(load), Ok(board)) => board.merge(now, self.number, count, load),
             _ => Vec::new(),
         };
         self.lanes.iter_mut().for_each(|lane| lane.heat /= 2);
