@@ -55,7 +55,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [a-convoy-at-the-pool](a-convoy-at-the-pool.md): why a survivor carried little after a backlog, and collapsed in 12,000 groups.
 - [floods-and-storms](floods-and-storms.md): thousands of handshakes, overload, and a short window that did not ship.
 - [lanes-in-one-process](lanes-in-one-process.md): a node runs several whole state machines behind one port.
-- [lanes-share-threads](lanes-share-threads.md): lanes move between threads, by how many requests wait.
+- [lanes-share-threads](lanes-share-threads.md): lanes move between threads, by how many requests wait; and why the default is still four.
 - [restarts-are-not-felt](restarts-are-not-felt.md): a gateway leaves its sockets and its drain to its next run.
 - [gateway-lanes](gateway-lanes.md): a gateway's lanes own whole shards, and what a request costs there.
 - [the-gateways-turn](the-gateways-turn.md): what a write costs a gateway, and which lanes are the limit.

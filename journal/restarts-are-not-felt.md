@@ -22,3 +22,11 @@
 The message is left only once version 20 is in force, because 0.4.1 could not bind a socket that is still held. Its cost is that a host which connects within 2 s of a final stop waits for its refusal.
 
 The simulator seals every other run of a gateway at the moment when it is killed, with whatever is in flight, and gives the result to the next. That is harsher than a drain.
+
+## Results
+`scripts/bench-restart /dev/shm 4 4` stops and starts a gateway with the lab's commands, under four `qemu-io`. With a release build on a quiet machine, the longest write of each restart took **245, 244, 233 and 128 ms,** and none failed.
+The four waits were not timed one by one. With the dev profile on a busy machine, 300 connections under load waited for 0.7 to 1.0 s.
+
+A lab took the open socket for a gateway that had started, and so missed that the next one failed. It now asks the socket which process listens.
+
+A restart still takes 0.5 s more while no manager answers. NVMe's port is not handed over. The unit's `KillMode=process` has not been tried under systemd.
