@@ -101,7 +101,7 @@ pub fn offer(errand: &Arc<impl Errand + 'static>, wait: Duration) -> bool {
     RUNNER.with_borrow_mut(|runner| {
         let Some(runner) = runner else { return false };
         runner.has_had_offer = true;
-        let accepts = knob(0) == 0 && runner.errand.is_none() && runner.can_spare(wait, Instant::now);
+        let accepts = runner.errand.is_none() && runner.can_spare(wait, Instant::now);
         if accepts {
             runner.errand = Some((errand.clone(), wait <= QUICK));
         }
@@ -174,18 +174,4 @@ mod tests {
         (0..300).for_each(|_| wait.note(US, 4096));
         assert!(wait.get() <= QUICK);
     }
-}
-
-pub fn knob(at: usize) -> u64 {
-    static KNOBS: [AtomicU64; 5] = [AtomicU64::new(0), AtomicU64::new(64), AtomicU64::new(0), AtomicU64::new(100), AtomicU64::new(4096)];
-    static READER: std::sync::Once = std::sync::Once::new();
-    READER.call_once(|| {
-        std::thread::spawn(|| loop {
-            for (knob, word) in KNOBS.iter().zip(std::fs::read_to_string("/tmp/knobs").unwrap_or_default().split(' ')) {
-                word.parse().into_iter().for_each(|it| knob.store(it, Relaxed));
-            }
-            std::thread::sleep(Duration::from_millis(200));
-        });
-    });
-    KNOBS[at].load(Relaxed)
 }

@@ -89,10 +89,6 @@ impl FileDisk {
         FileDisk { dir, open, health: None, is_in_memory: self.is_in_memory, bounce, queue }
     }
 
-    pub(crate) fn with_own_files(&self) -> FileDisk {
-        FileDisk { open: Arc::new(Mutex::new(self.open_files().clone())), ..self.unwatched() }
-    }
-
     pub(crate) fn is_in_memory(&self) -> bool {
         self.is_in_memory
     }
@@ -190,8 +186,6 @@ impl FileDisk {
     /// A write that fails among the others is repeated by itself, which tells why, and waits for space.
     fn write_all(&self, mut writes: Vec<(Wanted, &mut [u8])>) -> Result<(), DiskError> {
         let open = |(it, _): &(Wanted, _)| self.open(it.file, OFlags::CREATE);
-        static TURN: Mutex<()> = Mutex::new(());
-        let _turn = (twinsite_busy_poll::errands::knob(2) == 1).then(|| TURN.lock());
         let mut done = vec![false; writes.len()];
         if writes.len() > 1
             && !self.is_in_memory
@@ -202,7 +196,7 @@ impl FileDisk {
                 Vec::from_iter(writes.iter_mut().zip(&files).map(|((it, buffer), file)| {
                     Transfer { file, offset: it.offset, buffer, is_write: true, is_done: false }
                 }));
-            batch::transfer_all(&mut all, twinsite_busy_poll::errands::knob(1) as usize, &|wait| self.watch(Access::Write, wait));
+            batch::transfer_all(&mut all, WRITES_AT_ONCE, &|wait| self.watch(Access::Write, wait));
             done = all.iter().map(|it| it.is_done).collect();
         }
         let mut left = writes.iter().zip(done).filter(|(_, is_done)| !is_done);

@@ -93,13 +93,7 @@ impl JournalHandle {
         let (jobs, queued_jobs) = channel();
         let writer = JournalWriter {
             journal,
-            context: {
-                let mut context = threads.context();
-                if std::env::var_os("TRIAL_BARE").is_some() {
-                    context.disk = context.disk.with_own_files();
-                }
-                context
-            },
+            context: threads.context(),
             taken: Vec::new(),
             reported: Lsn(0),
             seal_at: Instant::now() + IDLE,

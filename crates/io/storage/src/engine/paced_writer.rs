@@ -58,7 +58,7 @@ impl<'a> Pace<'a> {
     fn end_burst(&mut self, now: Instant) -> Duration {
         let (room, passed) = (self.backpressure.room(), (now - self.ended).as_secs_f64());
         let (taken, kept) =
-            (self.room.saturating_sub(room), (-passed * 1000.0 / twinsite_busy_poll::errands::knob(3) as f64).exp());
+            (self.room.saturating_sub(room), (-passed / MEMORY.as_secs_f64()).exp());
         self.recent = (kept * self.recent.0 + taken as f64, kept * self.recent.1 + passed);
         let took = now.saturating_duration_since(self.began);
         let (change, pause) = match self.backpressure.even_rate() {
@@ -75,7 +75,7 @@ impl<'a> Pace<'a> {
                 (change, Duration::from_secs_f64(allowed).saturating_sub(took))
             }
         };
-        self.burst = (self.burst * change).clamp(BURST_MIN, (twinsite_busy_poll::errands::knob(4) << 10) as f64);
+        self.burst = (self.burst * change).clamp(BURST_MIN, BURST_MAX);
         (self.ended, self.room, self.began) = (now, room, now + pause);
         pause
     }

@@ -191,10 +191,7 @@ async fn serve(
     let (mut lanes, mut failures) = (Vec::new(), JoinSet::new());
     for (saved, port) in parts.into_iter().zip(ports) {
         let (lane, (inbox, orders)) = (Lane(lanes.len() as u8), Inbox::new());
-        let (mut setup, own) = (setup.clone(), Own { lane, saved, port, orders });
-        if std::env::var_os("TRIAL_RINGS").is_some() {
-            setup.services.points = Appender::new(points_file.clone());
-        }
+        let (setup, own) = (setup.clone(), Own { lane, saved, port, orders });
         failures.spawn_local(process::spawn_lane(&threads, lane, || lane::run(setup, own))?);
         lanes.push(inbox);
     }
