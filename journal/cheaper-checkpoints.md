@@ -38,3 +38,14 @@ It would need aligned slabs and a request of many pieces, and a cipher needs the
 - A burst that takes under 0.25 ms grows up to 256 KiB, so a fast disk has a quarter as many pauses.
 - A map or a checkpoint file is written in bursts too. It used to reach the disk in pieces of up to 4 MiB.
 - A volume that has not been written is no longer visited by the flush, the fold and the three passes that write zones out.
+
+## What remains
+One profile of a release build afterwards, on a quiet machine with 12,000 volumes after 15 s of load. Checkpoints had a fifth of the nodes' time, so **the share has not fallen below 0.4.1's.**
+The changes above were not timed by themselves in a lab, where they are smaller than the noise.
+
+| Encoding the state | The kernel's files | Pauses | Layers and zones | Copies | Checksums and prefetching | Allocation |
+|---|---|---|---|---|---|---|
+| 30% | 24% | 16% | 11% | 11% | 5% | 5% |
+
+The state has each volume's policy three times, each with some twenty names, and nearly all of it is as it was at the last checkpoint.
+The next step is to keep layouts and policies encoded between checkpoints, or to leave fields that have their defaults out of the tagged encoding. Either changes the format.

@@ -17,7 +17,7 @@ The obvious cure was to submit and reap each write on its lane. But a stalled di
 
 ## The design
 A lane offers a write to its thread as an **errand**. The thread leaves its runtime to run it, and a watcher that finds it away at two looks, 10 ms apart, starts a successor on the same runtime.
-So a hung disk costs a thread's lanes 10 to 20 ms, once. The errand and the journal's own thread run the same code, and nothing asks what the file system is.
+So a disk that hangs holds a thread up for 10 to 20 ms, once for each of its lanes. The errand and the journal's own thread run the same code, and nothing asks what the file system is.
 
 | The disk's usual wait, beyond 1 µs for each KB | Who writes |
 |---|---|

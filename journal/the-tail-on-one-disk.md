@@ -1,0 +1,49 @@
+# The tail on one shared disk
+
+**The targets** for `peak` with both sites on one aged disk are a p99 within twice the floor's at 75,000 writes a second, and then at 100,000.
+
+## The method
+A release build on a quiet machine of 32 cores, with two lanes a node, on 3,000 volumes with a span of 2 MiB. A minute of load had grown a node's files to 9.4 GB.
+Switches that change while the lab runs chose each remedy ("Try remedies for the tail on a shared disk"). Each cell is one run of 5 s, as p50 and p99 in ms.
+**Runs of one setting differ by as much as the settings do,** so only large gains could have shown.
+
+## The remedies
+| | 50,000 | 75,000 | 100,000 |
+|---|---|---|---|
+| The floor | 2.22, 4.9 | 2.27, 6.7 | 2.57, 5.4 |
+| **As it is (kept)** | 3.59, 6.1 | 5.82, 9.6 and 5.06, 9.0 | 8.57, 42 |
+| A checkpoint has 16 writes in flight, and not 64 | 3.85, 6.5 | 4.73, 8.8 | |
+| It has 4 | | 4.81, 7.7 | |
+| A node's lanes take turns with their bursts | 4.11, 7.2 | 5.04, 8.8 | |
+| The pace follows the journal's last second, and not its last tenth | 4.21, 7.3 | 4.45, 8.4 | |
+| Bursts of at most 256 KiB | 4.12, 6.4 | 4.54, 9.6 | |
+| 16 in flight, turns and the slower pace together | 3.99, 6.9 | 5.33, 10.7 | |
+
+One more run at 75,000, just after the ageing, carried only 44,000. The virtual disk then answered nothing for over 0.6 ms at a time during nearly half of a trace.
+
+## What remains, by stage
+| As it is | `journal` | `peer` | `save` |
+|---|---|---|---|
+| 75,000 | 1.51, 4.3 | 1.77, 3.6 | 1.25, 4.2 |
+| 100,000 | 3.23, 23 | 1.98, 9.0 | 2.32, 11.7 |
+
+The gateway's append is one sector, and takes nearly as long as a journal's batch. So both are waiting in the disk's one queue, which checkpoints fill.
+Each waits for the sync before it, and then for its data, at times its inode, and a flush. The floor waits for one such sync, beside half as many bytes.
+
+## Sharing a sync among lanes
+No call syncs several files, so lanes could share one only by sharing a file. That would be a new format, and a lane's folder would no longer stand alone.
+The kernel already joins their flushes: a trace at 30,000 had 5,500 flushes a second for about 7,800 synced writes, and a flush took 70 µs. It was not built.
+One lane a node was meant to show the bound, but that lane carried only 57,000.
+
+## What writing a payload once would gain
+The stores' data files were linked to a folder in memory, so that only the journals' copy of each block reached the disk. That is an upper bound, since such a store would also need a cleaner.
+
+| | 75,000 | 100,000 |
+|---|---|---|
+| Twice, on the aged store | 5.06, 9.0 | 8.57, 42 |
+| Once | 5.05, 9.7 | 4.91, 13.4 |
+
+It would carry 100,000 as well as 75,000 are carried now. The hypervisor disturbed these runs, so their tails may be too long. Two syncs in series would still keep the median near twice the floor's.
+
+## The gateway's switch
+On a fresh store at 75,000, in that same disturbed run, `save_in_background` gave 5.24 and 12.2, against 7.60 and 16.6, and 8.55 and 20.3.
