@@ -102,7 +102,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [large-writes-once](large-writes-once.md): **An attempt that did not ship.** Writing large payloads straight into the store.
 - [aged-and-large](aged-and-large.md): an aged store and one of 50 TB, in a whole lab.
 - [yielding-the-disk](yielding-the-disk.md): remedies for the p99 of an aged store, a large one and a cold resync, of which one was kept.
-- [the-tail-on-one-disk](the-tail-on-one-disk.md): six ways to make checkpoints yield, sharing a sync, and what writing once would gain.
+- [the-tail-on-one-disk](the-tail-on-one-disk.md): five ways to make checkpoints yield, sharing a sync, and what writing once would gain.
 - [one-disk-path](one-disk-path.md): one way to queue I/O, which the fault tests reach; whose folder it is; scrubbing the maps.
 - [formats](formats.md): pinning the formats, and opening what 0.3 stored.
 - [rolling-upgrades](rolling-upgrades.md): one version for everything, and a test that needs no old build.

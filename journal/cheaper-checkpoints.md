@@ -40,7 +40,7 @@ It would need aligned slabs and a request of many pieces, and a cipher needs the
 - A volume that has not been written is no longer visited by the flush, the fold and the three passes that write zones out.
 
 ## What remains
-One profile of a release build afterwards, on a quiet machine with 12,000 volumes after 15 s of load. Checkpoints had a fifth of the nodes' time, so **the share has not fallen below 0.4.1's.**
+One profile of a release build afterwards, on a quiet machine with 12,000 volumes after 15 s of load. Checkpoints had a fifth of the nodes' time, so **they are still about as dear as in 0.4.1.**
 The changes above were not timed by themselves in a lab, where they are smaller than the noise.
 
 | Encoding the state | The kernel's files | Pauses | Layers and zones | Copies | Checksums and prefetching | Allocation |

@@ -39,3 +39,17 @@ A release build on a quiet machine of 32 cores, with a switch that declines ever
 
 **The wrong guess** was that the four hand-overs in series cost 0.2 ms. They cost about 0.04, so a lone write takes 1.35 times the floor and misses the target of 1.3. With the switch it takes 1.2 times.
 The gateway's save is now one synced write and nothing else, and its 0.22 ms are the disk's.
+
+## In memory, the cost is not settled
+The same machine ran `peak` on 3,000 volumes in memory, with the old path and with errands in turn. Each figure is one run of 3 or 4 s, and the hypervisor disturbed some of them.
+
+| | The old path | Errands |
+|---|---|---|
+| 200,000: p50 and p99, ms | 90 and 2,238 on fresh memory; 2.38 and 4.3; 2.63 and 5.6 | 2.82 and 7.7; 3.12 and 24; 2.82 and 9.5 |
+| Its CPU time a write, µs | 106, 92, 93 | 93, 92, 92 |
+| Carried of 400,000 | 243,000 and 219,000 | 235,000 and 225,000 |
+| 25,000: p50 and p99, ms | 2.45 and 4.0 | 1.97 and 3.5 |
+
+The rate and the CPU time are the same, but **errands had the longer tail at 200,000 in both fair pairs.** Two things could cause that, and neither has been timed by itself.
+A journal's write now takes the lock of the disk's watch, which a checkpoint's thread may hold when it loses its core. And a gateway's lanes share one ring.
+The trial's commit turns those off, by `TRIAL_BARE` and `TRIAL_RINGS`.

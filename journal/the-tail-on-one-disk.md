@@ -1,6 +1,7 @@
 # The tail on one shared disk
 
-**The targets** for `peak` with both sites on one aged disk are a p99 within twice the floor's at 75,000 writes a second, and then at 100,000.
+**The targets** for `peak` with both sites on one aged disk are a p99 within twice the floor's at 75,000 writes a second, and then at 100,000. **Neither is shown.**
+At 75,000 the p99 was 9.0 to 9.6 ms. That is within twice the floor's one run here, but that floor was slow: [it has had 3.9](how-many-lanes.md). No run lasted five minutes.
 
 ## The method
 A release build on a quiet machine of 32 cores, with two lanes a node, on 3,000 volumes with a span of 2 MiB. A minute of load had grown a node's files to 9.4 GB.

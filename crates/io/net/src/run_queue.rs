@@ -1,7 +1,7 @@
 //! How long this thread has been ready to run, and has had no core. A pause adds nothing to that.
 
 use std::fs::File;
-use std::os::unix::fs::FileExt;
+use std::io::{Read, Seek};
 use std::time::{Duration, Instant};
 
 const SAMPLE_PAUSE: Duration = Duration::from_millis(75);
@@ -30,14 +30,17 @@ impl RunQueue {
 }
 
 /// The file has the nanoseconds run, the nanoseconds waited, and the number of turns.
-fn total_wait(schedstat: &File) -> Option<Duration> {
+///
+/// Whatever slows a process's disk for a test delays every `pread`, which must not hold up a thread's lanes.
+fn total_wait(mut schedstat: &File) -> Option<Duration> {
     let mut text = [0; 64];
-    let len = schedstat.read_at(&mut text, 0).ok()?;
+    let len = schedstat.rewind().and_then(|()| schedstat.read(&mut text)).ok()?;
     str::from_utf8(&text[..len]).ok()?.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)
 }
 
 #[test]
 fn only_a_wait_that_filled_most_of_the_time_is_told() {
+    use std::os::unix::fs::FileExt;
     let (file, second) = (tempfile::tempfile().unwrap(), Duration::from_secs(1));
     let schedstat = file.try_clone().ok();
     let mut queue = RunQueue { schedstat, sampled: Instant::now(), waited: Duration::ZERO };
