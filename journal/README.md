@@ -163,6 +163,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 
 ## The manager, and operators
 - [pairs-of-operations](pairs-of-operations.md): snapshots, promotions, commands and credentials, each staged beside a fault.
+- [pairs-of-0.5](pairs-of-0.5.md): encryption, NVMe, births, moves for space and copies, each staged beside faults and the others.
 - [late-commands](late-commands.md): tickets, settling, and a rollback that is dated by its logs.
 - [roles-and-audit](roles-and-audit.md): one layer around all routes, and a limit that lies in the certificate.
 - [manager-exchange](manager-exchange.md): one call carries a role's reports and its orders.

@@ -41,7 +41,7 @@ pub struct Args {
 
 #[derive(Debug, clap::Subcommand)]
 enum Command {
-    /// Create a group. Both sites and a witness must be up.
+    /// Create a group. A witness must be up, and at least one site.
     Create {
         name: Name,
         /// The site that carries on when the two cannot reach each other.
