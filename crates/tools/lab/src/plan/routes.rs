@@ -121,6 +121,8 @@ mod tests {
 
         let floors = Site::BOTH.map(|site| plan.floor(site).listen.port());
         let own = plan.members.iter().map(|member| member.address.port());
+        let own =
+            own.chain(plan.members.iter().filter_map(|it| Some(plan.nvme_address(it)?.port())));
         let mut ports = Vec::from_iter(own.chain(floors).chain(pairs_by_port.into_keys()));
         ports.sort();
         assert_eq!(ports, Vec::from_iter(20_000..20_000 + topology.ports_needed()));
