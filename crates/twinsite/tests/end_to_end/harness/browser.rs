@@ -12,7 +12,9 @@ pub(crate) struct Browser {
 
 impl Browser {
     pub(crate) fn start(lab: &Lab) -> Browser {
-        let mut program = lab.run("chromedriver", "--port=0");
+        // Left to itself it takes a port that is free for IPv6, and ends if a connection has that for IPv4.
+        let free = std::net::TcpListener::bind("0.0.0.0:0").unwrap().local_addr().unwrap().port();
+        let mut program = lab.run("chromedriver", &format!("--port={free}"));
         let driver =
             Server::start(&mut program, &lab.path("chromedriver.log"), "successfully on port ");
         let mut args = vec![
