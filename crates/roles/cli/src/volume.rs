@@ -356,8 +356,11 @@ pub(crate) fn run(
     }
 }
 
-/// The volumes exist by now, so a caller that may not list the nodes just gets no warning.
+/// The volumes exist by now, so nothing here fails. A caller that may not list the nodes gets no warning.
 fn warn_if_oversized<'a>(client: &Client, volumes: impl IntoIterator<Item = (&'a Name, u64)>) {
+    if client.is_limited() {
+        return;
+    }
     let nodes = client.nodes().map(|it| it.nodes).unwrap_or_default();
     let largest =
         |site| nodes.iter().filter(|it| it.site == site).filter_map(|it| it.capacity_bytes).max();

@@ -81,7 +81,8 @@ fn an_issued_operator_keeps_to_its_groups_and_a_follower_sees_each_act_across_a_
         let route = it["request"].as_str().unwrap().split([' ', '?']).nth(1).unwrap();
         format!("{} {route}", it["outcome"].as_str().unwrap())
     }));
-    follower.kill().unwrap();
+    // It runs under `timeout`, which passes this signal on.
+    lab.run("kill", &follower.id().to_string()).succeeds();
     follower.wait().unwrap();
     let expected = [
         "done /v1/groups",

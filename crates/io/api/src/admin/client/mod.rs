@@ -92,11 +92,14 @@ pub struct Client {
     urls: Vec<String>,
     agent: ureq::Agent,
     token: Option<String>,
+    is_limited: bool,
 }
 
 impl Client {
     /// `address` is a manager's `HOST:PORT`, or several separated by commas.
     pub fn new(address: &str, access: Access) -> Client {
+        let is_limited =
+            matches!(&access, Access::Credential(it) if it.identity().groups().is_some());
         let (scheme, agent, token) = match access {
             Access::Credential(it) => {
                 ("https", transport::tls_agent(&it, Role::Manager, CONNECT_TIMEOUT), None)
@@ -104,7 +107,12 @@ impl Client {
             Access::Token(token) => ("http", transport::plain_agent(CONNECT_TIMEOUT), Some(token)),
         };
         let urls = split_list(address).map(|address| format!("{scheme}://{address}")).collect();
-        Client { urls, agent, token }
+        Client { urls, agent, token, is_limited }
+    }
+
+    /// Whether its credential reaches only some groups, and so nothing that concerns the whole cluster.
+    pub fn is_limited(&self) -> bool {
+        self.is_limited
     }
 
     /// `file` holds an admin's credential for an `https://` URL, and the token for an `http://` one.
