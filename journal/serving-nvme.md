@@ -46,6 +46,8 @@ An emulated Linux 6.1 with four paths, ext4 and fio, in `guests::multipath`. The
 
 One run failed, at five times oversubscription. The guest did under 20 requests a second, missed its keep-alives at all four gateways before any fault, and had a request of 25 s.
 
+By hand, Linux 6.12 with nvme-cli 2.13 ran the printed commands with a secret, and then ext4, fio with verification and `fstrim`, with no error. That guest had no udev, so the name under `/dev/disk/by-id` was not seen.
+
 With the log's rule replaced by the stamps of anonymous clients, the test of a held-up write lost the later write, as it should.
 The fuzz target ran for five minutes on one busy core: 185,000 inputs, and no failure.
 
@@ -59,3 +61,4 @@ The aim was `peak` at 150,000 writes a second with a p99 within twice the floor'
 | 5.5 | 143,986 | 126 | 7,478 | 34 | 150 | 7.3 |
 
 In the quiet run the generator itself was late: it had the six threads that suffice for NBD, and a write now takes it two sends and two receives. Inside the gateways, a write's p99 was 14 ms.
+More threads for the generator are the first thing to try, as with `--threads 5`. That has not been measured.
