@@ -68,7 +68,9 @@ impl Nemesis {
                 _ => world.rng.one_of(&[Fate::Spared, Fate::Restarted]),
             };
             // One site keeps its images, so that there is something to promote.
-            let kept = fate == Fate::Wiped && site_of(Peer::Node(node)) != Some(blow.site);
+            let kept = fate == Fate::Wiped
+                && (site_of(Peer::Node(node)) != Some(blow.site)
+                    || has_only_images(evidence, node));
             let fate = if kept { Fate::RottenJournal } else { fate };
             if !matches!(fate, Fate::Spared | Fate::RottenData) {
                 let until = self.within_storm(world.now + world.rng.spread(ms(10)..=ms(2000)));
@@ -127,6 +129,16 @@ impl Nemesis {
             self.agenda.add(world.now + ms(1500), Step::Rescue(site.other()));
         }
     }
+}
+
+/// Whether `node` has a shard that was born at its site, and has never had a member at the other.
+fn has_only_images(evidence: &Evidence, node: NodeId) -> bool {
+    evidence.groups().any(|group| {
+        let reigns = evidence.membership(group).reigns.iter();
+        let mut members = reigns.flat_map(|it| &it.config.members);
+        let Some(own) = members.clone().find(|it| it.node == node) else { return false };
+        members.all(|it| it.shard != own.shard || it.site == own.site)
+    })
 }
 
 /// Says whether it came about.

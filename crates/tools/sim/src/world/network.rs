@@ -180,6 +180,14 @@ impl World {
         {
             self.after(lag, Happening::Handshake(route));
         }
+        // What has yet to trickle goes at the mended path's speed.
+        if matches!(obstacle, Obstacle::Trickle(_)) && self.network.path(route).trickle().is_none()
+        {
+            let (now, due) = (self.now, self.now + self.latency(route));
+            let pipe = &mut self.network.path(route).channels[Channel::Data as usize];
+            pipe.packets.iter_mut().for_each(|packet| packet.due = packet.due.min(due));
+            pipe.moving &= std::mem::take(&mut pipe.busy_until) <= now;
+        }
         for channel in CHANNELS {
             let pipe = &mut self.network.path(route).channels[channel as usize];
             if !pipe.moving && !pipe.packets.is_empty() {
