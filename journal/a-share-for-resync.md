@@ -21,6 +21,11 @@ The limit ends every reply to a gateway, and lapses after 2 s. So nothing is sto
 **What the link carries** is what crosses while a throttle says that the link's queue holds it back. A first design took the highest rate ever seen instead. Beside a resync that its disk limits, that would either have slowed hosts
 further and further for no gain, or have missed a link that had become slower.
 
+**Measured** once each, on a busy machine. After a cut of 120 s, a share of 50% took 186 s where it allows 172, against at least 696 s without. After one of 20 s it took 60 s where it allows 29, because the throttle yielded to noise.
+With a share it therefore accepts a longer queue, and then took 34 s.
+
+**Open.** The bench's hosts queue without bound, and 28,775 of their requests failed in the long run. The likely moment is when the limit ends. The remedy would be to hold them to the link's rate until they have caught up.
+
 ## The estimate
-It divides the backlog by what the load leaves, with half the groups admitted. In the [model](one-turn-for-each-group.md#the-order) that gives 1.52 times the least, and the chosen order takes 1.53.
+It divides the backlog by what the load leaves, with half the groups admitted. In the [model](one-turn-for-each-group.md#the-order) that gives 1.52 times the least, and the chosen order takes 1.53. The lab took at least 2.3, so on a link that full the estimate is too short.
 The link's rate cannot be measured during a cut, and a test that filled it beforehand would cost hosts their latency. So it is set, remembered from the last resync, or assumed, and `status` says which.

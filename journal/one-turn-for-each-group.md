@@ -24,6 +24,18 @@ Levelling is soonest, and leaves over three times as much at risk, because it pr
 **A wrong guess** was that the two aims are opposed. They are only while the same groups stay busy. Otherwise a large backlog is of a group that *was* busy, and it is the best for both to go first.
 With little load the order hardly changes either figure. The old one then stays, since it protects more groups sooner.
 
+**The lab did not bear the model out.** These are single runs of a debug build on a busy machine: a cut of 120 s, 40 Mb/s filled to 82%, 31 groups, three nodes a site. The link allows about 305 s.
+
+| | In sync after | At risk, in GB-seconds |
+|---|---|---|
+| The old order | 693 s | 230 |
+| The new order | 696 s | 231 |
+| The new order with [a share](a-share-for-resync.md) of 50% | 186 s, where 172 are allowed | 54 |
+
+The load stopped after 680 s, which is what ended the first two. So the target of 1.5 times is missed, at 2.3 or more. In runs with a cut of 20 s the new order was behind, with twice the backlog after 105 s.
+A guess is that the old one more often sets off auto-converge, which slows hosts and presses on the link. Levelling was only modelled.
+**Next:** measure all three on a quiet machine, and go back to the old order if the new one gains nothing.
+
 ## Who gives the turns
 | Option | Why not |
 |---|---|
@@ -36,9 +48,10 @@ Needs and turns are messages of their own, and no part of a report. So the rules
 **How many at once** is the hard part, because nobody knows what the link carries. Only reasoned about:
 - A fixed number leaves a fast link unused, or does not order a small fleet.
 - The throttles' delay says "full" when a path's own threads are busy, on a link that has room.
-- So the width is found by trial, from the rate. Trials are made only in long resyncs under load or a cap, and a failed one errs towards more groups.
 
-**The cap** is still divided by the manager, among the nodes that copy. Now that only one does, it gets all of it.
+So the width is found by trial, from the rate, and a failed trial errs towards more groups. That is done only under a cap. It was tried without one, and removed: on a noisy full link a lone throttle fell to 103 KiB/s.
+
+**The cap** is still divided by the manager, among the nodes that copy. When only one does, it gets all of it.
 
 **Room** needed a grace of 2 s, because a group seemed not to fit while its need was older than the free space. Now such a group is told to stop, and keeps its room until it says that it has. It is judged by what it then says.
 A group whose need is unknown, because a shard is missing or it is being compared, begins only if that cannot matter.
