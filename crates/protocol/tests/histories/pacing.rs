@@ -39,7 +39,13 @@ fn a_move_that_one_site_outpaces_ends_and_starves_neither_site() {
             cluster.step();
         }
 
-        // What the source allowed during the move no longer limits anybody.
+        // What the source allowed during the move no longer limits anybody. The hosts' last writes are timed
+        // apart, since a write from the other site would take turns with them.
+        let moved = cluster.now;
+        while hosts.iter().flatten().any(|(tag, _)| cluster.outcome(*tag) != Some(true)) {
+            assert!(cluster.now.since(moved) < Duration::from_millis(150), "the last writes wait");
+            cluster.step();
+        }
         for site in Site::BOTH {
             let start = cluster.now;
             cluster.write(site, 0..4096, 3);
