@@ -7,7 +7,14 @@ use crate::rng::Rng;
 use crate::scenario::Scenario;
 
 pub(crate) fn draw(rng: &mut Rng) -> Scenario {
-    rng.one_of(&[lost_survivor, lost_survivor, crossed, rotten_survivor, rotten_source])(rng)
+    rng.one_of(&[
+        lost_survivor,
+        lost_survivor,
+        crossed,
+        rotten_survivor,
+        rotten_source,
+        lost_source,
+    ])(rng)
 }
 
 /// Gives the operator time for some snapshots that both sites have.
@@ -28,6 +35,23 @@ fn lost_survivor(rng: &mut Rng) -> Scenario {
         script.end(cut);
         script.wait(0..=1500);
     }
+    script.cut_power(survivor);
+    script.wait(2500..=3000);
+    script.act(Action::Promote(survivor.other()));
+    script.wait(2000..=4000);
+    script.finish()
+}
+
+/// The survivor is lost in a resync that has gone on for long enough to tell the joiner what has been deleted.
+fn lost_source(rng: &mut Rng) -> Scenario {
+    let mut script = begin(rng, 1, 1);
+    script.script.takes_whole_nodes = true;
+    let (survivor, cut) = (script.layout.prefer, script.begin(Outage::LinkCut));
+    let source = script.nodes_of(0, survivor)[0];
+    script.wait(4000..=8000);
+    script.act(Action::PauseResync(source, true));
+    script.end(cut);
+    script.wait(2000..=4000);
     script.cut_power(survivor);
     script.wait(2500..=3000);
     script.act(Action::Promote(survivor.other()));
