@@ -15,7 +15,8 @@ A lost clone is recognised by what its serving shard lacks. The preview, `status
 Refusing the purge would break scripts that work today.
 
 **Test.** `a_clone_is_made_again_although_its_origin_was_purged_before_the_resync`, `a_clone_that_is_given_up_is_named_and_its_purged_origin_can_be_undeleted` and `the_operator_can_have_an_origin_erased_at_once`.
-The simulator's scenario `restores` catches `DeleteClonesOrigin`.
+The simulator's scenario `restores` catches `DeleteClonesOrigin`. It used to do so only by rot, and no longer did in 3,400 seeds once a returning copy kept what it had when it left.
+A joiner with room keeps the origin of its own accord, so the planted bug now also takes it for short of room. With a resync that is paused until the survivor is lost, seed 72 shows the loss at the promotion itself.
 
 **Cost.** During a split, what only the origin holds is not freed at either site, unless the operator gives `--accept-data-loss`. Each clone or rollback costs one more change of the catalog, which has new fields.
 An older manager ignores them, and behaves as it always did.

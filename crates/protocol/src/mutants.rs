@@ -316,7 +316,8 @@ pub enum Mutant {
     ResyncMissesClone,
     /// So does the loss of a clone's origin.
     ResyncMissesOrphan,
-    /// A layout deletes what a clone was made from, while one site lacks the clone.
+    /// A layout deletes what a clone was made from, while one site lacks the clone. The joiner is short of room,
+    /// since it would otherwise keep the origin of its own accord.
     DeleteClonesOrigin,
     /// The same for a rollback.
     DeleteRollbacksTarget,

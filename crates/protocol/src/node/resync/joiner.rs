@@ -11,6 +11,7 @@ use super::kept::KeptExport;
 use super::matching_blocks::BlockSearch;
 use super::{Staging, StagingStep, digest_compare};
 use crate::membership::Image;
+use crate::mutants::{self, Mutant};
 use crate::node::Step;
 use crate::node::durable_state::DurableReplica;
 use crate::node::replica::Purpose;
@@ -468,7 +469,8 @@ impl CurrentAttempt {
     /// A promotion would apply the tail, so a clone there keeps its origin.
     fn free_deleted(&mut self, cx: &mut Cx) {
         // A step would withdraw a seal.
-        let is_short = self.lacks_room || cx.shared.space.full;
+        let is_short =
+            self.lacks_room || cx.shared.space.full || mutants::active(Mutant::DeleteClonesOrigin);
         if is_short && cx.durable.acceptor.seal.is_none() {
             self.origins.clear();
         }
