@@ -35,3 +35,34 @@ Three runs each, in turn, with seeds 5, 6 and 7. The runs at 200,000 had the fir
 
 The table also showed a regression that the shorter runs on 3,000 volumes had not: the fences and repeats of version 20 had added a quarter to the nodes' computing.
 So the order of work was the nodes' time in user space, then checkpoints, and then threads that follow the heat.
+
+## After the work of 0.5
+Three runs each, in turn, with seeds 7301, 7302 and 7303, and the load generator of `339a8c4f` for both. Cores and stages are the medians of the three.
+The runs at 200,000 used `scripts/bench-profile` with the floor and a warm-up of 5 s, so `perf` did not sample them. No answer was wrong in any run.
+
+| | 0.4.1 (`9a8089a6`), offered 400,000 | `339a8c4f`, offered 400,000 | `339a8c4f`, offered 200,000 |
+|---|---|---|---|
+| Carried, in thousands a second; the limit is 444 | 209, 219, 214 | 193, 215, 213 | All |
+| Seconds for 6 million writes; the limit is 13.5 | 28 | 28 | |
+| A write's p50, ms; the limit is 1.5 | 1,900, 890, 650 | 3,700, 2,600, 3,000 | 3.01, 2.85, 2.74 |
+| Its p99, ms | 11,300, 11,200, 11,400 | 11,500, 11,100, 11,300 | 8.52, 7.97, 6.28 |
+| The floor's p99, ms | | | 3.67, 2.90, 2.48 |
+| The p50 of the busiest 1% of groups, and of the others, ms | 8,300 and 230 | 8,900 and 310 | 2.9 and 2.8 |
+| Errors | 46,000, 14,000, 26,000 | 65,000, 65,000, 29,000 | None |
+| Requests not sent within 10 s, in millions | 1.6, 1.5, 1.4 | 2.0, 1.5, 1.5 | None |
+| CPU time a write, µs; the limit is 34 | 91, 89, 91 | 100, 94, 95 | 103, 103, 103 |
+| Nodes' cores: compute, send, disk, wait | 8.5, 1.1, 2.4, 0.2 | 9.1, 1.1, 2.3, 0.1 | 12.5 in all |
+| Gateways' cores, likewise | 4.1, 2.7, 0.1, 0.2 | 4.0, 2.6, 0.1, 0.2 | 8.0 in all |
+| The cores of a node's busiest thread | 0.96, 0.95, 0.93 | 0.80, 0.88, 0.86 | 1.00, with polling |
+| The load's cores, and the link's | 7.9 and 1.4 | 7.9 and 1.4 | 4.0 and 2.5 |
+| The p50 by stage, ms: gateway's queue, network, journal, peer, save | 32, 57, 0.9, 82, 0.5 | 55, 76, 0.8, 54, 0.5 | 0.03, 0.4, 0.08, 2.0, 0.04 |
+| Memory of the nodes and gateways, MiB | 1,710, 1,644, 1,679 | 2,409, 2,015, 2,017 | 1,328, 1,466, 1,299 |
+| Cores that the hypervisor took | 0.6, 0.3, 0.6 | 1.2, 0.1, 0.2 | 0.3, 0.0, 0.1 |
+
+**The most that is carried has not risen.** It is level with 0.4.1, where `c45b7d8f` was 13% behind. A write still costs 5% more CPU time than in 0.4.1, and under this overload the median write waits longer and more writes fail.
+At 200,000 the p99 is 6 to 9 ms, where `c45b7d8f` had 16 and 374, though those runs were on another machine and had a longer warm-up.
+
+**The nodes' time in user space still stands in the way.** They compute for 44 µs a write, which is their computing cores over the rate carried. 0.4.1 takes 40, `c45b7d8f` took 49, and their share of the limit is under 10. The gateways compute for 20 µs more.
+The machine has 28.5 to 29.8 of its 32 cores busy, and the nodes and gateways wait for 0.3 of a core, so more threads have little to gain. To carry 400,000 on their 20 cores, a write must cost 50 µs in place of 95.
+
+At 200,000 the busiest groups are no slower than the others, and the disk's stages are short. The 1.2 ms that the median has over the floor's is in `peer` (0.5 over the round trip), in `network` (0.4), and outside the gateway (0.3).
