@@ -33,7 +33,7 @@ About 90 of the misses are copies of payloads. Each write advanced its copy abou
 | **A steady copy only commits and serves** (`node/replica/steady.rs`), and knows whose leases it needs | See above | 3,500 instructions, 270 misses of code and 32 of data, in a run in which a scrub that the example never answered kept over half of the advances full |
 | Numbers are encoded without a loop (`util/encode.rs`) | Postcard's took 4,900 instructions, and its callers as many | Not counted apart |
 | A frame that is sealed at once has no checksum | The cipher's tag covers the same bytes from a few microseconds later. A frame that waits keeps its checksum. | Half of the passes of XXH3, which had 4.5% of a node's lane and 2.5% of a gateway's |
-| A steady copy admits a write as it arrives, and is not advanced until that is durable. A queue of one write has no buffer. | Two advances of six, and two queues | Not counted apart |
+| A queue of one write has no buffer | Two queues for each write | Not counted apart |
 | A view, a log, a volume's fences, a shard and a connection are each prefetched whole | Their lines were missed one after another | Callgrind cannot show it |
 
 A steady copy stays so only through the hosts' traffic, so an event that somebody adds later ends it by default. In the simulator, half of the steady advances are followed by a full one, which must do nothing.
@@ -53,6 +53,8 @@ The first run of all met memory that had never been touched, so it flatters the 
 ## Wrong guesses, and what was not built
 - **A deep queue was thought to make every write dearer,** by pushing it out of the caches. It does not. One lane with 2,000 volumes took 28.0 µs a write at a node with 8,000 requests in flight from each site, 28.0 with 1,000, and 32 to 40 with 256 or 128 (a busy machine).
   Larger batches gain more than the misses cost, so no window was shortened.
+- **Admitting a write as it arrives,** with no advance until it is durable, saved two advances of six, and was taken out again. Beside 12 backlogs, the light groups' p99 was 17 to 22 ms with it and 14 to 18 without
+  (`the_backlogs_of_a_busy_lane_share_one_short_queue`, four seeds). Without it, those figures are the same whether or not copies are steady.
 - **One table of requests in the gateway.** All four are a `Series`, whose insertion and removal took under 700 of a gateway's 19,400 instructions in the three that the example has. The tables hold different fields, so one would touch as many lines.
 - **Sealing in the frame's buffer** saves a copy within the cache, which is under 1%.
 - **Acknowledgements for each lane.** They are 1.5 of a write's 5.4 messages, but they share their packets, and each must still visit its copy.

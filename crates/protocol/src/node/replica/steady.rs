@@ -13,12 +13,11 @@ use crate::membership::Fitness;
 use crate::node::durable_state::DurableReplica;
 use crate::node::shared::Cx;
 use crate::node::view::OpenView;
-use crate::types::class::Class;
 use crate::types::ids::{NodeId, Peer};
 use crate::types::scrub::Rescrub;
 use crate::types::time::Instant;
 use crate::util::prefetch::prefetch;
-use crate::wire::message::{GroupMessage, Request, ViewMessage};
+use crate::wire::message::{GroupMessage, ViewMessage};
 
 /// Whether a message leaves a steady copy steady. The view notices by itself if it logs an entry of its own.
 pub(in crate::node) fn is_traffic(message: &GroupMessage) -> bool {
@@ -58,8 +57,7 @@ impl Replica {
         self.view.as_ref().filter(|_| is_steady).map(OpenView::others)
     }
 
-    /// Handles a message that [is traffic](is_traffic). A steady copy takes a write as far as it can go at once,
-    /// and is then not advanced until that is durable.
+    /// Handles a message that [is traffic](is_traffic).
     pub(in crate::node) fn handle_traffic(
         &mut self,
         cx: &mut Cx,
@@ -68,22 +66,8 @@ impl Replica {
     ) {
         self.view.iter().for_each(prefetch);
         prefetch(&cx.durable.log);
-        let brings_entry = match &message {
-            GroupMessage::Request(_, request) => matches!(request, Request::Write { .. }),
-            other => !matches!(other, GroupMessage::InView(_, ViewMessage::Reached(_))),
-        };
-        let checks = self.view.as_ref().and_then(OpenView::awaited_checks);
         self.handle_message(cx, from, message);
-        if !(brings_entry && self.is_steady(cx)) {
-            return cx.shared.touched.push(cx.group);
-        }
-        let has_queue = |it: &Replica| it.view.as_ref().is_none_or(OpenView::has_queued_writes);
-        if has_queue(self) && cx.shared.writes.has_turn_for_small() {
-            self.admit_writes(cx, Class::Small);
-        }
-        if has_queue(self) || self.view.as_ref().and_then(OpenView::awaited_checks) != checks {
-            cx.shared.touched.push(cx.group);
-        }
+        cx.shared.touched.push(cx.group);
     }
 
     /// To be called after a full advance. A timer ends what this begins, so nothing that waits for a

@@ -51,11 +51,6 @@ impl WriteAdmission {
         }
     }
 
-    /// Whether a small write may be admitted now, since that passes no other group's.
-    pub(in crate::node) fn has_turn_for_small(&self) -> bool {
-        self.small.has_room() && self.waiting[Class::Small].is_empty()
-    }
-
     pub(in crate::node) fn has_room_for_bulk(&self, now: Instant) -> bool {
         self.bulk.has_room(now)
     }

@@ -452,11 +452,6 @@ impl OpenView {
         due.into_iter().for_each(|due| cx.wake_at(due + delay));
     }
 
-    /// Whether any write waits to be admitted, or for its order.
-    pub(in crate::node) fn has_queued_writes(&self) -> bool {
-        !self.service.new_writes.iter().all(FairQueue::is_empty) || self.holds_writes_in_order()
-    }
-
     pub(in crate::node) fn uncommitted(&self) -> u64 {
         self.service.uncommitted.iter().sum()
     }
