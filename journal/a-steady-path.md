@@ -53,8 +53,8 @@ The first run of all met memory that had never been touched, so it flatters the 
 ## Wrong guesses, and what was not built
 - **A deep queue was thought to make every write dearer,** by pushing it out of the caches. It does not. One lane with 2,000 volumes took 28.0 µs a write at a node with 8,000 requests in flight from each site, 28.0 with 1,000, and 32 to 40 with 256 or 128 (a busy machine).
   Larger batches gain more than the misses cost, so no window was shortened.
-- **Admitting a write as it arrives,** with no advance until it is durable, saved two advances of six, and was taken out again. Beside 12 backlogs, the light groups' p99 was 17 to 22 ms with it and 14 to 18 without
-  (`the_backlogs_of_a_busy_lane_share_one_short_queue`, four seeds). Without it, those figures are the same whether or not copies are steady.
+- **Admitting a write as it arrives,** with no advance until it is durable, saved two advances of six, and was taken out again. Beside 12 backlogs, the light groups' p99 was 14 to 22 ms with it and 14 to 19 without
+  (`the_backlogs_of_a_busy_lane_share_one_short_queue`, eight seeds, of which three exceeded its 20 ms with it). Without it, the four seeds compared give the same figures whether or not copies are steady.
 - **One table of requests in the gateway.** All four are a `Series`, whose insertion and removal took under 700 of a gateway's 19,400 instructions in the three that the example has. The tables hold different fields, so one would touch as many lines.
 - **Sealing in the frame's buffer** saves a copy within the cache, which is under 1%.
 - **Acknowledgements for each lane.** They are 1.5 of a write's 5.4 messages, but they share their packets, and each must still visit its copy.
