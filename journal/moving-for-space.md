@@ -7,6 +7,7 @@ Placement weighed what volumes might hold, and nothing moved for what they did h
 - **Level the forecast, and not the present.** The target is a site that is 80% full before any write fails. Nodes that are equally full now fail at different times if they grow at different rates.
   So the rule compares each node's share at a horizon, which is at most the time at which the whole site is full. In a model of 6 nodes of 2 to 8 TiB and 40 groups whose rates differ 49-fold, ten seeds all pass 90%, and copy less than they hold.
 - **A forecast uses an average a quarter as long as itself.** With one average of seconds, a burst would move a terabyte. With one of hours, a bulk load would fill a node first. Six averages cost 48 bytes a shard, and the longest gives `capacity` its date.
+- **A copy that is most of its node's data counts an eighth larger at a destination that is hardly larger.** At first it did not, and an independent check saw one of 168 MiB make 28 moves in 68 s among equal, empty nodes. A node's room is its free space and its copies' data, so their index and freed blocks shrank only the source, and every twin looked 6% roomier. The model had no such overhead. A quarter for every copy let its site fill to only 86%, and a sixteenth for the smaller ones still missed 90%. A quarter for the large ones alone, at any destination, gave 78% in one seed.
 - **A node says which file system it is on.** The first idea was to demand more free space at the destination than at the source, which nodes that share a disk never have. But their reports are of different moments, and it would have forbidden the most useful move near the end: a fast small copy to an equally full node that does not grow.
 - **A move for space is not held back by a gateway that is down,** once the forecast is over 90%. A gateway that has not heard of a destination costs its hosts an outage only if the manager fails too. `ENOSPC` needs no fault at all.
 - **A returning copy is rebuilt only after 10 s in which nothing on its disk has caught up.** Until then the room may be on its way from other resyncs, or from deleted volumes. A rebuild sends the whole copy over the link, so it needs a node that holds all of it with a tenth to spare, which also keeps two nodes from swapping it for ever.

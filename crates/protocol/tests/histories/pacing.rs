@@ -47,7 +47,8 @@ fn a_move_that_one_site_outpaces_ends_and_starves_neither_site() {
             cluster.step();
         }
         for site in Site::BOTH {
-            let start = cluster.now;
+            // They count against the first write's time.
+            let start = if site == Site::A { moved } else { cluster.now };
             cluster.write(site, 0..4096, 3);
             assert!(cluster.now.since(start) < Duration::from_millis(300), "{site:?} waits");
         }

@@ -16,8 +16,13 @@ use crate::catalog::Group;
 pub(crate) const FILLING: f64 = 0.75;
 const ROOMY: f64 = 0.6;
 
-/// A move must lower the higher of the two outlooks by this much.
+/// A move must lower the higher of the two outlooks by this much, or by this share of one that is above 1.
 const GAIN_MIN: f64 = 0.03;
+
+/// A copy brings its index and its freed blocks along, which show only as less room where it is now. So one
+/// that is most of its node's data counts as one part in this many larger at a node that is hardly larger, or it would
+/// circle among equal nodes. For a smaller one the error is within [`GAIN_MIN`].
+const OVERHEAD_PARTS: u64 = 8;
 
 /// What a shard, or several, will take on a node.
 #[derive(Clone, Copy, Debug, Default)]
@@ -116,10 +121,15 @@ impl Placer {
         let (source, peers) =
             (forecast_of(first.node.disk()), self.peers(holding.group, first.node));
         let left = source.share(source.taken.then.saturating_sub(size.then));
+        let is_most = size.then > source.taken.then / 2;
         let cost = |to: usize| {
             let (node, forecast) = (&self.nodes[to], forecast_of(self.nodes[to].node));
-            let higher = forecast.share(forecast.taken.then.saturating_add(size.then)).max(left);
-            let is_suitable = higher + GAIN_MIN <= source.outlook()
+            let is_larger = forecast.usable_bytes
+                > source.usable_bytes.saturating_add(source.usable_bytes / OVERHEAD_PARTS);
+            let overhead = if is_most && !is_larger { size.then / OVERHEAD_PARTS } else { 0 };
+            let arriving = size.then.saturating_add(overhead);
+            let higher = forecast.share(forecast.taken.then.saturating_add(arriving)).max(left);
+            let is_suitable = higher + GAIN_MIN * source.outlook().max(1.0) <= source.outlook()
                 && size.now < node.free_bytes - node.free_bytes / 10
                 && (forecast.file_system.is_none() || forecast.file_system != source.file_system)
                 && self.could_take(holding.group, &holding.former, &peers, from, to);

@@ -8,6 +8,7 @@ struct Filling {
     /// The size of each group, and what it gains in a step.
     sizes: Vec<(u64, u64)>,
     file_system: Option<u64>,
+    overhead_percent: u64,
     moved_bytes: u64,
 }
 
@@ -17,7 +18,7 @@ impl Filling {
         cluster.infos.iter_mut().for_each(|it| it.capacity_bytes = rng.random_range(2..=8) * TIB);
         cluster.import(1, vec![vec![TIB]; groups]);
         let sizes = (0..groups).map(|_| (0, GIB / 20 * rng.random_range(1..8u64).pow(2))).collect();
-        Filling { cluster, sizes, file_system: None, moved_bytes: 0 }
+        Filling { cluster, sizes, file_system: None, overhead_percent: 0, moved_bytes: 0 }
     }
 
     fn size(&self, group: usize) -> Size {
@@ -27,9 +28,11 @@ impl Filling {
 
     fn forecast(&self, node: NodeId) -> Forecast {
         let here = (0..self.sizes.len()).filter(|it| self.cluster.groups[*it].is_placed_on(node));
+        let taken: Size = here.map(|it| self.size(it)).sum();
+        let overhead = taken.now / 100 * self.overhead_percent;
         Forecast {
-            usable_bytes: self.cluster.infos[node.0 as usize].capacity_bytes,
-            taken: here.map(|it| self.size(it)).sum(),
+            usable_bytes: self.cluster.infos[node.0 as usize].capacity_bytes - overhead,
+            taken,
             file_system: self.file_system,
         }
     }
@@ -96,4 +99,14 @@ fn nodes_on_one_file_system_give_each_other_nothing() {
     let mut site = Filling { file_system: Some(1), ..Filling::new(0, 40) };
     site.grow_until_full();
     assert_eq!(site.moved_bytes, 0);
+}
+
+#[test]
+fn a_large_copy_does_not_circle_among_equal_nodes() {
+    for step in [0, TIB / 5] {
+        let mut site = Filling { overhead_percent: 10, ..Filling::new(0, 1) };
+        site.cluster.infos.iter_mut().for_each(|it| it.capacity_bytes = TIB);
+        site.sizes = vec![(TIB / 10 * 8, step)];
+        assert!(!site.relieve());
+    }
 }
