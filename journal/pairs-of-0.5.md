@@ -53,3 +53,11 @@ NVMe's hosts were a separate small initiator, with one command in flight. Most p
 - A catalog in etcd, or one that is lost or restored, with any new feature.
 - Rot during a move or a first resync, and a key from a command beside any fault.
 - The new rules for libvirt's guests.
+
+## Two seeds that the checkers misjudged
+Both appeared when a change of the steady path shifted the seeds. Each is about entries that come with a seal, and that the checker saw on one side only.
+
+- **Seed 139 with restores, "resync passed rot on".** The source logged a clone of a rotten snapshot 75 ms before the admission. The joiner's image had the clone, with its lost sectors. The source's store had yet to make it, so the checker read zeros there and took those for good sectors.
+  The checker already compared images for a rollback in that position, and now does so for a clone.
+- **Seed 2210 of `locks`, "diverged data was not saved".** A copy was admitted, and lost power before it heard so. The checker took its staged layer for its image, and left out the sealed entries, one of which was a later write to the same sector. The node saved that later write.
+  For a write that lay only in a sealed layer, a later one in its sector now counts as saving it.

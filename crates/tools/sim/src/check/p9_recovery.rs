@@ -99,10 +99,13 @@ impl Admissions {
         }
         // Its image, unlike its store, has the writes that came with the seal.
         let image = evidence.image(world, group, node);
-        // A rollback may have come with it too, and brings lost sectors back at every member.
+        // A rollback or a clone may have come with it too, and brings lost sectors to every member.
         let lost_by_rollback = |elder: &NodeId| {
-            let is_rolling_back = evidence.copy(group, *elder).is_some_and(|it| it.is_rolling_back);
-            let theirs = is_rolling_back.then(|| evidence.image(world, group, *elder));
+            let is_restoring = evidence.copy(group, *elder).is_some_and(|it| {
+                let has = |volume| it.volumes.iter().any(|it| it.0 == volume);
+                it.is_rolling_back || image.sectors().any(|(volume, ..)| !has(volume))
+            });
+            let theirs = is_restoring.then(|| evidence.image(world, group, *elder));
             let lost = theirs.iter().flat_map(|it| it.sectors()).filter(|it| it.2 == Value::Lost);
             Vec::from_iter(lost.map(|(volume, sector, _)| (*elder, volume, sector)))
         };
